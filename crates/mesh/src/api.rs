@@ -1,0 +1,102 @@
+//! The types that cross the boundary between the mesh and the node that drives it.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, LinkId};
+use serde::{Deserialize, Serialize};
+
+/// The largest payload of one message.
+pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
+
+/// The scheduling class of a message, from the most to the least urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// Ends a lock. Payment traffic.
+    Resolve,
+    /// Starts a lock. Payment traffic.
+    Lock,
+    /// Searches for a channel path.
+    Discovery,
+    /// Maintains routing state.
+    Upkeep,
+}
+
+impl Priority {
+    /// Whether messages of this class count as payment traffic.
+    pub fn is_payment(self) -> bool {
+        self <= Priority::Lock
+    }
+}
+
+/// Where a node is: the kiosk that holds a path to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Locator {
+    pub(crate) kiosk: Address,
+}
+
+/// A message for [`Mesh::send`](crate::Mesh::send).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// The node that receives `payload`.
+    pub destination: Address,
+    /// Where `destination` last said it was. A missing or stale locator costs only time.
+    pub locator: Option<Locator>,
+    /// The scheduling class.
+    pub priority: Priority,
+    /// How long a delivery remains useful.
+    pub lifetime: Duration,
+    /// Whether nodes may store and carry the message when no live route exists.
+    pub carry: bool,
+    /// A newer message with the same source, destination and topic supersedes older ones.
+    pub topic: Option<u32>,
+    /// At most [`MAX_PAYLOAD_BYTES`] opaque bytes. A larger payload is undeliverable.
+    pub payload: Vec<u8>,
+}
+
+/// A frame for the driver to transmit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// The link that carries the frame.
+    pub link: LinkId,
+    /// At most the link's `mtu_bytes`.
+    pub bytes: Vec<u8>,
+    /// How many of `bytes` are payment messages or their acknowledgements.
+    pub payment_byte_count: usize,
+}
+
+/// What the mesh reports to its node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A message arrived. It may be a duplicate.
+    Delivered {
+        /// The claimed sender. The mesh does not authenticate it.
+        source: Address,
+        /// The sender's bytes.
+        payload: Vec<u8>,
+    },
+    /// A direct link to this node came up, or this tracked peer got a route or moved.
+    Reachable(Address),
+    /// A message from this node was dropped for lack of a route or of queue space.
+    Undeliverable {
+        /// The message's destination.
+        destination: Address,
+        /// The message's topic.
+        topic: Option<u32>,
+    },
+}
+
+/// What the mesh expects of a message sent now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathEstimate {
+    /// A route exists.
+    Live {
+        /// The expected one-way delay of a typical message.
+        latency: Duration,
+        /// The expected number of radio links.
+        hop_count: u32,
+    },
+    /// The destination's position is not known, but a message may find it.
+    Unknown,
+    /// No live route exists. Only a carried message can arrive.
+    Unreachable,
+}
