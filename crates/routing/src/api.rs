@@ -1,0 +1,110 @@
+//! The values that the node exchanges with its [`Router`](crate::Router).
+
+use std::time::Duration;
+
+use meshpay_base::{Address, NodeKind};
+
+/// Names one payment's search. The node chooses the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SearchId(pub u64);
+
+/// One of this node's own channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChannelInfo {
+    /// The other end.
+    pub peer: Address,
+    /// The kind of the other end.
+    pub peer_kind: NodeKind,
+    /// What this node can lock toward `peer` now.
+    pub outbound_cents: u64,
+    /// What `peer` can lock toward this node now.
+    pub inbound_cents: u64,
+    /// Whether a new lock can be signed: the channel is open, resumed and not closing.
+    pub is_usable: bool,
+}
+
+/// What the mesh knows about the way to one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathEstimate {
+    /// A connection over the internet is up. Its bytes cost no radio time.
+    Internet,
+    /// A radio path is up.
+    Live {
+        /// The expected one-way delay of a message.
+        latency: Duration,
+        /// The number of radio links.
+        hop_count: u8,
+    },
+    /// The mesh cannot tell.
+    Unknown,
+    /// No radio path is up, so a message would have to be stored and carried.
+    Unreachable,
+}
+
+/// The router's view of the mesh.
+pub trait Radio {
+    /// Estimates the way from this node to `destination`.
+    fn estimate_path(&self, destination: Address) -> PathEstimate;
+}
+
+/// Why a hop did not pass a lock on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailureCause {
+    /// The channel's balance does not cover the amount.
+    NoLiquidity,
+    /// The lock was unlikely to reach the channel's far end in time.
+    PeerUnreachable,
+    /// The relay has no channel with the next node of the route.
+    UnknownPeer,
+    /// The channel is at its limit of unresolved locks.
+    TooManyLocks,
+    /// The deadline is out of range by the relay's clock.
+    Clock,
+    /// The lock does not cover the relay's fee, or the route's fees exceed the payer's maximum.
+    Fee,
+    /// The relay restarted while it held the lock.
+    RelayRestarted,
+    /// The payee released the lock.
+    PayeeRefused,
+}
+
+/// Why a search ended without an accepted attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GiveUpReason {
+    /// No channel path of at most `max_hop_count` hops was found.
+    NoRoute,
+    /// Every known path lacks the balance.
+    NoLiquidity,
+    /// The known paths did not deliver a lock in time.
+    Timeout,
+    /// The payee refused the payment.
+    Refused,
+}
+
+/// An action for the node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Start an attempt.
+    Attempt {
+        /// The payment.
+        search: SearchId,
+        /// The nodes from the first hop to the payee.
+        route: Vec<Address>,
+    },
+    /// Fail the payment and abort its open attempts. The router has forgotten the search.
+    GiveUp {
+        /// The payment.
+        search: SearchId,
+        /// The cause to report.
+        reason: GiveUpReason,
+    },
+    /// Send a routing message once, encrypted and authenticated.
+    Send {
+        /// A channel peer, the payee of a running search, or the source of a recent message.
+        destination: Address,
+        /// True for table upkeep, false for discovery on behalf of a payment.
+        is_upkeep: bool,
+        /// The argument of the destination's `handle_message`.
+        payload: Vec<u8>,
+    },
+}
