@@ -1,0 +1,187 @@
+//! Faults, and what their overlap means for each node.
+
+use crate::time::{find_interval, merge_intervals};
+use crate::{Contact, Interval, NodeId};
+
+/// One row of `faults.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// When the fault starts.
+    pub time_us: u64,
+    /// The affected node.
+    pub node: NodeId,
+    /// What happens.
+    pub kind: FaultKind,
+    /// How long it lasts. With 0, a power loss is followed by an immediate restart.
+    pub duration_us: u64,
+}
+
+impl Fault {
+    /// Returns the interval during which the fault holds.
+    pub fn get_interval(&self) -> Interval {
+        Interval { start_us: self.time_us, end_us: self.time_us.saturating_add(self.duration_us) }
+    }
+}
+
+/// The effect of a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// Power loss: the process dies and unsynced writes are lost.
+    Reboot,
+    /// The process is frozen and keeps its links.
+    Pause,
+    /// Power loss, and the data directory is replaced by an earlier copy.
+    StaleDisk {
+        /// The copy is from this long before the fault.
+        age_us: u64,
+    },
+    /// Power loss, and only the identity key and the initial channel list survive.
+    EmptyDisk,
+    /// The wall clock is wrong.
+    ClockSkew {
+        /// Added to the true time.
+        offset_us: i64,
+    },
+}
+
+impl FaultKind {
+    /// Returns the name in `faults.csv`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Reboot => "reboot",
+            Self::Pause => "pause",
+            Self::StaleDisk { .. } => "stale_disk",
+            Self::EmptyDisk => "empty_disk",
+            Self::ClockSkew { .. } => "clock_skew",
+        }
+    }
+
+    /// Returns whether the fault holds the node down.
+    pub fn is_power_loss(self) -> bool {
+        matches!(self, Self::Reboot | Self::StaleDisk { .. } | Self::EmptyDisk)
+    }
+}
+
+/// From `time_us` on, a node's wall clock is the true time plus `offset_us`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SkewChange {
+    /// When the offset changes.
+    pub time_us: u64,
+    /// The sum of the active skews.
+    pub offset_us: i64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct NodeTimeline {
+    down: Vec<Interval>,
+    paused: Vec<Interval>,
+    skew_changes: Vec<SkewChange>,
+}
+
+/// Each node's faults as sorted, disjoint intervals, which may extend past the scenario's duration.
+#[derive(Clone, Debug)]
+pub struct FaultTimeline {
+    nodes: Vec<NodeTimeline>,
+}
+
+impl FaultTimeline {
+    /// Combines `faults`, whose nodes must be below `node_count`.
+    pub fn new(node_count: usize, faults: &[Fault]) -> Self {
+        let mut nodes = vec![NodeTimeline::default(); node_count];
+        for fault in faults {
+            let node = &mut nodes[fault.node as usize];
+            let Interval { start_us, end_us } = fault.get_interval();
+            match fault.kind {
+                FaultKind::Pause => node.paused.push(Interval { start_us, end_us }),
+                FaultKind::ClockSkew { offset_us } => node.skew_changes.extend([
+                    SkewChange { time_us: start_us, offset_us },
+                    SkewChange { time_us: end_us, offset_us: offset_us.saturating_neg() },
+                ]),
+                FaultKind::Reboot | FaultKind::StaleDisk { .. } | FaultKind::EmptyDisk => {
+                    node.down.push(Interval { start_us, end_us: end_us.max(start_us + 1) });
+                }
+            }
+        }
+        for node in &mut nodes {
+            merge_intervals(&mut node.down);
+            merge_intervals(&mut node.paused);
+            node.skew_changes = accumulate_skew(std::mem::take(&mut node.skew_changes));
+        }
+        Self { nodes }
+    }
+
+    /// Returns the intervals in which `node` has no power. Each lasts at least a microsecond.
+    pub fn get_down_intervals(&self, node: NodeId) -> &[Interval] {
+        &self.nodes[node as usize].down
+    }
+
+    /// Returns the intervals in which `node` is frozen if it is running. They may overlap the
+    /// down intervals.
+    pub fn get_paused_intervals(&self, node: NodeId) -> &[Interval] {
+        &self.nodes[node as usize].paused
+    }
+
+    /// Returns the changes of the wall clock offset of `node`, which is 0 before the first.
+    pub fn get_skew_changes(&self, node: NodeId) -> &[SkewChange] {
+        &self.nodes[node as usize].skew_changes
+    }
+
+    /// Returns whether `node` has no power at `time_us`.
+    pub fn is_down(&self, node: NodeId, time_us: u64) -> bool {
+        find_interval(self.get_down_intervals(node), time_us).is_some()
+    }
+
+    /// Returns whether a pause holds for `node` at `time_us`.
+    pub fn is_paused(&self, node: NodeId, time_us: u64) -> bool {
+        find_interval(self.get_paused_intervals(node), time_us).is_some()
+    }
+
+    /// Returns the wall clock offset of `node` at `time_us`.
+    pub fn get_skew_us(&self, node: NodeId, time_us: u64) -> i64 {
+        let changes = self.get_skew_changes(node);
+        let passed = &changes[..changes.partition_point(|change| change.time_us <= time_us)];
+        passed.last().map_or(0, |change| change.offset_us)
+    }
+
+    /// Iterates over the parts of `contact` in which both nodes have power and the link is set
+    /// up. Set-up takes `setup_us` from the start of each part, unless the part starts at 0.
+    pub fn iter_link_intervals(
+        &self,
+        contact: Contact,
+        setup_us: u64,
+    ) -> impl Iterator<Item = Interval> + '_ {
+        let mut cursor_us = contact.start_us;
+        std::iter::from_fn(move || {
+            while cursor_us < contact.end_us {
+                let next_down = [contact.node_a, contact.node_b]
+                    .into_iter()
+                    .filter_map(|node| {
+                        let down = self.get_down_intervals(node);
+                        down.get(down.partition_point(|interval| interval.end_us <= cursor_us))
+                    })
+                    .min();
+                let start_us = if cursor_us == 0 { 0 } else { cursor_us + setup_us };
+                let end_us = next_down.map_or(u64::MAX, |down| down.start_us).min(contact.end_us);
+                cursor_us = next_down.map_or(u64::MAX, |down| down.end_us);
+                if start_us < end_us {
+                    return Some(Interval { start_us, end_us });
+                }
+            }
+            None
+        })
+    }
+}
+
+/// Turns offset differences into running sums, one per distinct time.
+fn accumulate_skew(mut differences: Vec<SkewChange>) -> Vec<SkewChange> {
+    differences.sort_by_key(|difference| difference.time_us);
+    let mut sum_us = 0i128;
+    differences
+        .chunk_by(|left, right| left.time_us == right.time_us)
+        .map(|chunk| {
+            sum_us += chunk.iter().map(|change| i128::from(change.offset_us)).sum::<i128>();
+            let offset_us = sum_us.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            SkewChange { time_us: chunk[0].time_us, offset_us }
+        })
+        .collect()
+}

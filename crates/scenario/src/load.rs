@@ -1,0 +1,234 @@
+//! Reads and validates a scenario directory.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use crate::table::{Cell, Row, read_table, read_text};
+use crate::{
+    Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
+    MAX_TIME_US, Method, Node, NodeId, NodeKind, Payment, Position, SECOND_US, Scenario, Settings,
+    Waypoint, convert_seconds, format_seconds, merge_contacts,
+};
+
+pub(crate) const SETTINGS_FILE_NAME: &str = "scenario.toml";
+pub(crate) const NODE_KIND_NAMES: [(&str, NodeKind); 2] =
+    [("phone", NodeKind::Phone), ("kiosk", NodeKind::Kiosk)];
+pub(crate) const CHANNEL_COLUMNS: [&str; 4] = ["node_a", "node_b", "balance_a", "balance_b"];
+pub(crate) const CONTACT_COLUMNS: [&str; 4] = ["start_s", "end_s", "node_a", "node_b"];
+pub(crate) const PAYMENT_COLUMNS: [&str; 6] =
+    ["time_s", "payer", "payee", "amount", "timeout_s", "method"];
+pub(crate) const FAULT_COLUMNS: [&str; 5] = ["time_s", "node", "kind", "duration_s", "value"];
+pub(crate) const WAYPOINT_COLUMNS: [&str; 4] = ["time_s", "node", "x_m", "y_m"];
+
+impl Scenario {
+    /// Reads the scenario in `directory`. Contacts are merged and clipped to the duration.
+    pub fn load(directory: &Path) -> Result<Self, Error> {
+        let settings = load_settings(&directory.join(SETTINGS_FILE_NAME))?;
+        let mut nodes = load_nodes(&require_table(directory, "nodes")?)?;
+        let loader = Loader { node_count: nodes.len(), duration_us: settings.duration_us };
+        if let Some(path) = find_table(directory, "waypoints")? {
+            loader.load_waypoints(&path, &mut nodes)?;
+        }
+        Ok(Self {
+            channels: loader.load_channels(&require_table(directory, "channels")?)?,
+            payments: loader.load_payments(&require_table(directory, "payments")?)?,
+            faults: match find_table(directory, "faults")? {
+                Some(path) => loader.load_faults(&path)?,
+                None => Vec::new(),
+            },
+            contacts: loader.load_contacts(&require_table(directory, "contacts")?)?,
+            settings,
+            nodes,
+        })
+    }
+}
+
+/// Returns the paths of the plain and the compressed form of a table.
+pub(crate) fn get_table_paths(directory: &Path, name: &str) -> [PathBuf; 2] {
+    ["csv", "csv.gz"].map(|extension| directory.join(format!("{name}.{extension}")))
+}
+
+fn find_table(directory: &Path, name: &str) -> Result<Option<PathBuf>, Error> {
+    let mut paths = get_table_paths(directory, name).into_iter().filter(|path| path.exists());
+    let path = paths.next();
+    if paths.next().is_some() {
+        let message = format!("has both {name}.csv and {name}.csv.gz; remove one");
+        return Err(Error::from_file(directory, message));
+    }
+    Ok(path)
+}
+
+fn require_table(directory: &Path, name: &str) -> Result<PathBuf, Error> {
+    find_table(directory, name)?
+        .ok_or_else(|| Error::from_file(directory, format!("has no {name}.csv or {name}.csv.gz")))
+}
+
+fn load_settings(path: &Path) -> Result<Settings, Error> {
+    let settings: Settings = toml::from_str(&read_text(path)?)
+        .map_err(|error| Error::from_file(path, error.to_string()))?;
+    settings.validate().map_err(|message| Error::from_file(path, message))?;
+    Ok(settings)
+}
+
+fn load_nodes(path: &Path) -> Result<Vec<Node>, Error> {
+    let mut nodes: Vec<Option<Node>> = Vec::new();
+    read_table(path, &["id", "kind"], &["name", "x_m", "y_m"], |row| {
+        let id = row.get_cell("id").parse_integer(MAX_NODE_COUNT as u64 - 1)? as usize;
+        let mut node = Node::new(row.get_cell("kind").parse_choice(&NODE_KIND_NAMES)?);
+        node.name = row.get_cell("name").text.to_owned();
+        if !row.get_cell("x_m").text.is_empty() {
+            node.position = Some(parse_position(row)?);
+        }
+        nodes.resize(nodes.len().max(id + 1), None);
+        match nodes[id].replace(node) {
+            Some(_) => Err(format!("id {id} appears twice")),
+            None => Ok(()),
+        }
+    })?;
+    if let Some(id) = nodes.iter().position(Option::is_none).or(nodes.is_empty().then_some(0)) {
+        return Err(Error::from_file(path, format!("id {id} is missing; ids are 0..node_count")));
+    }
+    Ok(nodes.into_iter().flatten().collect())
+}
+
+pub(crate) fn parse_position(row: &Row) -> Result<Position, String> {
+    let (x_m, y_m) = (row.get_cell("x_m").parse_number()?, row.get_cell("y_m").parse_number()?);
+    Ok(Position { x_m, y_m })
+}
+
+fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
+    let kinds = [
+        FaultKind::Reboot,
+        FaultKind::Pause,
+        FaultKind::StaleDisk { age_us: 0 },
+        FaultKind::EmptyDisk,
+        FaultKind::ClockSkew { offset_us: 0 },
+    ];
+    let value = row.get_cell("value");
+    Ok(match row.get_cell("kind").parse_choice(&kinds.map(|kind| (kind.get_name(), kind)))? {
+        FaultKind::StaleDisk { .. } => FaultKind::StaleDisk { age_us: value.parse_seconds()? },
+        FaultKind::ClockSkew { .. } => {
+            let seconds = value.parse_number()?;
+            let magnitude_us = convert_seconds(seconds.abs()).ok_or_else(|| {
+                value.describe_error(format!("at most {} s either way", MAX_TIME_US / SECOND_US))
+            })?;
+            FaultKind::ClockSkew { offset_us: magnitude_us as i64 * seconds.signum() as i64 }
+        }
+        kind => kind,
+    })
+}
+
+/// Reads the tables that refer to nodes.
+struct Loader {
+    node_count: usize,
+    duration_us: u64,
+}
+
+impl Loader {
+    fn parse_node(&self, cell: Cell) -> Result<NodeId, String> {
+        Ok(cell.parse_integer(self.node_count as u64 - 1)? as NodeId)
+    }
+
+    fn parse_pair(&self, row: &Row, names: [&str; 2]) -> Result<(NodeId, NodeId), String> {
+        let first = self.parse_node(row.get_cell(names[0]))?;
+        let second = self.parse_node(row.get_cell(names[1]))?;
+        if first == second {
+            return Err(format!("{} and {} are both {first}", names[0], names[1]));
+        }
+        Ok((first, second))
+    }
+
+    fn load_channels(&self, path: &Path) -> Result<Vec<Channel>, Error> {
+        let mut channels = Vec::new();
+        let mut pairs = HashSet::new();
+        read_table(path, &CHANNEL_COLUMNS, &[], |row| {
+            let (node_a, node_b) = self.parse_pair(row, ["node_a", "node_b"])?;
+            if !pairs.insert((node_a.min(node_b), node_a.max(node_b))) {
+                return Err(format!("a second channel between nodes {node_a} and {node_b}"));
+            }
+            channels.push(Channel {
+                node_a,
+                node_b,
+                balance_a_cents: row.get_cell("balance_a").parse_integer(MAX_AMOUNT_CENTS)?,
+                balance_b_cents: row.get_cell("balance_b").parse_integer(MAX_AMOUNT_CENTS)?,
+            });
+            Ok(())
+        })?;
+        Ok(channels)
+    }
+
+    fn load_contacts(&self, path: &Path) -> Result<Contacts, Error> {
+        let mut contacts = Vec::new();
+        read_table(path, &CONTACT_COLUMNS, &[], |row| {
+            let (node_a, node_b) = self.parse_pair(row, ["node_a", "node_b"])?;
+            let start_us = row.get_cell("start_s").parse_seconds()?;
+            let end_us = row.get_cell("end_s").parse_seconds()?;
+            if end_us < start_us {
+                let expected = format!("at least start_s ({})", format_seconds(start_us));
+                return Err(row.get_cell("end_s").describe_error(expected));
+            }
+            contacts.push(Contact {
+                start_us,
+                end_us: end_us.min(self.duration_us),
+                node_a,
+                node_b,
+            });
+            Ok(())
+        })?;
+        Ok(Contacts::Stored(merge_contacts(contacts)))
+    }
+
+    fn load_payments(&self, path: &Path) -> Result<Vec<Payment>, Error> {
+        let mut payments = Vec::new();
+        read_table(path, &PAYMENT_COLUMNS, &[], |row| {
+            let (payer, payee) = self.parse_pair(row, ["payer", "payee"])?;
+            let payment = Payment {
+                time_us: row.get_cell("time_s").parse_seconds()?,
+                payer,
+                payee,
+                amount_cents: row.get_cell("amount").parse_integer(MAX_AMOUNT_CENTS)?,
+                timeout_us: row.get_cell("timeout_s").parse_seconds()?,
+                method: row.get_cell("method").parse_choice(&Method::NAMES)?,
+            };
+            if payment.amount_cents == 0 {
+                return Err(row.get_cell("amount").describe_error("at least 1 cent"));
+            }
+            if payment.time_us > self.duration_us {
+                let expected = format!("at most duration_s ({})", format_seconds(self.duration_us));
+                return Err(row.get_cell("time_s").describe_error(expected));
+            }
+            payments.push(payment);
+            Ok(())
+        })?;
+        Ok(payments)
+    }
+
+    fn load_faults(&self, path: &Path) -> Result<Vec<Fault>, Error> {
+        let mut faults = Vec::new();
+        let (required, optional) = FAULT_COLUMNS.split_at(4);
+        read_table(path, required, optional, |row| {
+            faults.push(Fault {
+                time_us: row.get_cell("time_s").parse_seconds()?,
+                node: self.parse_node(row.get_cell("node"))?,
+                kind: parse_fault_kind(row)?,
+                duration_us: row.get_cell("duration_s").parse_seconds()?,
+            });
+            Ok(())
+        })?;
+        faults.sort_by_key(|fault| fault.time_us);
+        Ok(faults)
+    }
+
+    fn load_waypoints(&self, path: &Path, nodes: &mut [Node]) -> Result<(), Error> {
+        read_table(path, &WAYPOINT_COLUMNS, &[], |row| {
+            let time_us = row.get_cell("time_s").parse_seconds()?;
+            let node = &mut nodes[self.parse_node(row.get_cell("node"))? as usize];
+            node.waypoints.push(Waypoint { time_us, position: parse_position(row)? });
+            Ok(())
+        })?;
+        for node in nodes {
+            node.waypoints.sort_by_key(|waypoint| waypoint.time_us);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! The in-memory form of a scenario directory.
+
+use meshpay_base::NodeKind;
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, Contacts, Fault, FaultTimeline, Settings};
+
+/// A node's index in [`Scenario::nodes`].
+pub type NodeId = u32;
+
+/// The most nodes in a scenario.
+pub const MAX_NODE_COUNT: usize = 1_000_000;
+
+/// The largest balance or payment amount.
+pub const MAX_AMOUNT_CENTS: u64 = 1_000_000_000_000;
+
+/// Everything that a run takes as input.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// `scenario.toml`.
+    pub settings: Settings,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<Node>,
+    /// In file order; at most one per pair.
+    pub channels: Vec<Channel>,
+    /// Read them with [`Scenario::iter_contacts`].
+    pub contacts: Contacts,
+    /// In file order, which need not be time order. A payment's position is its index in results.
+    pub payments: Vec<Payment>,
+    /// Sorted by time.
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    /// Returns a scenario with `nodes` and nothing else.
+    pub fn new(settings: Settings, nodes: Vec<Node>) -> Self {
+        Self {
+            settings,
+            nodes,
+            channels: Vec::new(),
+            contacts: Contacts::Stored(Vec::new()),
+            payments: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// Iterates over the merged contacts in order of start time. They lie within
+    /// `0..duration_us` and take no account of faults.
+    pub fn iter_contacts(&self) -> Box<dyn Iterator<Item = Contact> + Send + '_> {
+        match &self.contacts {
+            Contacts::Stored(contacts) => Box::new(contacts.iter().copied()),
+        }
+    }
+
+    /// Combines overlapping faults into per-node intervals.
+    pub fn build_fault_timeline(&self) -> FaultTimeline {
+        FaultTimeline::new(self.nodes.len(), &self.faults)
+    }
+}
+
+/// A device.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    /// Phone or kiosk.
+    pub kind: NodeKind,
+    /// Untrusted display text; may be empty.
+    pub name: String,
+    /// Where the node is when it has no waypoints. For reports only.
+    pub position: Option<Position>,
+    /// The node's movement in time order. For reports only.
+    pub waypoints: Vec<Waypoint>,
+}
+
+impl Node {
+    /// Returns a node without name or position.
+    pub fn new(kind: NodeKind) -> Self {
+        Self { kind, name: String::new(), position: None, waypoints: Vec::new() }
+    }
+
+    /// Returns the position at `time_us`, interpolated linearly between waypoints.
+    pub fn get_position(&self, time_us: u64) -> Option<Position> {
+        let (passed, remaining) =
+            self.waypoints.split_at(self.waypoints.partition_point(|w| w.time_us <= time_us));
+        match (passed.last(), remaining.first()) {
+            (Some(from), Some(to)) => Some(from.interpolate_position(to, time_us)),
+            (Some(only), None) | (None, Some(only)) => Some(only.position),
+            (None, None) => self.position,
+        }
+    }
+}
+
+/// A point in a plane, in metres.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Position {
+    /// Metres east.
+    pub x_m: f64,
+    /// Metres north.
+    pub y_m: f64,
+}
+
+/// A node's position at one time. It moves in a straight line to its next waypoint.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Waypoint {
+    /// When the node is at `position`.
+    pub time_us: u64,
+    /// Where the node is at `time_us`.
+    pub position: Position,
+}
+
+impl Waypoint {
+    /// Returns the position at `time_us`, which lies in `self.time_us..next.time_us`.
+    pub(crate) fn interpolate_position(&self, next: &Waypoint, time_us: u64) -> Position {
+        let fraction = (time_us - self.time_us) as f64 / (next.time_us - self.time_us) as f64;
+        let (from, to) = (self.position, next.position);
+        Position {
+            x_m: from.x_m + (to.x_m - from.x_m) * fraction,
+            y_m: from.y_m + (to.y_m - from.y_m) * fraction,
+        }
+    }
+}
+
+/// A channel that is opened before time 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Channel {
+    /// One end.
+    pub node_a: NodeId,
+    /// The other end.
+    pub node_b: NodeId,
+    /// What `node_a` can send at first.
+    pub balance_a_cents: u64,
+    /// What `node_b` can send at first.
+    pub balance_b_cents: u64,
+}
+
+impl Channel {
+    /// Returns the sum of both balances.
+    pub fn get_total_cents(&self) -> u64 {
+        self.balance_a_cents.saturating_add(self.balance_b_cents)
+    }
+}
+
+/// How the payer learns about the payee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Method {
+    /// A counter payment: the payer scans a new invoice.
+    Invoice,
+    /// A remote payment: the payer knows the payee's static address.
+    Address,
+}
+
+impl Method {
+    /// The names in `payments.csv`.
+    pub(crate) const NAMES: [(&str, Method); 2] =
+        [("invoice", Method::Invoice), ("address", Method::Address)];
+}
+
+/// An offered payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// When the payer's client asks for it.
+    pub time_us: u64,
+    /// The sender.
+    pub payer: NodeId,
+    /// The recipient; never the payer.
+    pub payee: NodeId,
+    /// What the payee receives; positive.
+    pub amount_cents: u64,
+    /// The time from `time_us` to the deadline.
+    pub timeout_us: u64,
+    /// Counter or remote.
+    pub method: Method,
+}
+
+impl Payment {
+    /// Returns `time_us + timeout_us`.
+    pub fn get_deadline_us(&self) -> u64 {
+        self.time_us.saturating_add(self.timeout_us)
+    }
+}

@@ -1,0 +1,156 @@
+//! The contents of `scenario.toml`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::{SECOND_US, serde_milliseconds, serde_seconds};
+
+/// The format version that this crate reads and writes.
+const FORMAT_VERSION: u32 = 1;
+
+/// The parameters of a run. Unknown keys are ignored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The scenario's name in reports.
+    pub name: String,
+    /// The contact schedule covers `0..duration_us`.
+    #[serde(rename = "duration_s", with = "serde_seconds")]
+    pub duration_us: u64,
+    /// The format version.
+    #[serde(default = "get_default_version")]
+    pub version: u32,
+    /// Seeds frame loss and node randomness.
+    #[serde(default)]
+    pub seed: u64,
+    /// The most channel hops in one route.
+    #[serde(rename = "max_hops", default = "get_default_max_hop_count")]
+    pub max_hop_count: u8,
+    /// How long channel peers can exchange messages before time 0.
+    #[serde(rename = "pre_storm_s", with = "serde_seconds", default = "get_default_pre_storm_us")]
+    pub pre_storm_us: u64,
+    /// The radio model.
+    #[serde(default)]
+    pub link: LinkSettings,
+    /// The disk model.
+    #[serde(default)]
+    pub disk: DiskSettings,
+    /// The fee of every relay.
+    #[serde(default)]
+    pub fees: FeeSettings,
+}
+
+fn get_default_version() -> u32 {
+    FORMAT_VERSION
+}
+
+fn get_default_max_hop_count() -> u8 {
+    6
+}
+
+fn get_default_pre_storm_us() -> u64 {
+    60 * SECOND_US
+}
+
+impl Settings {
+    /// Returns the default settings for the two keys that have no default.
+    pub fn new(name: impl Into<String>, duration_us: u64) -> Self {
+        Self {
+            name: name.into(),
+            duration_us,
+            version: FORMAT_VERSION,
+            seed: 0,
+            max_hop_count: get_default_max_hop_count(),
+            pre_storm_us: get_default_pre_storm_us(),
+            link: LinkSettings::default(),
+            disk: DiskSettings::default(),
+            fees: FeeSettings::default(),
+        }
+    }
+
+    /// Returns a message that names the first key with an unusable value.
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let link = &self.link;
+        if self.version != FORMAT_VERSION {
+            return Err(format!("version is {}; expected {FORMAT_VERSION}", self.version));
+        }
+        let positive_values = [
+            ("duration_s", self.duration_us),
+            ("max_hops", self.max_hop_count.into()),
+            ("link.rate_bps", link.rate_bps),
+            ("link.device_rate_bps", link.device_rate_bps.unwrap_or(1)),
+            ("link.mtu_bytes", link.mtu_bytes.into()),
+        ];
+        if let Some((key, _)) = positive_values.iter().find(|(_, value)| *value == 0) {
+            return Err(format!("{key} is 0; expected a positive value"));
+        }
+        if !(0.0..=1.0).contains(&link.loss_rate) {
+            return Err(format!("link.loss_rate is {}; expected 0 to 1", link.loss_rate));
+        }
+        Ok(())
+    }
+}
+
+/// The radio model.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LinkSettings {
+    /// The bit rate of one link, shared by both directions.
+    pub rate_bps: u64,
+    /// The cap on the sum of one device's links.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device_rate_bps: Option<u64>,
+    /// Bytes that each frame occupies on the link in addition to its payload.
+    pub frame_overhead_bytes: u32,
+    /// The largest frame payload.
+    pub mtu_bytes: u32,
+    /// One-way delay after serialization.
+    #[serde(rename = "latency_ms", with = "serde_milliseconds")]
+    pub latency_us: u64,
+    /// The time from a contact's start, or a restart, until the link is up.
+    #[serde(rename = "setup_ms", with = "serde_milliseconds")]
+    pub setup_us: u64,
+    /// The time from a contact's end until both ends are told.
+    #[serde(rename = "loss_detect_ms", with = "serde_milliseconds")]
+    pub loss_detect_us: u64,
+    /// The independent loss probability of a frame.
+    pub loss_rate: f64,
+}
+
+impl Default for LinkSettings {
+    fn default() -> Self {
+        Self {
+            rate_bps: 250_000,
+            device_rate_bps: None,
+            frame_overhead_bytes: 20,
+            mtu_bytes: 512,
+            latency_us: 10_000,
+            setup_us: SECOND_US,
+            loss_detect_us: 2 * SECOND_US,
+            loss_rate: 0.01,
+        }
+    }
+}
+
+/// The simulator's disk model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DiskSettings {
+    /// The duration of one durable commit.
+    #[serde(rename = "fsync_ms", with = "serde_milliseconds")]
+    pub fsync_us: u64,
+}
+
+impl Default for DiskSettings {
+    fn default() -> Self {
+        Self { fsync_us: 5000 }
+    }
+}
+
+/// Each relay keeps `base_cents + floor(outgoing amount * rate_ppm / 1e6)`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FeeSettings {
+    /// The fixed part.
+    pub base_cents: u64,
+    /// The proportional part, in parts per million.
+    pub rate_ppm: u32,
+}
