@@ -1,3 +1,28 @@
 //! The `meshpay` command.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Payments over a radio mesh, with or without the internet.
+#[derive(Parser)]
+#[command(name = "meshpay", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {}
+}
+
+fn main() -> ExitCode {
+    let Some(command) = Cli::parse().command else { return ExitCode::from(2) };
+    run_command(command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
