@@ -1,0 +1,168 @@
+//! The I/O-free link model: contacts, set-up, loss detection, queues, rates, latency and loss.
+//!
+//! Times are microseconds from the start of the storm, negative before it. Nodes start powered off.
+//! A driver reports power changes and frames, and calls [`LinkModel::poll_event`] until it returns
+//! `None` whenever [`LinkModel::get_next_deadline`] has passed.
+
+mod link;
+mod topology;
+mod traffic;
+mod transmit;
+
+use std::collections::VecDeque;
+use std::iter::Peekable;
+
+use meshpay_base::{LinkId, LinkKind};
+use meshpay_scenario::{Contact, LinkSettings, NodeId, Scenario};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rustc_hash::FxHashMap;
+
+use self::link::LinkTable;
+use self::topology::{Change, NodeState, Pair, PairState};
+use self::traffic::TrafficCounters;
+pub use self::traffic::{NodeTraffic, TRAFFIC_WINDOW_US, TrafficSummary, WindowTraffic};
+use self::transmit::Transfer;
+pub use self::transmit::{Impairments, SendError};
+use crate::time_queue::TimeQueue;
+
+/// The one-way delay of an internet link.
+pub const INTERNET_LATENCY_US: i64 = 50_000;
+
+/// The largest frame payload on an internet link.
+pub const INTERNET_MTU_BYTES: u32 = 1200;
+
+/// Something that the driver must tell a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkEvent {
+    /// When the event occurs.
+    pub time_us: i64,
+    /// The node to tell.
+    pub node: NodeId,
+    /// The link, which has the same id at both ends.
+    pub link: LinkId,
+    /// What occurs.
+    pub kind: LinkEventKind,
+}
+
+/// The content of a [`LinkEvent`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkEventKind {
+    /// The link carries frames from now on.
+    Up {
+        /// The medium.
+        kind: LinkKind,
+        /// The largest frame payload.
+        mtu_bytes: u32,
+    },
+    /// The link's end was detected. No further event names this link.
+    Down,
+    /// A frame arrived.
+    Frame(Vec<u8>),
+    /// One frame left the node's queue on this link, whether or not it will arrive.
+    Drained,
+}
+
+/// The state of every link of a run.
+pub struct LinkModel<'a> {
+    settings: LinkSettings,
+    impairments: Impairments,
+    random: Xoshiro256PlusPlus,
+    schedule: Peekable<Box<dyn Iterator<Item = Contact> + Send + 'a>>,
+    nodes: Vec<NodeState>,
+    pairs: FxHashMap<Pair, PairState>,
+    links: LinkTable,
+    changes: TimeQueue<(i64, u8), Change>,
+    transfers: TimeQueue<i64, Transfer>,
+    events: VecDeque<LinkEvent>,
+    traffic: TrafficCounters,
+}
+
+impl<'a> LinkModel<'a> {
+    /// Schedules the contacts and the pre-storm internet links of `scenario`. `seed` decides which
+    /// frames are lost. Faults are the driver's job: see [`Self::set_node_running`].
+    pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
+        let settings = &scenario.settings;
+        let mut model = Self {
+            settings: settings.link,
+            impairments: Impairments::default(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            schedule: scenario.iter_contacts().peekable(),
+            nodes: vec![NodeState::default(); scenario.nodes.len()],
+            pairs: FxHashMap::default(),
+            links: LinkTable::default(),
+            changes: TimeQueue::default(),
+            transfers: TimeQueue::default(),
+            events: VecDeque::new(),
+            traffic: TrafficCounters::new(scenario),
+        };
+        if settings.pre_storm_us > 0 {
+            for channel in &scenario.channels {
+                let pair = Pair::new(channel.node_a, channel.node_b, LinkKind::Internet);
+                model.schedule_contact(pair, -settings.pre_storm_us.cast_signed(), Some(0));
+            }
+        }
+        model
+    }
+
+    /// Adds frame duplication and reordering, which no scenario file can ask for.
+    pub fn set_impairments(&mut self, impairments: Impairments) {
+        self.impairments = impairments;
+    }
+
+    /// Adds a radio contact that starts at `start_us` and never ends, as in the drain. It merges
+    /// with the pair's other contacts.
+    pub fn add_permanent_contact(&mut self, start_us: i64, node_a: NodeId, node_b: NodeId) {
+        self.schedule_contact(Pair::new(node_a, node_b, LinkKind::Radio), start_us, None);
+    }
+
+    /// Powers `node` on or off at `time_us`, which may lie in the future. A node that loses power
+    /// gets no further event for the links that it had; their other ends detect the loss.
+    pub fn set_node_running(&mut self, time_us: i64, node: NodeId, is_running: bool) {
+        self.schedule_change(time_us, Change::Power { node, is_running });
+    }
+
+    /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
+    pub fn get_min_delay_us(&self) -> i64 {
+        (self.settings.latency_us.cast_signed() + 1).min(INTERNET_LATENCY_US)
+    }
+
+    /// Returns the earliest time at which [`Self::poll_event`] may have an event.
+    pub fn get_next_deadline(&mut self) -> Option<i64> {
+        [
+            self.events.front().map(|event| event.time_us),
+            self.schedule.peek().map(|contact| contact.start_us.cast_signed()),
+            self.changes.peek_key().map(|(time_us, _)| time_us),
+            self.transfers.peek_key(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// Returns the next event at or before `now_us`.
+    pub fn poll_event(&mut self, now_us: i64) -> Option<LinkEvent> {
+        loop {
+            if let Some(event) = self.events.pop_front() {
+                return Some(event);
+            }
+            let transfer_us = self.transfers.peek_key().filter(|time_us| *time_us <= now_us);
+            if self.apply_next_change(transfer_us.unwrap_or(now_us)) {
+                continue;
+            }
+            let (time_us, transfer) = self.transfers.pop_until(now_us)?;
+            if let Some(event) = self.complete_transfer(time_us, transfer) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// Returns the radio traffic of `0..duration_us`, as far as `now_us`.
+    pub fn summarize_traffic(&self, now_us: i64) -> TrafficSummary {
+        let mut counters = self.traffic.clone();
+        for link in self.links.iter().filter(|link| link.is_measured()) {
+            counters.close_link(link.usage, now_us);
+        }
+        counters.into_summary()
+    }
+}
