@@ -90,8 +90,9 @@ impl TrafficCounters {
         let window_seconds = TRAFFIC_WINDOW_US as u64 / SECOND_US;
         Self {
             duration_us: scenario.settings.duration_us.cast_signed(),
-            window_capacity_bytes: (scenario.settings.link.rate_bps.saturating_mul(window_seconds) / 8)
-                .max(1),
+            window_capacity_bytes: (scenario.settings.link.rate_bps.saturating_mul(window_seconds)
+                / 8)
+            .max(1),
             summary: TrafficSummary {
                 nodes: vec![NodeTraffic::default(); scenario.nodes.len()],
                 overhead_window_counts: histogram.clone(),

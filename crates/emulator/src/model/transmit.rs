@@ -67,7 +67,9 @@ impl LinkModel<'_> {
             return Err(if is_full { SendError::QueueFull } else { too_large });
         }
         let serialized_us = match pair.kind {
-            LinkKind::Radio => self.reserve_airtime(now_us, id, end, bytes.len(), payment_byte_count),
+            LinkKind::Radio => {
+                self.reserve_airtime(now_us, id, end, bytes.len(), payment_byte_count)
+            }
             LinkKind::Internet => now_us,
         };
         self.transfers.push(serialized_us, Transfer { link: id, node, serialized_us, bytes: None });
@@ -121,7 +123,8 @@ impl LinkModel<'_> {
         let mut arrival_us = transfer.serialized_us + self.settings.latency_us.cast_signed();
         if self.draw_bool(self.impairments.duplicate_rate) {
             let duplicate_us = arrival_us + self.draw_extra_delay_us();
-            self.transfers.push(duplicate_us, Transfer { bytes: transfer.bytes.clone(), ..transfer });
+            self.transfers
+                .push(duplicate_us, Transfer { bytes: transfer.bytes.clone(), ..transfer });
         }
         if self.draw_bool(self.impairments.reorder_rate) {
             arrival_us += self.draw_extra_delay_us();
@@ -138,13 +141,19 @@ impl LinkModel<'_> {
     }
 
     /// Returns the transfer's event, unless its node has lost the link or its frame was cut off.
-    pub(super) fn complete_transfer(&mut self, time_us: i64, transfer: Transfer) -> Option<LinkEvent> {
+    pub(super) fn complete_transfer(
+        &mut self,
+        time_us: i64,
+        transfer: Transfer,
+    ) -> Option<LinkEvent> {
         let Transfer { link: id, node, serialized_us, bytes } = transfer;
         let link = self.links.get_mut(id).filter(|link| link.find_end(node).is_some());
         let kind = match (link, bytes) {
             (Some(_), None) => LinkEventKind::Drained,
             (None, None) => return None,
-            (Some(link), Some(bytes)) if serialized_us <= link.cut_us => LinkEventKind::Frame(bytes),
+            (Some(link), Some(bytes)) if serialized_us <= link.cut_us => {
+                LinkEventKind::Frame(bytes)
+            }
             (_, Some(_)) => {
                 self.traffic.count_lost_frame();
                 return None;
