@@ -6,6 +6,8 @@
 
 mod client;
 pub mod stream;
+#[cfg(test)]
+mod tests;
 pub mod wire;
 
 pub use client::{Client, Event};
