@@ -1,0 +1,196 @@
+//! What a wallet asks of its node, and what it is told.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, NodeKind, Timestamp};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
+use meshpay_protocol::text::TextError;
+use meshpay_protocol::{
+    Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
+    PaymentId, Receipt, Refusal,
+};
+pub use meshpay_protocol::{ChannelPhase, ChannelView, LockView, LockWait};
+
+/// The most entries that one [`Request::ListHistory`] returns.
+pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
+
+/// A client's request. Each variant names its [`Response`].
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// [`Response::Info`].
+    GetInfo,
+    /// [`Response::Invoice`], with its text.
+    CreateInvoice { amount: Amount, memo: String, lifetime: Duration },
+    /// [`Response::Invoice`].
+    GetInvoice { id: InvoiceId },
+    /// [`Response::Payment`].
+    Pay(PayRequest),
+    /// [`Response::Payment`], once `wait` is met or `timeout` has passed.
+    GetPayment { id: PaymentId, wait: Wait, timeout: Duration },
+    /// [`Response::Payments`]: those that are not final.
+    ListActivePayments,
+    /// [`Response::History`]: the newest `limit` entries with a sequence below `before`, newest
+    /// first.
+    ListHistory { before: Option<u64>, limit: usize },
+    /// [`Response::Channels`].
+    ListChannels,
+    /// Agrees at the ledger to a channel with the node of the address `peer`. The peer must agree
+    /// to the mirrored amounts, which its node does by itself at its next ledger visit if
+    /// `peer_deposit` is zero. [`Response::Channel`] if the channel is open, else
+    /// [`Response::Proposed`].
+    OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount },
+    /// Starts a cooperative close, or with `force` a unilateral one. The node submits the close
+    /// when it reaches the ledger. [`Response::Channel`], at once.
+    CloseChannel { id: ChannelId, force: bool },
+    /// Visits the ledger now. [`Response::Info`].
+    VisitLedger,
+}
+
+/// A request to pay. Repeating it with the same `id` never pays twice (S8).
+#[derive(Clone, Debug)]
+pub struct PayRequest {
+    pub id: PaymentId,
+    /// An invoice or an address.
+    pub target: String,
+    /// Required for an address. For an invoice it must be absent or equal the invoice's.
+    pub amount: Option<Amount>,
+    /// The most that the payer adds for relays; by default 5% of the amount, and at least 50 cents.
+    pub max_fee: Option<Amount>,
+    /// From now to the deadline. In a repeat it only bounds the wait, and may be zero.
+    pub timeout: Duration,
+    /// For the payer's own history; an invoice's memo by default.
+    pub memo: Option<String>,
+    /// Whether the client may have sent this request before. If the node has no record of a
+    /// repeat, it asks the payee and starts no attempt.
+    pub is_repeat: bool,
+    pub wait: Wait,
+}
+
+/// The status at which a request is answered, unless its timeout comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Any.
+    None,
+    /// `committed`, `saved` or `failed`.
+    Decided,
+    /// `saved` or `failed`.
+    Final,
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug)]
+pub enum Response {
+    Info(Box<NodeInfo>),
+    Invoice(Box<InvoiceView>),
+    Payment(Box<Payment>),
+    Payments(Vec<Payment>),
+    History(Vec<HistoryEntry>),
+    Channels(Vec<ChannelView>),
+    Channel(Box<ChannelView>),
+    /// The ledger waits for the peer's agreement to the channel with this id.
+    Proposed(ChannelId),
+}
+
+/// A node's identity, funds and counters.
+#[derive(Clone, Debug)]
+pub struct NodeInfo {
+    pub key: NodeKey,
+    pub address: Address,
+    pub kind: NodeKind,
+    /// The static address, in text form.
+    pub contact: String,
+    /// The node's balances in channels that are not closed, without open locks.
+    pub balance: Amount,
+    /// The open locks that the node offered.
+    pub locked: Amount,
+    /// The largest amount that one usable channel can send.
+    pub max_sendable: Amount,
+    /// The largest amount that one usable channel can receive.
+    pub max_receivable: Amount,
+    /// The ledger account's balance at `ledger_time`.
+    pub account_balance: Amount,
+    pub ledger_time: Timestamp,
+    pub statistics: Statistics,
+}
+
+/// Gauges, and counters since the boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub link_count: usize,
+    pub channel_count: usize,
+    /// Channels that are not closed and not resumed, wait for a countersignature, or hold a lock.
+    pub busy_channel_count: usize,
+    pub open_lock_count: usize,
+    pub active_payment_count: usize,
+    /// Channels of other nodes that the router holds.
+    pub known_channel_count: usize,
+    pub mesh_state_bytes: usize,
+    pub routing_state_bytes: usize,
+    /// Channel updates and payer-payee messages that this node originated, each counted once per
+    /// transmission whatever number of radio links it crossed.
+    pub payment_message_count: u64,
+    /// The bytes of those messages, encrypted, without mesh headers.
+    pub payment_message_bytes: u64,
+    /// Messages that did not decrypt, decode or verify, or exceeded a rate limit.
+    pub rejected_message_count: u64,
+    pub commit_count: u64,
+}
+
+/// An invoice and its status.
+#[derive(Clone, Debug)]
+pub struct InvoiceView {
+    pub record: InvoiceRecord,
+    pub status: InvoiceStatus,
+    /// What the payer scans; present while the invoice is open.
+    pub text: Option<String>,
+}
+
+/// A change that subscribed clients are told of.
+#[derive(Clone, Debug)]
+pub enum WalletEvent {
+    /// A payment of this node has a new status.
+    Payment(Box<Payment>),
+    /// A payment to this node is paid. Its terms name the payer, the payment and the invoice.
+    Received(Box<Receipt>),
+}
+
+/// Why a request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApiError {
+    /// The invoice or address does not parse.
+    #[error("invalid invoice or address: {0}")]
+    InvalidTarget(#[from] TextError),
+    /// The amount is zero or above [`Amount::MAX`].
+    #[error("amount is {0}; it must be between 1 and {max}", max = Amount::MAX)]
+    InvalidAmount(Amount),
+    /// A payment to an address has no amount.
+    #[error("amount is required for a payment to an address")]
+    MissingAmount,
+    /// The amount differs from the invoice's.
+    #[error("amount is {given}, but the invoice is for {expected}")]
+    AmountMismatch { given: Amount, expected: Amount },
+    /// The memo exceeds [`MAX_MEMO_BYTES`].
+    #[error("memo has {0} bytes; the limit is {MAX_MEMO_BYTES}")]
+    MemoTooLong(usize),
+    /// A timeout or lifetime is below 1 s or above [`MAX_TIMEOUT`].
+    #[error("the timeout or lifetime is {0:?}; it must be between 1s and {MAX_TIMEOUT:?}")]
+    InvalidTimeout(Duration),
+    /// The payee or channel peer is this node.
+    #[error("the invoice or address belongs to this node")]
+    OwnAddress,
+    /// No payment has this id.
+    #[error("no payment has id {0}")]
+    UnknownPayment(PaymentId),
+    /// No invoice has this id.
+    #[error("no invoice has id {0}")]
+    UnknownInvoice(InvoiceId),
+    /// The protocol refused the request.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The ledger did not answer.
+    #[error("the ledger is unreachable: {0}")]
+    LedgerUnreachable(String),
+    /// The ledger answered and rejected the action.
+    #[error("the ledger rejected the request: {0}")]
+    LedgerRejected(String),
+}

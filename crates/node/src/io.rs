@@ -1,0 +1,54 @@
+//! The inputs and outputs of a [`Node`](crate::Node).
+
+use meshpay_base::{LinkId, LinkKind};
+use meshpay_history::NodeEvent;
+use meshpay_protocol::WriteBatch;
+use meshpay_protocol::ledger::{AccountView, Signed, Visit};
+
+use crate::api::{ApiError, Request, Response, WalletEvent};
+
+/// Matches a reply to its request. The driver chooses it, unique among the open requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Something that happened to a node.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A link started to carry frames of at most `mtu_bytes`.
+    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize },
+    /// A link ended.
+    LinkDown { link: LinkId },
+    /// A frame arrived.
+    Frame { link: LinkId, bytes: Vec<u8> },
+    /// `frame_count` frames left the queue of a link.
+    LinkDrained { link: LinkId, frame_count: usize },
+    /// The time of [`Node::get_next_deadline`](crate::Node::get_next_deadline) has come.
+    Timeout,
+    /// A client made a request. It gets exactly one [`Output::Reply`].
+    Request { id: RequestId, request: Request },
+    /// The batch of the last [`Output::Commit`] is durable. If a commit fails, the driver drops the
+    /// node and boots a new one from the disk instead.
+    Committed,
+    /// The answer to the last [`Output::Ledger`], or why there is none. The driver always gives
+    /// one, within its own timeout.
+    Ledger(Result<Box<Signed<AccountView>>, String>),
+}
+
+/// Something that the driver must do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Transmit a frame. `payment_byte_count` of its bytes are payment traffic.
+    Frame { link: LinkId, bytes: Vec<u8>, payment_byte_count: usize },
+    /// Make the batch durable, then give [`Input::Committed`]. At most one commit is in progress,
+    /// and the node keeps taking other inputs meanwhile.
+    Commit(WriteBatch),
+    /// Answer a client.
+    Reply { id: RequestId, result: Result<Response, ApiError> },
+    /// Tell subscribed clients. The change is durable.
+    Wallet(WalletEvent),
+    /// Send the visit to the ledger, then give [`Input::Ledger`]. At most one is in progress.
+    Ledger(Box<Signed<Visit>>),
+    /// Append to the run's history, before any later output is acted on. Only with
+    /// [`NodeConfig::record_history`](crate::NodeConfig::record_history).
+    History(NodeEvent),
+}

@@ -1,0 +1,61 @@
+//! The binary encoding of every stored, signed and transmitted value, and hashing over it.
+
+use meshpay_base::define_bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sha2::{Digest as _, Sha256};
+
+define_bytes! {
+    /// A SHA-256 hash.
+    Digest, 32
+}
+
+impl Digest {
+    /// The first `N` bytes.
+    pub fn truncate<const N: usize>(&self) -> [u8; N] {
+        std::array::from_fn(|index| self.0[index])
+    }
+}
+
+/// Why bytes could not be decoded.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes are truncated, have trailing data or hold an invalid field.
+    #[error("malformed encoding: {0}")]
+    Malformed(String),
+    /// The leading format version is not one that this release reads.
+    #[error("format version {found} is not supported; this release reads version {supported}")]
+    UnsupportedVersion { found: u8, supported: u8 },
+}
+
+/// Encodes `value` with postcard.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_vec(value).expect("protocol types have a known length and encode infallibly")
+}
+
+/// Decodes exactly one value from `bytes`.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+}
+
+/// Encodes `value` after one byte of format `version`.
+pub fn encode_versioned<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
+    encode(&(version, value))
+}
+
+/// The inverse of [`encode_versioned`].
+pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        Some((&found, _)) if found != version => {
+            Err(DecodeError::UnsupportedVersion { found, supported: version })
+        }
+        Some((_, body)) => decode(body),
+        None => Err(DecodeError::Malformed("the input is empty".to_owned())),
+    }
+}
+
+/// Hashes `value` in `domain`: SHA-256 over `meshpay/1/`, `domain`, a zero byte and the encoding.
+pub fn hash<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
+    let hasher = Sha256::new().chain_update("meshpay/1/").chain_update(domain).chain_update([0]);
+    Digest(hasher.chain_update(encode(value)).finalize().into())
+}

@@ -1,0 +1,28 @@
+//! The channel and payment rules of meshpay, free of I/O. Comments cite the rules of
+//! `docs/protocol.md` by their ids.
+
+mod amount;
+pub mod codec;
+mod keys;
+pub mod ledger;
+pub mod limits;
+mod lock;
+mod records;
+pub mod state;
+mod store;
+mod terms;
+pub mod text;
+mod view;
+
+pub use amount::{Amount, FeePolicy};
+pub use keys::{Identity, NodeKey, Signature};
+pub use lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
+pub use records::{
+    Activity, FailureReason, HistoryEntry, InvoiceRecord, InvoiceStatus, Order, Path, Payment,
+    PaymentStatus,
+};
+pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
+pub use terms::{
+    Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, hash_receipt,
+};
+pub use view::{ChannelPhase, ChannelView, LockView, LockWait, Refusal};

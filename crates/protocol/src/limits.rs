@@ -1,0 +1,38 @@
+//! The limits and time spans of the protocol.
+
+use std::time::Duration;
+
+const DAY_S: u64 = 24 * 60 * 60;
+
+/// Locks per direction of a channel, open or settled and not yet dropped.
+pub const MAX_LOCK_COUNT: usize = 64;
+/// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a fence and
+/// a close.
+pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2;
+/// Channel hops in one route.
+pub const MAX_HOP_COUNT: usize = 12;
+/// Bytes of a lock's sealed payload.
+pub const MAX_PAYLOAD_BYTES: usize = 192;
+/// Bytes of the opaque value that tells the transport where a node is.
+pub const MAX_LOCATOR_BYTES: usize = 32;
+/// Bytes of UTF-8 in a memo.
+pub const MAX_MEMO_BYTES: usize = 64;
+/// Channels of one node, open or closed.
+pub const MAX_CHANNEL_COUNT: usize = 4096;
+/// Payments of one payer that are not final.
+pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
+/// Attempts of one payment that run in parallel.
+pub const MAX_PARALLEL_ATTEMPT_COUNT: usize = 8;
+/// Invoices of one payee that are neither paid nor expired.
+pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
+
+/// The longest timeout of a payment and lifetime of an invoice.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(DAY_S);
+/// How far after its own clock a relay admits a deadline (L5).
+pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
+/// How long a party has to answer a unilateral close (L2).
+pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
+/// From a lock's deadline to its claim expiry (L1).
+pub const CLAIM_PERIOD: Duration = Duration::from_secs(90 * DAY_S);
+/// How long before a lock's claim expiry its channel is closed (L4).
+pub const OFF_LEDGER_MARGIN: Duration = Duration::from_secs(30 * DAY_S);

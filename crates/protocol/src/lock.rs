@@ -1,0 +1,173 @@
+//! A lock on one channel, and the reasons to release one.
+
+use meshpay_base::{Address, Timestamp, define_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::amount::{Amount, FeePolicy};
+use crate::codec::{decode, encode, hash};
+use crate::keys::{Cipher, Identity, NodeKey, Signature};
+use crate::limits::CLAIM_PERIOD;
+use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
+
+define_bytes! {
+    /// A prefix of the hash of a channel's opening. The ledger keeps it unique.
+    ChannelId, 8
+}
+
+/// Names a lock that a node received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LockReference {
+    pub channel: ChannelId,
+    pub index: u64,
+}
+
+/// One forwarding step of a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hop {
+    /// The node to forward to.
+    pub node: Address,
+    /// What the forwarding relay keeps.
+    pub fee: Amount,
+}
+
+/// Money that the offerer sets aside on a channel until the receiver resolves it (P1). Its index
+/// is its position among all locks that the offerer ever added to the channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lock {
+    pub condition: Condition,
+    pub amount: Amount,
+    pub deadline: Timestamp,
+    /// The hops after the receiver; empty when the receiver is the payee.
+    pub route: Vec<Hop>,
+    /// The offerer's incoming lock; absent when the offerer is the payer.
+    pub reference: Option<LockReference>,
+    /// The payer's key, then an [`Offer`] that only payer and payee can read.
+    pub payload: Vec<u8>,
+}
+
+/// The part of the terms that a lock does not show, with the payer's signature of all of them.
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    payment_id: PaymentId,
+    invoice_id: Option<InvoiceId>,
+    payer_locator: Vec<u8>,
+    signature: Signature,
+}
+
+impl Lock {
+    /// Builds the payer's lock for `terms`. Returns `None` if the payee's key is invalid or the
+    /// amount with the fees of `route` exceeds [`Amount::MAX`].
+    pub fn new(payer: &Identity, terms: &Terms, route: Vec<Hop>, locator: &[u8]) -> Option<Self> {
+        let terms_hash = terms.to_digest();
+        let condition = Condition { hash: terms.hash, terms_hash, payee: terms.payee };
+        let offer = Offer {
+            payment_id: terms.payment_id,
+            invoice_id: terms.invoice_id,
+            payer_locator: locator.to_vec(),
+            signature: payer.sign(&terms_hash),
+        };
+        let sealed = derive_cipher(payer, &terms.payee, &condition)?.encrypt(0, &encode(&offer));
+        Some(Self {
+            condition,
+            amount: route.iter().try_fold(terms.amount, |sum, hop| sum.checked_add(hop.fee))?,
+            deadline: terms.deadline,
+            route,
+            reference: None,
+            payload: [&payer.key().0[..], &sealed].concat(),
+        })
+    }
+
+    /// The payer's signed terms and its locator, if `reader` is the payer or the payee and the
+    /// lock agrees with the terms in hash, amount and deadline (P4).
+    pub fn open_terms(&self, reader: &Identity) -> Option<(Terms, Vec<u8>)> {
+        let (payer, sealed) = self.payload.split_first_chunk()?;
+        let (payer, payee) = (NodeKey(*payer), self.condition.payee);
+        let other = if reader.key() == payee { &payer } else { &payee };
+        let plaintext = derive_cipher(reader, other, &self.condition)?.decrypt(0, sealed)?;
+        let offer: Offer = decode(&plaintext).ok()?;
+        let terms = Terms {
+            payer,
+            payee,
+            payment_id: offer.payment_id,
+            invoice_id: offer.invoice_id,
+            hash: self.condition.hash,
+            amount: self.amount.checked_sub(self.sum_fees())?,
+            deadline: self.deadline,
+        };
+        let terms_hash = terms.to_digest();
+        (terms_hash == self.condition.terms_hash && payer.verify(&terms_hash, &offer.signature))
+            .then_some((terms, offer.payer_locator))
+    }
+
+    /// The fees of the remaining route.
+    pub fn sum_fees(&self) -> Amount {
+        self.route.iter().map(|hop| hop.fee).sum()
+    }
+
+    /// The time at which the ledger refunds the lock unless its proof was filed (L1).
+    pub fn get_claim_expiry(&self) -> Timestamp {
+        self.deadline + CLAIM_PERIOD
+    }
+}
+
+/// The secret hash is random per attempt, so each key encrypts one payload.
+fn derive_cipher(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<Cipher> {
+    own.derive_cipher(other, &hash("payload", condition))
+}
+
+/// Why a lock was released, and where. It guides the next attempt and is never evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReleaseReason {
+    pub cause: ReleaseCause,
+    /// The length of the route in the lock that the refusing node received.
+    pub remaining_hop_count: u8,
+}
+
+/// The cause in a [`ReleaseReason`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReleaseCause {
+    /// The balance on the next channel is too small.
+    NoLiquidity,
+    /// The next node is not expected to answer in time.
+    Unreachable,
+    /// There is no open channel to the next node.
+    UnknownPeer,
+    /// The next channel has no free lock slot for this sender.
+    TooManyLocks,
+    /// The fee is below this policy of the relay.
+    Fee(FeePolicy),
+    /// By the refusing node's clock, the deadline has passed or is too near.
+    Expired,
+    /// By the refusing node's clock, the deadline is too far ahead.
+    DeadlineTooFar,
+    /// The relay restarted before it forwarded the lock.
+    Restarted,
+    /// The lock does not match the payer's signed terms.
+    InvalidTerms,
+    /// The invoice is unknown, expired, from before the payee's boot or for another amount.
+    InvalidInvoice,
+    /// Another payment paid the invoice or is paying it.
+    InvoiceTaken,
+    /// The payer aborted the attempt, or the payment is already paid or closed.
+    Aborted,
+}
+
+impl ReleaseCause {
+    /// The name of the cause in histories and logs.
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::NoLiquidity => "no_liquidity",
+            Self::Unreachable => "unreachable",
+            Self::UnknownPeer => "unknown_peer",
+            Self::TooManyLocks => "too_many_locks",
+            Self::Fee(_) => "fee",
+            Self::Expired => "expired",
+            Self::DeadlineTooFar => "deadline_too_far",
+            Self::Restarted => "restarted",
+            Self::InvalidTerms => "invalid_terms",
+            Self::InvalidInvoice => "invalid_invoice",
+            Self::InvoiceTaken => "invoice_taken",
+            Self::Aborted => "aborted",
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! The state of a channel and the pure rules that advance it (C1, C2, C4, C5). Both ends and the
+//! ledger apply the same rules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshpay_base::{NodeKind, define_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::amount::Amount;
+use crate::codec::{Digest, hash};
+use crate::keys::{NodeKey, Signature};
+use crate::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES};
+use crate::lock::{ChannelId, Lock, ReleaseReason};
+use crate::terms::Proof;
+
+define_bytes! {
+    /// The random value that names one boot of a node (S1).
+    BootNonce, 8
+}
+
+/// One end of a channel. `A` has the smaller key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Side {
+    A,
+    B,
+}
+
+impl Side {
+    /// Both sides, in the order of every two-element array in this crate.
+    pub const BOTH: [Side; 2] = [Side::A, Side::B];
+
+    /// The other end.
+    pub fn opposite(self) -> Side {
+        match self {
+            Side::A => Side::B,
+            Side::B => Side::A,
+        }
+    }
+}
+
+impl<T> std::ops::Index<Side> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        &self[side as usize]
+    }
+}
+
+impl<T> std::ops::IndexMut<Side> for [T; 2] {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        &mut self[side as usize]
+    }
+}
+
+/// One party of an [`Opening`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Party {
+    pub key: NodeKey,
+    pub kind: NodeKind,
+    /// What the party moves from its ledger account into the channel.
+    pub deposit: Amount,
+}
+
+/// What both parties sign to open a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Opening {
+    pub parties: [Party; 2],
+    /// The number of earlier channels of this pair. The ledger opens a channel only after all of
+    /// them have closed.
+    pub generation: u32,
+}
+
+impl Opening {
+    /// Orders `first` and `second` by key.
+    pub fn new(first: Party, second: Party, generation: u32) -> Self {
+        let parties = if first.key < second.key { [first, second] } else { [second, first] };
+        Self { parties, generation }
+    }
+
+    /// Whether the keys are ordered and distinct, and the total is in `1..=Amount::MAX`.
+    pub fn is_valid(&self) -> bool {
+        let [a, b] = &self.parties;
+        a.key < b.key && a.deposit.checked_add(b.deposit).is_some_and(|sum| sum > Amount::ZERO)
+    }
+
+    /// What each party signs.
+    pub fn to_digest(&self) -> Digest {
+        hash("opening", self)
+    }
+
+    /// The id of the channel.
+    pub fn to_channel_id(&self) -> ChannelId {
+        ChannelId(self.to_digest().truncate())
+    }
+
+    /// The side of `key`, if it is a party.
+    pub fn find_side(&self, key: &NodeKey) -> Option<Side> {
+        Side::BOTH.into_iter().find(|side| self.parties[*side].key == *key)
+    }
+}
+
+/// One change to a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// Offers a lock with the signer's next index.
+    Add(Arc<Lock>),
+    /// Takes the amount of the peer's lock.
+    Settle { index: u64, proof: Proof },
+    /// Refunds the peer's lock.
+    Release { index: u64, reason: ReleaseReason },
+    /// Removes the signer's settled lock (C4).
+    Drop { index: u64 },
+    /// Records the signer's boot nonce, which makes the list unique to this boot (S5).
+    Fence(BootNonce),
+    /// Sets the signer's close flag (C5).
+    Close,
+}
+
+/// One end's operations for one version.
+pub type OperationList = Vec<Operation>;
+
+/// A lock in a state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LockEntry {
+    pub lock: Arc<Lock>,
+    /// Present once the lock is settled.
+    pub proof: Option<Proof>,
+}
+
+/// One end's part of a state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SideState {
+    /// Excludes the amounts of open locks.
+    pub balance: Amount,
+    pub next_lock_index: u64,
+    /// The locks that this end offered, by index.
+    pub locks: BTreeMap<u64, LockEntry>,
+    pub fence: Option<BootNonce>,
+    pub is_closing: bool,
+}
+
+impl SideState {
+    /// The locks that this end offered and the other has not resolved.
+    pub fn iter_open_locks(&self) -> impl Iterator<Item = (u64, &Arc<Lock>)> {
+        let open = self.locks.iter().filter(|(_, entry)| entry.proof.is_none());
+        open.map(|(index, entry)| (*index, &entry.lock))
+    }
+
+    /// The lock with `index`, if it is open.
+    pub fn get_open_lock(&self, index: u64) -> Option<&Arc<Lock>> {
+        self.locks.get(&index).filter(|entry| entry.proof.is_none()).map(|entry| &entry.lock)
+    }
+}
+
+/// Why a list is invalid on a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum ListError {
+    /// The list is longer than [`MAX_OPERATION_COUNT`].
+    #[error("the list has more than {MAX_OPERATION_COUNT} operations")]
+    TooManyOperations,
+    /// An add exceeds [`MAX_LOCK_COUNT`].
+    #[error("the offerer would hold more than {MAX_LOCK_COUNT} locks")]
+    TooManyLocks,
+    /// A lock has a zero amount, or a route or payload past its limit.
+    #[error("a lock has a zero amount, or its route or payload is too long")]
+    MalformedLock,
+    /// An add exceeds the offerer's balance.
+    #[error("a lock exceeds the offerer's balance")]
+    InsufficientBalance,
+    /// An add follows a close flag.
+    #[error("a lock is added to a closing channel")]
+    ChannelClosing,
+    /// A settlement or release names a lock that is not open.
+    #[error("lock {0} is not open")]
+    LockNotOpen(u64),
+    /// A drop names a lock that is not settled.
+    #[error("lock {0} is not settled")]
+    LockNotSettled(u64),
+    /// A settlement's secret or receipt does not match the lock.
+    #[error("the proof for lock {0} is invalid")]
+    InvalidProof(u64),
+    /// A balance or counter leaves its range.
+    #[error("a balance or counter overflows")]
+    Overflow,
+}
+
+/// One version of a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChannelState {
+    pub version: u64,
+    pub sides: [SideState; 2],
+}
+
+impl ChannelState {
+    /// Version 0 of the channel of `opening`.
+    pub fn new(opening: &Opening) -> Self {
+        let sides = opening
+            .parties
+            .map(|party| SideState { balance: party.deposit, ..SideState::default() });
+        Self { version: 0, sides }
+    }
+
+    /// The state hash.
+    pub fn to_digest(&self) -> Digest {
+        hash("state", self)
+    }
+
+    /// Both balances and all open locks.
+    pub fn sum_total(&self) -> Amount {
+        let locks = self.sides.iter().flat_map(SideState::iter_open_locks);
+        let balances = self.sides.iter().map(|side| side.balance);
+        locks.map(|(_, lock)| lock.amount).chain(balances).sum()
+    }
+
+    /// Whether both close flags are set and no lock is open, so the balances cannot change (C5).
+    pub fn is_final(&self) -> bool {
+        self.sides.iter().all(|side| side.is_closing && side.iter_open_locks().next().is_none())
+    }
+
+    /// Checks the list of `signer` against this state alone (C2), proofs included.
+    pub fn validate(&self, signer: Side, list: &[Operation]) -> Result<(), ListError> {
+        if list.len() > MAX_OPERATION_COUNT {
+            return Err(ListError::TooManyOperations);
+        }
+        self.clone().apply_list(self, signer, list)?;
+        for operation in list {
+            if let Operation::Settle { index, proof } = operation {
+                let lock = self.sides[signer.opposite()].get_open_lock(*index);
+                if !lock.is_some_and(|lock| lock.condition.is_met_by(proof)) {
+                    return Err(ListError::InvalidProof(*index));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The next version, from the list of `side` and the list of the opposite side. Lists that
+    /// each pass [`validate`](Self::validate) always merge. Proofs are not verified again.
+    pub fn advance(
+        &self,
+        side: Side,
+        list: &[Operation],
+        opposite_list: &[Operation],
+    ) -> Result<Self, ListError> {
+        let mut next = self.clone();
+        next.version = self.version.checked_add(1).ok_or(ListError::Overflow)?;
+        next.apply_list(self, side, list)?;
+        next.apply_list(self, side.opposite(), opposite_list)?;
+        Ok(next)
+    }
+
+    /// Applies `list` to `self`, judging it by `base` so that the other list has no influence.
+    fn apply_list(
+        &mut self,
+        base: &Self,
+        signer: Side,
+        list: &[Operation],
+    ) -> Result<(), ListError> {
+        let offerer = signer.opposite();
+        let mut spendable = base.sides[signer].balance;
+        let mut lock_count = base.sides[signer].locks.len();
+        for operation in list {
+            match operation {
+                Operation::Add(lock) => {
+                    base.check_add(lock, lock_count)?;
+                    spendable =
+                        spendable.checked_sub(lock.amount).ok_or(ListError::InsufficientBalance)?;
+                    lock_count += 1;
+                    self.add_lock(signer, lock)?;
+                }
+                Operation::Settle { index, proof } => {
+                    let lock = self.take_open_lock(base, offerer, *index)?;
+                    self.credit(signer, lock.amount)?;
+                    let entry = LockEntry { lock, proof: Some(proof.clone()) };
+                    self.sides[offerer].locks.insert(*index, entry);
+                }
+                Operation::Release { index, .. } => {
+                    let lock = self.take_open_lock(base, offerer, *index)?;
+                    self.credit(offerer, lock.amount)?;
+                }
+                Operation::Drop { index } => {
+                    let settled =
+                        base.sides[signer].locks.get(index).and_then(|e| e.proof.as_ref());
+                    settled
+                        .and_then(|_| self.sides[signer].locks.remove(index))
+                        .ok_or(ListError::LockNotSettled(*index))?;
+                    lock_count -= 1;
+                }
+                Operation::Fence(nonce) => self.sides[signer].fence = Some(*nonce),
+                Operation::Close => self.sides[signer].is_closing = true,
+            }
+        }
+        Ok(())
+    }
+
+    fn check_add(&self, lock: &Lock, lock_count: usize) -> Result<(), ListError> {
+        if self.sides.iter().any(|side| side.is_closing) {
+            Err(ListError::ChannelClosing)
+        } else if lock_count >= MAX_LOCK_COUNT {
+            Err(ListError::TooManyLocks)
+        } else if lock.amount == Amount::ZERO
+            || lock.route.len() >= MAX_HOP_COUNT
+            || lock.payload.len() > MAX_PAYLOAD_BYTES
+        {
+            Err(ListError::MalformedLock)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn add_lock(&mut self, offerer: Side, lock: &Arc<Lock>) -> Result<(), ListError> {
+        let side = &mut self.sides[offerer];
+        side.balance = side.balance.checked_sub(lock.amount).ok_or(ListError::Overflow)?;
+        side.locks.insert(side.next_lock_index, LockEntry { lock: lock.clone(), proof: None });
+        side.next_lock_index = side.next_lock_index.checked_add(1).ok_or(ListError::Overflow)?;
+        Ok(())
+    }
+
+    fn take_open_lock(
+        &mut self,
+        base: &Self,
+        offerer: Side,
+        index: u64,
+    ) -> Result<Arc<Lock>, ListError> {
+        let lock = base.sides[offerer]
+            .get_open_lock(index)
+            .and(self.sides[offerer].get_open_lock(index))
+            .cloned()
+            .ok_or(ListError::LockNotOpen(index))?;
+        self.sides[offerer].locks.remove(&index);
+        Ok(lock)
+    }
+
+    fn credit(&mut self, side: Side, amount: Amount) -> Result<(), ListError> {
+        let balance = &mut self.sides[side].balance;
+        *balance = balance.checked_add(amount).ok_or(ListError::Overflow)?;
+        Ok(())
+    }
+}
+
+/// What `signer` signs: that it holds the state with `state_hash`, and its `list` for the next
+/// version if it has one. The state hash covers the version.
+pub fn hash_signed_state(
+    opening_hash: &Digest,
+    signer: Side,
+    state_hash: &Digest,
+    list: Option<&OperationList>,
+) -> Digest {
+    hash("signed-state", &(opening_hash, signer, state_hash, list))
+}
+
+/// A state, and perhaps a list for the next version, that one end signed. The newest one that an
+/// end holds from its peer is its evidence in a resume and at the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SignedState {
+    pub state: ChannelState,
+    pub list: Option<OperationList>,
+    /// Absent only for version 0 without a list, which the opening stands for.
+    pub signature: Option<Signature>,
+}
+
+impl SignedState {
+    /// The evidence that both ends hold when the channel opens.
+    pub fn new(opening: &Opening) -> Self {
+        Self { state: ChannelState::new(opening), list: None, signature: None }
+    }
+
+    /// Whether `signer` of the channel of `opening` signed this. It does not validate the list.
+    #[must_use]
+    pub fn verify(&self, opening: &Opening, signer: Side) -> bool {
+        let Some(signature) = &self.signature else { return *self == Self::new(opening) };
+        let state_hash = self.state.to_digest();
+        let digest =
+            hash_signed_state(&opening.to_digest(), signer, &state_hash, self.list.as_ref());
+        opening.parties[signer].key.verify(&digest, signature)
+    }
+
+    /// Orders evidence by age: a list is newer than its base state and older than its result.
+    pub fn get_rank(&self) -> (u64, bool) {
+        (self.state.version, self.list.is_some())
+    }
+}

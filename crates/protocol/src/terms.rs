@@ -1,0 +1,105 @@
+//! The terms of a payment attempt, and the secret and receipt that prove it was paid.
+
+use meshpay_base::{Timestamp, define_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::amount::Amount;
+use crate::codec::{Digest, hash};
+use crate::keys::{Identity, NodeKey, Signature};
+
+define_bytes! {
+    /// Names a payment, together with the payer's key. The client chooses it (S8).
+    PaymentId, 16
+}
+define_bytes! {
+    /// Names an invoice, together with the payee's key.
+    InvoiceId, 8
+}
+define_bytes! {
+    /// The random value of one attempt. The payer reveals it to commit that attempt (P2, P5).
+    Secret, 20
+}
+define_bytes! {
+    /// The hash of a [`Secret`]. It names an attempt between payer and payee.
+    SecretHash, 20
+}
+
+impl Secret {
+    /// The hash that locks carry.
+    pub fn to_hash(&self) -> SecretHash {
+        SecretHash(hash("secret", self).truncate())
+    }
+}
+
+/// What the payer offers the payee in one attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Terms {
+    pub payer: NodeKey,
+    pub payee: NodeKey,
+    pub payment_id: PaymentId,
+    /// Absent in a payment to a static address.
+    pub invoice_id: Option<InvoiceId>,
+    pub hash: SecretHash,
+    /// What the payee receives.
+    pub amount: Amount,
+    pub deadline: Timestamp,
+}
+
+impl Terms {
+    /// The terms hash. The payer signs it, and every lock of the attempt carries it.
+    pub fn to_digest(&self) -> Digest {
+        hash("terms", self)
+    }
+}
+
+/// What the payee signs to make a receipt. It needs only fields that every lock carries (P7).
+pub fn hash_receipt(secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
+    hash("receipt", &(secret_hash, terms_hash))
+}
+
+/// The payee's signed statement that it was paid under `terms`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    pub terms: Terms,
+    pub signature: Signature,
+}
+
+impl Receipt {
+    /// Signs `terms` as their payee.
+    pub fn sign(payee: &Identity, terms: Terms) -> Self {
+        let signature = payee.sign(&hash_receipt(&terms.hash, &terms.to_digest()));
+        Self { terms, signature }
+    }
+
+    /// Whether the payee named in the terms signed them.
+    #[must_use]
+    pub fn verify(&self) -> bool {
+        let digest = hash_receipt(&self.terms.hash, &self.terms.to_digest());
+        self.terms.payee.verify(&digest, &self.signature)
+    }
+}
+
+/// What settles a lock, off the ledger or on it (P7).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proof {
+    pub secret: Secret,
+    /// The signature of the [`Receipt`].
+    pub receipt: Signature,
+}
+
+/// The fields of a lock that a [`Proof`] must match. They are equal on every hop of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Condition {
+    pub hash: SecretHash,
+    pub terms_hash: Digest,
+    pub payee: NodeKey,
+}
+
+impl Condition {
+    /// Whether `proof` holds the secret and the payee's receipt.
+    #[must_use]
+    pub fn is_met_by(&self, proof: &Proof) -> bool {
+        proof.secret.to_hash() == self.hash
+            && self.payee.verify(&hash_receipt(&self.hash, &self.terms_hash), &proof.receipt)
+    }
+}

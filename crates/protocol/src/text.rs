@@ -1,0 +1,187 @@
+//! The text forms that people scan, paste and keep: addresses, invoices and receipts. Each is
+//! Bech32m over a format version and the encoded value.
+
+use bech32::primitives::decode::CheckedHrpstring;
+use bech32::{Bech32m, Hrp};
+use meshpay_base::{NodeKind, Timestamp};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::amount::Amount;
+use crate::codec::{DecodeError, decode_versioned, encode, encode_versioned};
+use crate::keys::NodeKey;
+use crate::limits::{MAX_LOCATOR_BYTES, MAX_MEMO_BYTES};
+use crate::terms::{InvoiceId, Receipt};
+
+/// The longest text form, in characters.
+pub const MAX_TEXT_LENGTH: usize = 400;
+
+const TEXT_VERSION: u8 = 1;
+const ADDRESS_PREFIX: &str = "mpa";
+const INVOICE_PREFIX: &str = "mpi";
+const RECEIPT_PREFIX: &str = "mpr";
+/// What remains of [`MAX_TEXT_LENGTH`] after the prefix, the separator and the checksum.
+const MAX_DATA_BYTES: usize = (MAX_TEXT_LENGTH - 10) * 5 / 8;
+
+/// Why a text form was rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TextError {
+    /// The text exceeds [`MAX_TEXT_LENGTH`].
+    #[error("the text has {0} bytes; the limit is {MAX_TEXT_LENGTH}")]
+    TooLong(usize),
+    /// The text is of another kind.
+    #[error("expected {0}")]
+    WrongPrefix(&'static str),
+    /// A character is invalid, missing or changed.
+    #[error("the text is incomplete or mistyped: {0}")]
+    Checksum(String),
+    /// The checksum matches but the content does not decode.
+    #[error(transparent)]
+    Content(#[from] DecodeError),
+    /// A field is outside its range.
+    #[error("the {0} is invalid")]
+    InvalidField(&'static str),
+}
+
+/// A static address: what a payer needs to reach a payee.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contact {
+    pub key: NodeKey,
+    pub kind: NodeKind,
+    /// Where the node was, for the transport. Opaque here; may be empty.
+    pub locator: Vec<u8>,
+    /// The channels that lead to the node, for the router. Opaque here; may be empty.
+    pub hints: Vec<u8>,
+}
+
+/// A payee's request for one payment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invoice {
+    pub payee: Contact,
+    pub id: InvoiceId,
+    pub amount: Amount,
+    /// By the payee's clock.
+    pub expires_at: Timestamp,
+    pub memo: String,
+}
+
+/// What a payment is addressed to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    Invoice(Invoice),
+    Address(Contact),
+}
+
+/// How many bytes of hints fit into the text form of `value`, whose hints are still empty.
+pub fn get_hint_capacity<T: Serialize>(value: &T) -> usize {
+    // One byte for the format version and one for a longer length prefix.
+    MAX_DATA_BYTES.saturating_sub(encode(value).len() + 2)
+}
+
+fn format_text<T: Serialize>(
+    formatter: &mut std::fmt::Formatter<'_>,
+    prefix: &str,
+    value: &T,
+) -> std::fmt::Result {
+    let data = encode_versioned(TEXT_VERSION, value);
+    bech32::encode_to_fmt::<Bech32m, _>(formatter, Hrp::parse_unchecked(prefix), &data)
+        .map_err(|_| std::fmt::Error)
+}
+
+fn has_prefix(text: &str, prefix: &str) -> bool {
+    text.trim().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
+}
+
+fn parse_text<T: DeserializeOwned>(
+    text: &str,
+    prefix: &str,
+    expected: &'static str,
+) -> Result<T, TextError> {
+    let text = text.trim();
+    if text.len() > MAX_TEXT_LENGTH {
+        return Err(TextError::TooLong(text.len()));
+    }
+    if !has_prefix(text, prefix) {
+        return Err(TextError::WrongPrefix(expected));
+    }
+    let checked = CheckedHrpstring::new::<Bech32m>(text)
+        .map_err(|error| TextError::Checksum(error.to_string()))?;
+    if checked.hrp() != Hrp::parse_unchecked(prefix) {
+        return Err(TextError::WrongPrefix(expected));
+    }
+    Ok(decode_versioned(TEXT_VERSION, &checked.byte_iter().collect::<Vec<u8>>())?)
+}
+
+fn require(is_valid: bool, field: &'static str) -> Result<(), TextError> {
+    if is_valid { Ok(()) } else { Err(TextError::InvalidField(field)) }
+}
+
+impl Contact {
+    fn validate(&self) -> Result<(), TextError> {
+        require(self.key.is_valid(), "public key")?;
+        require(self.locator.len() <= MAX_LOCATOR_BYTES, "locator")
+    }
+}
+
+impl std::fmt::Display for Contact {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        format_text(formatter, ADDRESS_PREFIX, self)
+    }
+}
+
+impl std::str::FromStr for Contact {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        let contact: Self = parse_text(text, ADDRESS_PREFIX, "an address, which starts with mpa1")?;
+        contact.validate()?;
+        Ok(contact)
+    }
+}
+
+impl std::fmt::Display for Invoice {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        format_text(formatter, INVOICE_PREFIX, self)
+    }
+}
+
+impl std::str::FromStr for Invoice {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        let invoice: Self = parse_text(text, INVOICE_PREFIX, "an invoice, which starts with mpi1")?;
+        invoice.payee.validate()?;
+        require((Amount(1)..=Amount::MAX).contains(&invoice.amount), "amount")?;
+        require(invoice.memo.len() <= MAX_MEMO_BYTES, "memo")?;
+        Ok(invoice)
+    }
+}
+
+impl std::str::FromStr for Target {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        if has_prefix(text, INVOICE_PREFIX) {
+            text.parse().map(Self::Invoice)
+        } else if has_prefix(text, ADDRESS_PREFIX) {
+            text.parse().map(Self::Address)
+        } else {
+            Err(TextError::WrongPrefix("an invoice (mpi1...) or an address (mpa1...)"))
+        }
+    }
+}
+
+impl std::fmt::Display for Receipt {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        format_text(formatter, RECEIPT_PREFIX, self)
+    }
+}
+
+impl std::str::FromStr for Receipt {
+    type Err = TextError;
+
+    /// Parses the receipt; [`Receipt::verify`] checks its signature.
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        parse_text(text, RECEIPT_PREFIX, "a receipt, which starts with mpr1")
+    }
+}

@@ -1,0 +1,86 @@
+//! Read-only descriptions of channels, and the errors that a client's request can meet.
+
+use meshpay_base::{Address, NodeKind, Timestamp};
+
+use crate::amount::Amount;
+use crate::keys::NodeKey;
+use crate::lock::ChannelId;
+use crate::terms::{PaymentId, SecretHash};
+
+/// A channel as one end sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChannelView {
+    pub id: ChannelId,
+    pub peer: NodeKey,
+    pub peer_kind: NodeKind,
+    pub phase: ChannelPhase,
+    pub version: u64,
+    /// Excludes open locks.
+    pub own_balance: Amount,
+    /// Excludes open locks.
+    pub peer_balance: Amount,
+    /// Whether this end waits for the peer's countersignature.
+    pub is_pending: bool,
+    /// The open locks, and those in this end's pending list.
+    pub locks: Vec<LockView>,
+}
+
+/// The stage of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChannelPhase {
+    /// The peer has not answered since the boot, so the balances may be old.
+    Resuming,
+    /// Usable.
+    Open,
+    /// A close is requested; the channel takes no new lock.
+    Closing,
+    /// A unilateral close is in its dispute window.
+    Disputed { ends_at: Timestamp },
+    /// The ledger has paid these amounts so far.
+    Closed { own_payout: Amount, peer_payout: Amount },
+}
+
+/// An open lock.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockView {
+    /// Whether this end offered the lock.
+    pub is_outgoing: bool,
+    pub index: u64,
+    pub hash: SecretHash,
+    pub amount: Amount,
+    pub deadline: Timestamp,
+    pub wait: LockWait,
+}
+
+/// What an open lock waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockWait {
+    /// An exchange with the channel peer.
+    Peer,
+    /// The resolution of the forwarded lock by this node.
+    NextHop(Address),
+    /// The payer's secret or abort.
+    Payer,
+    /// The ledger: a filed proof, a release or the claim expiry.
+    Ledger,
+}
+
+/// Why the protocol refused a client's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The id names a payment with other parameters.
+    #[error("payment id {0} was already used for another payee, invoice or amount")]
+    PaymentIdConflict(PaymentId),
+    /// A limit of [`crate::limits`] is reached.
+    #[error("the limit of {limit} {subject} is reached")]
+    LimitReached { subject: &'static str, limit: usize },
+    /// No channel has this id.
+    #[error("no channel has id {0}")]
+    UnknownChannel(ChannelId),
+    /// The node already has a channel to a peer with this address.
+    #[error("channel {0} with this peer is not closed yet")]
+    ChannelExists(ChannelId),
+    /// The deposits are both zero or exceed [`Amount::MAX`] together.
+    #[error("the deposits must total between 1 and {}", Amount::MAX)]
+    InvalidDeposits,
+}
