@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::iter::Peekable;
 
 use meshpay_base::{LinkId, LinkKind};
+use meshpay_history::Traffic;
 use meshpay_scenario::{Contact, LinkSettings, NodeId, Scenario};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -20,8 +21,8 @@ use rustc_hash::FxHashMap;
 
 use self::link::LinkTable;
 use self::topology::{Change, NodeState, Pair, PairState};
+pub use self::traffic::FrameCounts;
 use self::traffic::TrafficCounters;
-pub use self::traffic::{NodeTraffic, TRAFFIC_WINDOW_US, TrafficSummary, WindowTraffic};
 use self::transmit::Transfer;
 pub use self::transmit::{Impairments, SendError};
 use crate::time_queue::TimeQueue;
@@ -76,6 +77,7 @@ pub struct LinkModel<'a> {
     transfers: TimeQueue<i64, Transfer>,
     events: VecDeque<LinkEvent>,
     traffic: TrafficCounters,
+    frame_counts: FrameCounts,
 }
 
 impl<'a> LinkModel<'a> {
@@ -95,6 +97,7 @@ impl<'a> LinkModel<'a> {
             transfers: TimeQueue::default(),
             events: VecDeque::new(),
             traffic: TrafficCounters::new(scenario),
+            frame_counts: FrameCounts::default(),
         };
         if settings.pre_storm_us > 0 {
             for channel in &scenario.channels {
@@ -157,8 +160,14 @@ impl<'a> LinkModel<'a> {
         }
     }
 
-    /// Returns the radio traffic of `0..duration_us`, as far as `now_us`.
-    pub fn summarize_traffic(&self, now_us: i64) -> TrafficSummary {
+    /// Returns the frames of the whole run so far.
+    pub fn get_frame_counts(&self) -> FrameCounts {
+        self.frame_counts
+    }
+
+    /// Returns the radio traffic of `0..duration_us`, as far as `now_us`. Only nodes know their
+    /// `originated_payment_bytes`, which is 0 here.
+    pub fn summarize_traffic(&self, now_us: i64) -> Traffic {
         let mut counters = self.traffic.clone();
         for link in self.links.iter().filter(|link| link.is_measured()) {
             counters.close_link(link.usage, now_us);

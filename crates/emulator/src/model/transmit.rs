@@ -62,10 +62,11 @@ impl LinkModel<'_> {
         let (pair, is_full) = (link.pair, link.queues[end][0] > now_us);
         let mtu_bytes = self.get_mtu_bytes(pair.kind);
         if is_full || bytes.len() > mtu_bytes as usize {
-            self.traffic.count_dropped_frame();
+            self.frame_counts.dropped += 1;
             let too_large = SendError::TooLarge { byte_count: bytes.len(), mtu_bytes };
             return Err(if is_full { SendError::QueueFull } else { too_large });
         }
+        self.frame_counts.sent += 1;
         let serialized_us = match pair.kind {
             LinkKind::Radio => {
                 self.reserve_airtime(now_us, id, end, bytes.len(), payment_byte_count)
@@ -117,7 +118,7 @@ impl LinkModel<'_> {
 
     fn propagate_frame(&mut self, transfer: Transfer) {
         if self.draw_bool(self.settings.loss_rate) {
-            self.traffic.count_lost_frame();
+            self.frame_counts.lost += 1;
             return;
         }
         let mut arrival_us = transfer.serialized_us + self.settings.latency_us.cast_signed();
@@ -155,7 +156,7 @@ impl LinkModel<'_> {
                 LinkEventKind::Frame(bytes)
             }
             (_, Some(_)) => {
-                self.traffic.count_lost_frame();
+                self.frame_counts.lost += 1;
                 return None;
             }
         };

@@ -1,0 +1,133 @@
+//! The interface between the engine and what it simulates.
+
+use meshpay_base::{Instant, LinkId, Now, Timestamp};
+use meshpay_emulator::model::LinkEventKind;
+use meshpay_scenario::{Fault, FaultKind, NodeId, SECOND_US};
+
+use super::host::{Outputs, SentFrame};
+
+/// The wall clock reading at the start of the storm, in seconds since the Unix epoch.
+const STORM_START_S: i64 = 1_800_000_000;
+
+/// One machine: its process, which power losses end, and its disk, which outlives them.
+///
+/// A device must be deterministic, and must share no mutable state with another device.
+pub trait Device: Send + 'static {
+    /// What the driver, or the device itself, can schedule.
+    type Command: Send + 'static;
+    /// What the device tells the driver.
+    type Report: Send + 'static;
+
+    /// Processes `input`. Only `PowerOn` and `PowerLoss` reach a device that has no power.
+    fn handle_input(
+        &mut self,
+        context: &mut Context<'_, Self::Command, Self::Report>,
+        input: Input<Self::Command>,
+    );
+
+    /// Returns when `Input::Timeout` is next due, on the clock of [`Context::get_now`]. The engine
+    /// asks after every input.
+    fn get_next_deadline(&self) -> Option<Instant>;
+}
+
+/// What happens to a device.
+#[derive(Debug)]
+pub enum Input<C> {
+    /// The process starts, with no links.
+    PowerOn,
+    /// A `reboot`, `stale_disk` or `empty_disk` fault starts. The device may already be off.
+    PowerLoss(Fault),
+    /// A link came up, ended, delivered a frame or drained one.
+    Link(LinkId, LinkEventKind),
+    /// The deadline of [`Device::get_next_deadline`] has come.
+    Timeout,
+    /// A scheduled command.
+    Command(C),
+}
+
+/// Something that the driver learns of.
+#[derive(Debug, PartialEq)]
+pub struct Event<R> {
+    /// The true time.
+    pub time_us: i64,
+    /// Where it happened.
+    pub node: NodeId,
+    /// What happened.
+    pub kind: EventKind<R>,
+}
+
+/// The content of an [`Event`].
+#[derive(Debug, PartialEq)]
+pub enum EventKind<R> {
+    /// A fault started. Its duration is cut off at the end of the storm.
+    Fault(Fault),
+    /// The node got its power back. This precedes the reports of the new boot.
+    Restart,
+    /// The device called [`Context::send_report`].
+    Report(R),
+}
+
+/// A device's view of the world while it handles one input.
+pub struct Context<'a, C, R> {
+    pub(super) node: NodeId,
+    pub(super) time_us: i64,
+    pub(super) boot_us: i64,
+    pub(super) skew_us: i64,
+    pub(super) outputs: &'a mut Outputs<R>,
+    pub(super) commands: &'a mut Vec<(i64, C)>,
+    pub(super) faults: &'a mut Vec<Fault>,
+}
+
+impl<C, R> Context<'_, C, R> {
+    /// Returns the id of this device's node.
+    pub fn get_node(&self) -> NodeId {
+        self.node
+    }
+
+    /// Returns the true time, which the simulated software must not see.
+    pub fn get_time_us(&self) -> i64 {
+        self.time_us
+    }
+
+    /// Returns the device's clocks. The monotonic clock restarts from 0 at each boot, and the wall
+    /// clock includes the skew.
+    pub fn get_now(&self) -> Now {
+        Now {
+            monotonic: Instant((self.time_us - self.boot_us).unsigned_abs()),
+            wall: get_wall_time(self.time_us.saturating_add(self.skew_us)),
+        }
+    }
+
+    /// Queues a frame of which `payment_byte_count` bytes are payment traffic. The link drops it
+    /// if its queue is full or the frame exceeds the MTU.
+    pub fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize) {
+        let payment_byte_count = u32::try_from(payment_byte_count).unwrap_or(u32::MAX);
+        let (time_us, node) = (self.time_us, self.node);
+        self.outputs.frames.push(SentFrame { time_us, node, link, bytes, payment_byte_count });
+    }
+
+    /// Passes `report` to the driver.
+    pub fn send_report(&mut self, report: R) {
+        let kind = EventKind::Report(report);
+        self.outputs.events.push(Event { time_us: self.time_us, node: self.node, kind });
+    }
+
+    /// Delivers `command` to this device after `delay_us`, as for the end of an fsync. A power loss
+    /// cancels it, and a pause delays it.
+    pub fn schedule_command(&mut self, delay_us: u64, command: C) {
+        self.commands.push((self.time_us.saturating_add_unsigned(delay_us), command));
+    }
+
+    /// Starts a fault as soon as the device returns. Outside the storm it has no effect.
+    pub fn inject_fault(&mut self, kind: FaultKind, duration_us: u64) {
+        if let Ok(time_us) = u64::try_from(self.time_us) {
+            self.faults.push(Fault { time_us, node: self.node, kind, duration_us });
+        }
+    }
+}
+
+/// Returns what a correct wall clock reads at `time_us`. Readings before 1970 become 0.
+pub fn get_wall_time(time_us: i64) -> Timestamp {
+    let seconds = STORM_START_S + time_us.div_euclid(SECOND_US.cast_signed());
+    Timestamp(seconds.max(0).unsigned_abs())
+}
