@@ -1,5 +1,7 @@
 //! The `meshpay` command.
 
+mod emulator;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -13,10 +15,14 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    Emulator(emulator::Args),
+}
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Emulator(args) => emulator::run(args),
+    }
 }
 
 fn main() -> ExitCode {

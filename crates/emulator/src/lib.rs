@@ -2,4 +2,5 @@
 //! the emulator process applies to sockets.
 
 pub mod model;
+pub mod process;
 pub mod time_queue;

@@ -1,0 +1,116 @@
+//! A thread that batches the datagrams of many nodes on one machine.
+//!
+//! It holds no session state: it concatenates what the nodes send, and splits what the emulator
+//! sends by node index. It routes the emulator's probes to its own node-facing socket, so that they
+//! wait in the same queues as frames.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use meshpay_emulator_client::{MAX_DATAGRAM_BYTES, wire};
+use rustc_hash::FxHashMap;
+
+use super::peers::{PROBE_NODE, Probe};
+use super::socket::{Batch, bind_socket, wait_for_datagram};
+
+/// A gateway that has not heard the emulator for this long announces itself.
+const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(100);
+/// Each node datagram costs one system call, and each batch from the emulator up to hundreds.
+const MAX_NODE_DATAGRAMS_PER_TURN: usize = 256;
+
+/// A running gateway. Dropping it ends the thread.
+pub struct Gateway {
+    address: SocketAddr,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Gateway {
+    /// Starts a gateway on the loopback interface for the emulator at `emulator_address`.
+    pub fn start(emulator_address: SocketAddr) -> io::Result<Self> {
+        let node_socket = bind_socket((Ipv4Addr::LOCALHOST, 0).into())?;
+        let emulator_socket = bind_socket(match emulator_address {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        })?;
+        emulator_socket.connect(emulator_address)?;
+        let address = node_socket.local_addr()?;
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let forwarder = Forwarder {
+            node_socket,
+            emulator_socket,
+            routes: FxHashMap::from_iter([(PROBE_NODE, address)]),
+            buffer: vec![0; MAX_DATAGRAM_BYTES],
+            batch: Batch::default(),
+            is_stopped: is_stopped.clone(),
+        };
+        std::thread::Builder::new().name("gateway".into()).spawn(|| forwarder.run_loop())?;
+        Ok(Self { address, is_stopped })
+    }
+
+    /// Returns the address that nodes use in place of the emulator's.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The gateway's thread. It ignores socket errors, since the sessions retransmit.
+struct Forwarder {
+    node_socket: UdpSocket,
+    emulator_socket: UdpSocket,
+    routes: FxHashMap<u32, SocketAddr>,
+    buffer: Vec<u8>,
+    batch: Batch,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Forwarder {
+    fn run_loop(mut self) -> io::Result<()> {
+        let mut announce_at = Instant::now();
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            if self.forward_to_nodes() {
+                announce_at = Instant::now() + ANNOUNCE_INTERVAL;
+            } else if announce_at <= Instant::now() {
+                announce_at = Instant::now() + ANNOUNCE_INTERVAL;
+                let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
+                let _ = self.emulator_socket.send(&announcement);
+            }
+            self.forward_to_emulator();
+            wait_for_datagram([&self.node_socket, &self.emulator_socket], ANNOUNCE_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Splits one batch from the emulator, and returns whether there was one.
+    fn forward_to_nodes(&mut self) -> bool {
+        let Ok(length) = self.emulator_socket.recv(&mut self.buffer) else { return false };
+        for envelope in wire::split_envelopes(&self.buffer[..length]).flatten() {
+            if let Some(address) = self.routes.get(&envelope.node) {
+                let _ = self.node_socket.send_to(envelope.bytes, address);
+            }
+        }
+        true
+    }
+
+    fn forward_to_emulator(&mut self) {
+        let send = |datagram: &[u8]| drop(self.emulator_socket.send(datagram));
+        for _ in 0..MAX_NODE_DATAGRAMS_PER_TURN {
+            let Ok((length, source)) = self.node_socket.recv_from(&mut self.buffer) else { break };
+            for envelope in wire::split_envelopes(&self.buffer[..length]).flatten() {
+                if (envelope.node as usize) < meshpay_scenario::MAX_NODE_COUNT {
+                    self.routes.insert(envelope.node, source);
+                }
+                self.batch.append_envelopes(envelope.bytes, send);
+            }
+        }
+        self.batch.flush_datagram(send);
+    }
+}

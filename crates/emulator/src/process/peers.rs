@@ -1,0 +1,123 @@
+//! The gateways that the emulator has heard from, and the lag that their probes measure.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use meshpay_base::Instant;
+use meshpay_emulator_client::wire;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::socket::Batch;
+
+/// The node index in the envelope of a [`Probe`].
+pub(super) const PROBE_NODE: u32 = u32::MAX;
+/// How often each gateway is probed.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A gateway that is silent for this long is cut off.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_GATEWAY_COUNT: usize = 4096;
+
+/// Travels from the emulator through a gateway and back.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Probe {
+    /// The emulator's clock. Absent when a gateway announces itself.
+    pub sent_us: Option<u64>,
+}
+
+struct GatewayState {
+    batch: Batch,
+    last_heard: Instant,
+    is_cut_off: bool,
+    /// The lateness of each frame that was sent since the last probe returned.
+    lateness_us: Vec<u64>,
+}
+
+/// Sends envelopes, in batches where the destination is a gateway.
+pub(super) struct Peers {
+    gateways: FxHashMap<SocketAddr, GatewayState>,
+    pub lag_us: Histogram<u64>,
+}
+
+impl Peers {
+    pub fn new() -> Self {
+        let lag_us = Histogram::new_with_max(3_600_000_000, 3).expect("the bounds are valid");
+        Self { gateways: FxHashMap::default(), lag_us }
+    }
+
+    /// Handles a probe from `source`, and returns whether it ends an outage.
+    pub fn handle_probe(&mut self, now: Instant, source: SocketAddr, probe: Probe) -> bool {
+        if self.gateways.len() >= MAX_GATEWAY_COUNT && !self.gateways.contains_key(&source) {
+            return false;
+        }
+        let gateway = self.gateways.entry(source).or_insert_with(|| GatewayState {
+            batch: Batch::default(),
+            last_heard: now,
+            is_cut_off: false,
+            lateness_us: Vec::new(),
+        });
+        gateway.last_heard = now;
+        if let Some(sent_us) = probe.sent_us {
+            for lateness_us in gateway.lateness_us.drain(..) {
+                self.lag_us.saturating_record(lateness_us + now.0.saturating_sub(sent_us));
+            }
+        }
+        std::mem::take(&mut gateway.is_cut_off)
+    }
+
+    /// Returns whether `address` is a gateway that has stopped answering.
+    pub fn is_cut_off(&self, address: SocketAddr) -> bool {
+        self.gateways.get(&address).is_some_and(|gateway| gateway.is_cut_off)
+    }
+
+    /// Returns the gateways that have just timed out, each with when it was last heard.
+    pub fn detect_outages(&mut self, now: Instant) -> Vec<(SocketAddr, Instant)> {
+        let mut outages = Vec::new();
+        for (address, gateway) in &mut self.gateways {
+            if !gateway.is_cut_off && now - gateway.last_heard > OUTAGE_TIMEOUT {
+                gateway.is_cut_off = true;
+                gateway.lateness_us.clear();
+                outages.push((*address, gateway.last_heard));
+            }
+        }
+        outages
+    }
+
+    /// Notes that a frame for `destination` left `lateness_us` after the model delivered it.
+    pub fn record_lateness(&mut self, destination: SocketAddr, lateness_us: u64) {
+        match self.gateways.get_mut(&destination) {
+            Some(gateway) => gateway.lateness_us.push(lateness_us),
+            None => self.lag_us.saturating_record(lateness_us),
+        }
+    }
+
+    pub fn send_envelope(
+        &mut self,
+        destination: SocketAddr,
+        envelope: &[u8],
+        send: &impl Fn(SocketAddr, &[u8]),
+    ) {
+        match self.gateways.get_mut(&destination) {
+            Some(gateway) => gateway.batch.append_envelopes(envelope, |all| send(destination, all)),
+            None => send(destination, envelope),
+        }
+    }
+
+    /// Sends every batch, with a probe at its end if `is_probe_due`.
+    pub fn flush_batches(
+        &mut self,
+        now: Instant,
+        is_probe_due: bool,
+        send: &impl Fn(SocketAddr, &[u8]),
+    ) {
+        for (address, gateway) in &mut self.gateways {
+            let send = |datagram: &[u8]| send(*address, datagram);
+            if is_probe_due {
+                let probe = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: Some(now.0) });
+                gateway.batch.append_envelopes(&probe, send);
+            }
+            gateway.batch.flush_datagram(send);
+        }
+    }
+}

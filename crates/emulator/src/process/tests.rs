@@ -1,0 +1,176 @@
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId};
+use meshpay_emulator_client::{Client, Event, wire};
+use meshpay_scenario::{
+    Contact, Contacts, Fault, FaultKind, Node, NodeKind, SECOND_US, Scenario, Settings,
+};
+
+use super::hub::Hub;
+use super::peers::{PROBE_NODE, Probe};
+
+/// Two nodes that are in range for the whole minute, on a lossless radio.
+fn build_scenario() -> Scenario {
+    let mut settings = Settings::new("pair", 60 * SECOND_US);
+    settings.link.loss_rate = 0.0;
+    let mut scenario = Scenario::new(settings, vec![Node::new(NodeKind::Phone); 2]);
+    let contact = Contact { start_us: 0, end_us: 60 * SECOND_US, node_a: 0, node_b: 1 };
+    scenario.contacts = Contacts::Stored(vec![contact]);
+    scenario
+}
+
+/// A hub and two clients on a virtual clock. Each client has its own gateway.
+struct Network<'a> {
+    hub: Hub<'a>,
+    now: Instant,
+    clients: [Client; 2],
+    events: [Vec<Event>; 2],
+    is_paused: [bool; 2],
+    is_partitioned: [bool; 2],
+}
+
+fn get_address(index: usize) -> SocketAddr {
+    ([127, 0, 0, 1], index as u16).into()
+}
+
+impl<'a> Network<'a> {
+    /// Returns the network at time 1 s, and the link between the nodes.
+    fn connect(scenario: &'a Scenario) -> (Self, LinkId) {
+        let now = Instant(0);
+        let mut hub = Hub::new(scenario, 1);
+        hub.start_clock(now, -100_000);
+        for index in 0..2 {
+            let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
+            hub.handle_datagram(now, get_address(index), &announcement);
+        }
+        let clients = [0, 1].map(|node| Client::new(node, 10, now));
+        let (is_paused, is_partitioned) = Default::default();
+        let mut network =
+            Self { hub, now, clients, events: Default::default(), is_paused, is_partitioned };
+        network.advance_ms(1100);
+        let [Event::LinkUp { link, .. }] = network.take_events(0)[..] else { panic!("no link") };
+        assert_eq!(network.take_events(1).len(), 1);
+        (network, link)
+    }
+
+    fn advance_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now = self.now + Duration::from_millis(1);
+            self.hub.handle_timeout(self.now);
+            let datagrams = RefCell::new(Vec::new());
+            self.hub.flush_datagrams(self.now, |to, bytes| {
+                datagrams.borrow_mut().push((usize::from(to.port()), bytes.to_vec()));
+            });
+            for (index, datagram) in datagrams.into_inner() {
+                self.deliver_datagram(index, &datagram);
+            }
+            (0..2).for_each(|index| self.poll_client(index));
+        }
+    }
+
+    fn deliver_datagram(&mut self, index: usize, datagram: &[u8]) {
+        for envelope in wire::split_envelopes(datagram).map(Result::unwrap) {
+            if self.is_partitioned[index] {
+                return;
+            } else if envelope.node == PROBE_NODE {
+                self.hub.handle_datagram(self.now, get_address(index), envelope.bytes);
+            } else if !self.is_paused[index] {
+                self.clients[index].handle_datagram(self.now, envelope.bytes).unwrap();
+            }
+        }
+    }
+
+    fn poll_client(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        client.handle_timeout(self.now);
+        self.events[index].extend(std::iter::from_fn(|| client.poll_event()));
+        while let Some(datagram) = client.poll_datagram(self.now) {
+            if !self.is_paused[index] && !self.is_partitioned[index] {
+                self.hub.handle_datagram(self.now, get_address(index), &datagram);
+            }
+        }
+    }
+
+    fn take_events(&mut self, index: usize) -> Vec<Event> {
+        std::mem::take(&mut self.events[index])
+    }
+}
+
+#[test]
+fn frame_is_delivered_once_and_returns_its_credit() {
+    let scenario = build_scenario();
+    let (mut network, link) = Network::connect(&scenario);
+    network.clients[0].send_frame(link, vec![7; 100], 0);
+    network.advance_ms(1000);
+    assert_eq!(network.take_events(0), [Event::Drained { link, frame_count: 1 }]);
+    assert_eq!(network.take_events(1), [Event::Frame { link, bytes: vec![7; 100] }]);
+    let performance = network.hub.into_summary(network.now).performance;
+    assert_eq!((performance.frame_count, performance.retransmission_count), (1, 0));
+    assert!((1..=1000).contains(&performance.lag_max_us), "the clock advances in steps of 1 ms");
+}
+
+#[test]
+fn paused_node_keeps_its_link_and_64_kib_of_frames() {
+    let scenario = build_scenario();
+    let (mut network, link) = Network::connect(&scenario);
+    network.is_paused[1] = true;
+    for index in 0..200 {
+        network.clients[0].send_frame(link, vec![index; 512], 0);
+        network.advance_ms(20);
+    }
+    network.is_paused[1] = false;
+    network.advance_ms(3000);
+    let expected: Vec<_> =
+        (0..128).map(|index| Event::Frame { link, bytes: vec![index; 512] }).collect();
+    assert_eq!(network.take_events(1), expected);
+    assert_eq!(network.take_events(0), vec![Event::Drained { link, frame_count: 1 }; 200]);
+}
+
+#[test]
+fn new_session_ends_the_link_and_sets_up_another() {
+    let scenario = build_scenario();
+    let (mut network, _) = Network::connect(&scenario);
+    network.clients[1] = Client::new(1, 20, network.now);
+    network.advance_ms(1100);
+    assert!(matches!(network.take_events(0)[..], [Event::LinkDown { .. }, Event::LinkUp { .. }]));
+    assert!(matches!(network.take_events(1)[..], [Event::LinkUp { .. }]));
+
+    let delayed_hello = Client::new(1, 10, network.now).poll_datagram(network.now).unwrap();
+    network.hub.handle_datagram(network.now, get_address(1), &delayed_hello);
+    network.advance_ms(3000);
+    assert_eq!(network.events, [[], []]);
+}
+
+#[test]
+fn node_has_no_links_while_a_fault_holds_it_down() {
+    let mut scenario = build_scenario();
+    let (time_us, duration_us) = (2 * SECOND_US, 10 * SECOND_US);
+    scenario.faults.push(Fault { time_us, node: 1, kind: FaultKind::Reboot, duration_us });
+    let (mut network, link) = Network::connect(&scenario);
+    network.advance_ms(2000);
+    network.clients[1] = Client::new(1, 20, network.now);
+    network.advance_ms(9000);
+    assert_eq!(network.take_events(0), [Event::LinkDown { link }]);
+    network.advance_ms(3000);
+    assert!(matches!(network.take_events(0)[..], [Event::LinkUp { .. }]));
+}
+
+#[test]
+fn partition_ends_links_at_both_ends_and_is_reported() {
+    let scenario = build_scenario();
+    let (mut network, _) = Network::connect(&scenario);
+    network.is_partitioned[1] = true;
+    network.advance_ms(10_000);
+    network.is_partitioned[1] = false;
+    network.advance_ms(5000);
+    for index in 0..2 {
+        let events = network.take_events(index);
+        assert!(matches!(events[..], [Event::LinkDown { .. }, Event::LinkUp { .. }]), "{events:?}");
+    }
+    let outages = network.hub.into_summary(network.now).outages;
+    let [outage] = &outages[..] else { panic!("expected one outage: {outages:?}") };
+    assert_eq!(outage.nodes, [1]);
+    assert_eq!((outage.end_us.unwrap() - outage.start_us) / 100_000, 100);
+}
