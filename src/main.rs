@@ -1,6 +1,7 @@
 //! The `meshpay` command.
 
 mod emulator;
+mod scenario;
 
 use std::process::ExitCode;
 
@@ -17,11 +18,14 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Emulator(emulator::Args),
+    /// Generate, import and measure scenarios
+    Scenario(scenario::Args),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Emulator(args) => emulator::run(args),
+        Command::Scenario(args) => scenario::run(args),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use rayon::slice::ParallelSliceMut;
 
-use crate::NodeId;
+use crate::{GeneratorOptions, NodeId};
 
 /// Two nodes are in radio range during `start_us..end_us`. A contact that starts at 0 needs no
 /// set-up. Contacts order by start time.
@@ -24,6 +24,8 @@ pub struct Contact {
 pub enum Contacts {
     /// The output of [`merge_contacts`].
     Stored(Vec<Contact>),
+    /// The contacts of a generated town, computed anew for each pass over them.
+    Generated(GeneratorOptions),
 }
 
 /// Joins the contacts of each unordered pair that overlap or touch, removes empty ones, and sorts

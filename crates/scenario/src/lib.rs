@@ -3,23 +3,34 @@
 //! Times are integer microseconds from the start of the storm, and amounts are integer cents.
 //! `docs/scenarios.md` describes the files.
 
+mod bound;
 mod contacts;
+mod economy;
 mod error;
 mod faults;
+mod generator;
+mod graph;
 mod load;
 mod model;
 mod settings;
+mod statistics;
 mod table;
 mod time;
 mod write;
 
+pub use bound::{
+    BOUND_LIMITS_US, Bound, BoundSummary, Optimum, PaymentBound, Shares, compute_bound,
+    compute_exact_bound, compute_roofline,
+};
 pub use contacts::{Contact, Contacts, merge_contacts};
 pub use error::Error;
 pub use faults::{Fault, FaultKind, FaultTimeline, SkewChange};
+pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};
 pub use meshpay_base::NodeKind;
 pub use model::{
     Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, Payment, Position, Scenario,
     Waypoint,
 };
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};
+pub use statistics::{ContactStatistics, PaymentStatistics};
 pub use time::{Interval, MAX_TIME_US, SECOND_US, convert_seconds, format_seconds};

@@ -3,6 +3,10 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
+
+use crate::generator::GENERATOR_VERSION;
+use crate::settings::GeneratorSection;
 use crate::table::{Cell, Row, read_table, read_text};
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
@@ -36,7 +40,10 @@ impl Scenario {
                 Some(path) => loader.load_faults(&path)?,
                 None => Vec::new(),
             },
-            contacts: loader.load_contacts(&require_table(directory, "contacts")?)?,
+            contacts: match find_table(directory, "contacts")? {
+                Some(path) => loader.load_contacts(&path)?,
+                None => load_generator(directory, nodes.len())?,
+            },
             settings,
             nodes,
         })
@@ -59,13 +66,40 @@ fn find_table(directory: &Path, name: &str) -> Result<Option<PathBuf>, Error> {
 }
 
 fn require_table(directory: &Path, name: &str) -> Result<PathBuf, Error> {
-    find_table(directory, name)?
-        .ok_or_else(|| Error::from_file(directory, format!("has no {name}.csv or {name}.csv.gz")))
+    find_table(directory, name)?.ok_or_else(|| describe_missing_table(directory, name))
+}
+
+fn describe_missing_table(directory: &Path, name: &str) -> Error {
+    Error::from_file(directory, format!("has no {name}.csv or {name}.csv.gz"))
+}
+
+fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    toml::from_str(&read_text(path)?).map_err(|error| Error::from_file(path, error.to_string()))
+}
+
+/// Reads the `[generator]` table of a scenario that has no contacts file.
+fn load_generator(directory: &Path, node_count: usize) -> Result<Contacts, Error> {
+    let path = &directory.join(SETTINGS_FILE_NAME);
+    if !load_toml::<toml::Table>(path)?.contains_key("generator") {
+        return Err(describe_missing_table(directory, "contacts"));
+    }
+    let table = load_toml::<GeneratorSection>(path)?.generator;
+    let (version, generated_count) = (table.version, table.options.get_node_count());
+    let message = match table.options.validate() {
+        _ if version != GENERATOR_VERSION => {
+            format!("version is {version}; expected {GENERATOR_VERSION}")
+        }
+        Err(error) => error.to_string(),
+        Ok(()) if generated_count != node_count => {
+            format!("node_count is {generated_count}, but nodes.csv has {node_count} nodes")
+        }
+        Ok(()) => return Ok(Contacts::Generated(table.options)),
+    };
+    Err(Error::from_file(path, format!("in [generator], {message}")))
 }
 
 fn load_settings(path: &Path) -> Result<Settings, Error> {
-    let settings: Settings = toml::from_str(&read_text(path)?)
-        .map_err(|error| Error::from_file(path, error.to_string()))?;
+    let settings: Settings = load_toml(path)?;
     settings.validate().map_err(|message| Error::from_file(path, message))?;
     Ok(settings)
 }

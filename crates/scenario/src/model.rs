@@ -3,6 +3,7 @@
 use meshpay_base::NodeKind;
 use serde::{Deserialize, Serialize};
 
+use crate::generator::stream_contacts;
 use crate::{Contact, Contacts, Fault, FaultTimeline, Settings};
 
 /// A node's index in [`Scenario::nodes`].
@@ -49,6 +50,9 @@ impl Scenario {
     pub fn iter_contacts(&self) -> Box<dyn Iterator<Item = Contact> + Send + '_> {
         match &self.contacts {
             Contacts::Stored(contacts) => Box::new(contacts.iter().copied()),
+            Contacts::Generated(options) => {
+                Box::new(stream_contacts(options, self.settings.duration_us))
+            }
         }
     }
 
@@ -96,6 +100,14 @@ pub struct Position {
     pub x_m: f64,
     /// Metres north.
     pub y_m: f64,
+}
+
+impl Position {
+    /// Returns the straight-line distance to `other`.
+    pub fn get_distance_m(self, other: Position) -> f64 {
+        let (east_m, north_m) = (self.x_m - other.x_m, self.y_m - other.y_m);
+        (east_m * east_m + north_m * north_m).sqrt()
+    }
 }
 
 /// A node's position at one time. It moves in a straight line to its next waypoint.

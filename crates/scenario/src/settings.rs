@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::GeneratorOptions;
 use crate::time::{SECOND_US, serde_milliseconds, serde_seconds};
 
 /// The format version that this crate reads and writes.
@@ -87,6 +88,19 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+/// The `[generator]` table of `scenario.toml`, which stands in for a missing `contacts.csv`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GeneratorSection {
+    pub generator: GeneratorTable,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GeneratorTable {
+    pub version: u32,
+    #[serde(flatten)]
+    pub options: GeneratorOptions,
 }
 
 /// The radio model.

@@ -7,12 +7,14 @@ use std::path::Path;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
+use crate::generator::GENERATOR_VERSION;
 use crate::load::{
     CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES, PAYMENT_COLUMNS,
     SETTINGS_FILE_NAME, WAYPOINT_COLUMNS, get_table_paths,
 };
+use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
-    Channel, Contact, Error, Fault, FaultKind, Method, Node, Payment, Position, Scenario,
+    Channel, Contact, Contacts, Error, Fault, FaultKind, Method, Node, Payment, Position, Scenario,
     format_seconds,
 };
 
@@ -35,16 +37,31 @@ impl Scenario {
         write_table(directory, "nodes", node_columns, nodes.map(format_node))?;
         let channels = self.channels.iter().map(format_channel);
         write_table(directory, "channels", CHANNEL_COLUMNS, channels)?;
-        let contacts = self.iter_contacts().map(format_contact);
-        write_table(directory, "contacts", CONTACT_COLUMNS, contacts)?;
+        if let Contacts::Stored(contacts) = &self.contacts {
+            write_table(
+                directory,
+                "contacts",
+                CONTACT_COLUMNS,
+                contacts.iter().map(format_contact),
+            )?;
+        } else {
+            remove_table(directory, "contacts")?;
+        }
         let payments = self.payments.iter().map(format_payment);
         write_table(directory, "payments", PAYMENT_COLUMNS, payments)?;
         write_table(directory, "faults", FAULT_COLUMNS, self.faults.iter().map(format_fault))?;
         write_table(directory, "waypoints", WAYPOINT_COLUMNS, waypoints)?;
         let path = directory.join(SETTINGS_FILE_NAME);
-        let text = toml::to_string(&self.settings)
-            .map_err(|error| Error::from_file(&path, error.to_string()))?;
+        let text =
+            self.format_settings().map_err(|error| Error::from_file(&path, error.to_string()))?;
         fs::write(&path, text).map_err(|cause| Error::from_io(&path, cause))
+    }
+
+    fn format_settings(&self) -> Result<String, toml::ser::Error> {
+        let text = toml::to_string(&self.settings)?;
+        let Contacts::Generated(options) = &self.contacts else { return Ok(text) };
+        let generator = GeneratorTable { version: GENERATOR_VERSION, options: options.clone() };
+        Ok(format!("{text}\n{}", toml::to_string(&GeneratorSection { generator })?))
     }
 }
 
@@ -114,7 +131,7 @@ fn format_channel(channel: &Channel) -> [String; 4] {
         .map(|value| value.to_string())
 }
 
-fn format_contact(contact: Contact) -> [String; 4] {
+fn format_contact(contact: &Contact) -> [String; 4] {
     [
         format_seconds(contact.start_us),
         format_seconds(contact.end_us),

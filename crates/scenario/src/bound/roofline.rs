@@ -1,0 +1,76 @@
+//! The least time to the receipt that the protocol's own messages and commits allow.
+
+use super::solver::{Flow, Role};
+use super::{build_bound_flow, windows};
+use crate::{LinkSettings, SECOND_US, Scenario};
+
+/// The payload of a signed lock, of a signed settlement, and of every other message.
+const LOCK_BYTES: u64 = 400;
+const SETTLEMENT_BYTES: u64 = 220;
+const SHORT_MESSAGE_BYTES: u64 = 130;
+
+/// The fastest possible run of one payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Optimum {
+    /// From the payment's start to its last message.
+    pub duration_us: u64,
+    /// The channel hops of the best path.
+    pub hop_count: u8,
+    /// The radio links that all messages cross together.
+    pub link_count: u32,
+}
+
+/// Returns the roofline of each payment of `indices`, or `None` if it misses its deadline: the
+/// time to the receipt on the best channel path, with idle, lossless links.
+///
+/// The messages are lock (per channel hop), accept, secret, settlement, countersignature (P10) and
+/// receipt. Each takes latency and serialization time per radio link, and each is preceded by one
+/// commit. One more commit stores the receipt. A payment costs tens of milliseconds of CPU in a
+/// town of 6,300 nodes, so pass a sample.
+pub fn compute_roofline(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Optimum>> {
+    let link = &scenario.settings.link;
+    let short_flight_us = compute_flight_us(link, SHORT_MESSAGE_BYTES);
+    let flow = Flow {
+        lock_flight_us: compute_flight_us(link, LOCK_BYTES),
+        replies: vec![
+            (Role::Payer, short_flight_us),
+            (Role::Payee, short_flight_us),
+            (Role::LastSender, compute_flight_us(link, SETTLEMENT_BYTES)),
+            (Role::Payee, short_flight_us),
+            (Role::Payer, short_flight_us),
+        ],
+        commit_us: scenario.settings.disk.fsync_us,
+    };
+    compute_optima(scenario, indices, &flow)
+}
+
+/// Returns the exact earliest finish of the bound's messages for each payment of `indices`. It
+/// costs as much as [`compute_roofline`].
+pub fn compute_exact_bound(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Optimum>> {
+    compute_optima(scenario, indices, &build_bound_flow(scenario))
+}
+
+fn compute_optima(scenario: &Scenario, indices: &[usize], flow: &Flow) -> Vec<Option<Optimum>> {
+    let schedules =
+        windows::solve_payments(scenario, indices.to_vec(), flow, |solver, payment, limit_us| {
+            solver.find_best_schedule(limit_us, |finish_us| {
+                (finish_us > payment.time_us).then(|| finish_us - 1)
+            })
+        });
+    let optima = indices.iter().map(|&index| {
+        schedules[index].map(|schedule| Optimum {
+            duration_us: schedule.finish_us - scenario.payments[index].time_us,
+            hop_count: schedule.hop_count,
+            link_count: schedule.link_count,
+        })
+    });
+    optima.collect()
+}
+
+/// Returns the time that a message of `byte_count` takes over one idle link.
+fn compute_flight_us(link: &LinkSettings, byte_count: u64) -> u64 {
+    let frame_count = byte_count.div_ceil(link.mtu_bytes.into());
+    let bit_count = 8 * (byte_count + frame_count * u64::from(link.frame_overhead_bytes));
+    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
+    link.latency_us + bit_count.saturating_mul(SECOND_US).div_ceil(rate_bps).min(crate::MAX_TIME_US)
+}

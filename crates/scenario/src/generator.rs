@@ -1,0 +1,120 @@
+//! Generates a town: its streets, residents, channels, contacts, payments and faults.
+//!
+//! The output is a function of the options alone. Nothing here depends on the router.
+
+mod channels;
+mod fading;
+mod faults;
+mod grid;
+mod habits;
+mod layout;
+mod links;
+mod movement;
+mod options;
+mod payments;
+mod radio;
+
+use clap::ValueEnum;
+
+use self::habits::Habits;
+use self::layout::Layout;
+use self::movement::Movement;
+pub(crate) use self::options::GENERATOR_VERSION;
+pub use self::options::{FaultClass, GeneratorOptions, Preset};
+use self::radio::ContactStream;
+use crate::graph::ChannelGraph;
+use crate::{
+    Channel, Contact, Contacts, Error, LinkSettings, Node, NodeKind, SECOND_US, Scenario, Settings,
+    merge_contacts,
+};
+
+/// What contacts and payments are derived from.
+struct Town {
+    layout: Layout,
+    channels: Vec<Channel>,
+    graph: ChannelGraph,
+    habits: Vec<Habits>,
+    movement: Movement,
+}
+
+impl Town {
+    fn generate(options: &GeneratorOptions) -> Self {
+        let layout = Layout::generate(options);
+        let channels = channels::generate_channels(options, &layout);
+        let graph = ChannelGraph::new(layout.get_node_count(), &channels);
+        let habits = habits::generate_habits(options, &layout, &graph);
+        let movement = Movement::generate(options, &layout, &habits);
+        Self { layout, channels, graph, habits, movement }
+    }
+}
+
+/// Generates the scenario that `options` describe.
+pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Error> {
+    options.validate()?;
+    let settings = build_settings(options);
+    let town = Town::generate(options);
+    let payments = payments::generate_payments(options, &town);
+    let faults = faults::generate_faults(options, &town.layout, &payments, settings.duration_us);
+    let Town { layout, channels, movement, .. } = town;
+    let mut nodes = build_nodes(&layout);
+    let contacts = if options.preset == Preset::TenDays {
+        Contacts::Generated(options.clone())
+    } else {
+        for (node, waypoints) in nodes[layout.kiosks.len()..].iter_mut().zip(&movement.waypoints) {
+            node.waypoints.clone_from(waypoints);
+        }
+        let stream = ContactStream::new(options, &layout, movement, settings.duration_us);
+        Contacts::Stored(merge_contacts(stream.collect()))
+    };
+    Ok(Scenario { settings, nodes, channels, contacts, payments, faults })
+}
+
+/// Iterates over the contacts of validated `options` until `end_us`, in order of start.
+pub(crate) fn stream_contacts(
+    options: &GeneratorOptions,
+    end_us: u64,
+) -> impl Iterator<Item = Contact> + Send + use<> {
+    let Town { layout, movement, .. } = Town::generate(options);
+    ContactStream::new(options, &layout, movement, end_us.min(get_duration_us(options)))
+}
+
+fn get_duration_us(options: &GeneratorOptions) -> u64 {
+    (options.get_schedule_duration_s() * SECOND_US as f64) as u64
+}
+
+fn build_settings(options: &GeneratorOptions) -> Settings {
+    let name = options.preset.to_possible_value().map(|value| value.get_name().to_owned());
+    let mut settings = Settings::new(name.unwrap_or_default(), get_duration_us(options));
+    settings.seed = options.seed;
+    settings.max_hop_count = habits::MAX_HOP_COUNT;
+    if let Some(pre_storm_s) = options.pre_storm_s {
+        settings.pre_storm_us = (pre_storm_s * SECOND_US as f64) as u64;
+    }
+    if options.preset == Preset::HarshRadio {
+        settings.link = LinkSettings {
+            setup_us: 5 * SECOND_US,
+            loss_detect_us: 5 * SECOND_US,
+            mtu_bytes: 182,
+            loss_rate: 0.05,
+            device_rate_bps: Some(500_000),
+            ..LinkSettings::default()
+        };
+    }
+    settings
+}
+
+fn build_nodes(layout: &Layout) -> Vec<Node> {
+    let kiosks = layout.kiosks.iter().enumerate().map(|(id, position)| {
+        let role =
+            if id < layout.vendor_count { ["Water point", "Market"][id % 2] } else { "Kiosk" };
+        (NodeKind::Kiosk, role, *position)
+    });
+    let phones =
+        layout.residents.iter().map(|resident| (NodeKind::Phone, "Resident", resident.home));
+    let nodes = kiosks.chain(phones).enumerate().map(|(id, (kind, role, position))| Node {
+        name: format!("{role} {id}"),
+        position: Some(position),
+        ..Node::new(kind)
+    });
+    nodes.collect()
+}

@@ -1,0 +1,102 @@
+//! Flat batteries, random faults, and the reboot of the busiest kiosks.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+
+use super::layout::Layout;
+use super::options::{FaultClass, GeneratorOptions, HOUR_S, Stream};
+use super::payments::draw_time_us;
+use crate::{Fault, FaultKind, NodeId, Payment, SECOND_US};
+
+/// The share of phones and small kiosks that are flat at any time. Large vendors have generators.
+const FLAT_SHARE: f64 = 0.02;
+const FLAT_DURATION_US: Range<u64> = 1200 * SECOND_US..14_400 * SECOND_US;
+const REBOOT_DURATION_US: Range<u64> = 10 * SECOND_US..60 * SECOND_US;
+const PAUSE_DURATION_US: Range<u64> = SECOND_US..30 * SECOND_US;
+const DISK_AGE_US: Range<u64> = SECOND_US..600 * SECOND_US;
+const SKEW_DURATION_US: Range<u64> = 60 * SECOND_US..600 * SECOND_US;
+const MAX_SKEW_S: i64 = 6 * 3600;
+const BUSIEST_REBOOT_DURATION_US: u64 = 30 * SECOND_US;
+
+/// Returns the faults in time order.
+pub(super) fn generate_faults(
+    options: &GeneratorOptions,
+    layout: &Layout,
+    payments: &[Payment],
+    duration_us: u64,
+) -> Vec<Fault> {
+    let node_count = layout.get_node_count() as NodeId;
+    let rng = &mut options.create_rng(Stream::Batteries);
+    let mut faults = Vec::new();
+    for ids in [layout.vendor_count as NodeId..layout.get_phone_ids().start, layout.get_phone_ids()]
+    {
+        faults.extend(draw_flat_batteries(ids, duration_us, rng));
+    }
+    let rng = &mut options.create_rng(Stream::Faults);
+    let hour_count = duration_us as f64 / SECOND_US as f64 / HOUR_S;
+    for _ in 0..(options.fault_rate * f64::from(node_count) * hour_count).round() as usize {
+        let Some(class) = options.fault_kinds.choose(rng) else { break };
+        let (time_us, node) = (draw_time_us(0..duration_us, rng), rng.random_range(0..node_count));
+        let (kind, durations_us) = draw_kind(*class, rng);
+        faults.push(Fault { time_us, node, kind, duration_us: draw_time_us(durations_us, rng) });
+    }
+    let busiest_kiosks = rank_kiosks(layout.kiosks.len(), payments);
+    faults.extend(busiest_kiosks.into_iter().take(options.busiest_reboot_count).map(|node| {
+        Fault {
+            time_us: (options.get_half_time_s() * SECOND_US as f64) as u64,
+            node,
+            kind: FaultKind::Reboot,
+            duration_us: BUSIEST_REBOOT_DURATION_US,
+        }
+    }));
+    faults.sort_by_key(|fault| fault.time_us);
+    faults
+}
+
+/// Draws long reboots of the nodes `ids`, including those that began before time 0.
+fn draw_flat_batteries(ids: Range<NodeId>, duration_us: u64, rng: &mut impl Rng) -> Vec<Fault> {
+    let lead_us = FLAT_DURATION_US.end;
+    let mean_duration_us = FLAT_DURATION_US.start.midpoint(FLAT_DURATION_US.end);
+    let span_us = lead_us + duration_us;
+    let count = FLAT_SHARE * ids.len() as f64 * span_us as f64 / mean_duration_us as f64;
+    let faults = (0..count.round() as usize).filter_map(|_| {
+        let (start_us, node) = (draw_time_us(0..span_us, rng), rng.random_range(ids.clone()));
+        let end_us = (start_us + draw_time_us(FLAT_DURATION_US, rng)).saturating_sub(lead_us);
+        let time_us = start_us.saturating_sub(lead_us);
+        let kind = FaultKind::Reboot;
+        (end_us > 0).then_some(Fault { time_us, node, kind, duration_us: end_us - time_us })
+    });
+    faults.collect()
+}
+
+/// Returns a fault of `class` and the range of its duration.
+fn draw_kind(class: FaultClass, rng: &mut impl Rng) -> (FaultKind, Range<u64>) {
+    match class {
+        FaultClass::Reboot => (FaultKind::Reboot, REBOOT_DURATION_US),
+        FaultClass::Pause => (FaultKind::Pause, PAUSE_DURATION_US),
+        FaultClass::StaleDisk => {
+            (FaultKind::StaleDisk { age_us: draw_time_us(DISK_AGE_US, rng) }, REBOOT_DURATION_US)
+        }
+        FaultClass::EmptyDisk => (FaultKind::EmptyDisk, REBOOT_DURATION_US),
+        FaultClass::ClockSkew => {
+            let offset_us = rng.random_range(-MAX_SKEW_S..=MAX_SKEW_S) * SECOND_US as i64;
+            (FaultKind::ClockSkew { offset_us }, SKEW_DURATION_US)
+        }
+    }
+}
+
+/// Returns the kiosks in descending order of the payments that they send or receive.
+fn rank_kiosks(kiosk_count: usize, payments: &[Payment]) -> Vec<NodeId> {
+    let mut payment_counts = vec![0usize; kiosk_count];
+    for node in payments.iter().flat_map(|payment| [payment.payer, payment.payee]) {
+        if let Some(count) = payment_counts.get_mut(node as usize) {
+            *count += 1;
+        }
+    }
+    let mut kiosks: Vec<_> = (0..kiosk_count as NodeId).collect();
+    kiosks.sort_by_key(|kiosk| Reverse(payment_counts[*kiosk as usize]));
+    kiosks
+}

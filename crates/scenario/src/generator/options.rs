@@ -1,0 +1,197 @@
+//! The presets and the options that modify them.
+
+use clap::{Args, ValueEnum};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, MAX_NODE_COUNT};
+
+/// Changes whenever the same options give different contacts.
+pub(crate) const GENERATOR_VERSION: u32 = 1;
+
+pub(super) const HOUR_S: f64 = 3600.0;
+pub(super) const DAY_S: f64 = 24.0 * HOUR_S;
+
+/// The node count of Port Halder. Other sizes keep its densities and rates.
+const REFERENCE_NODE_COUNT: usize = 6300;
+const REFERENCE_PAYMENTS_PER_HOUR: f64 = 20_000.0;
+
+const MIN_NODE_COUNT: usize = 20;
+const MAX_DURATION_S: f64 = 100.0 * DAY_S;
+/// Limits the memory of the itineraries; `ten-days` at full size has 1.5 million node-hours.
+const MAX_NODE_HOUR_COUNT: f64 = 5e6;
+const MAX_EVENT_COUNT: f64 = 5e7;
+
+/// A family of generated scenarios.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Preset {
+    /// 300 nodes for 20 minutes
+    Village,
+    /// 6,300 nodes for one peak hour
+    PortHalder,
+    /// Separate districts, between which only walkers carry messages
+    Islands,
+    /// Port Halder with a burst of 5,000 payments between strangers at half time
+    AidTruck,
+    /// Port Halder with slow set-up, small frames and 5% loss
+    HarshRadio,
+    /// Port Halder over ten days and nights; contacts are generated while the scenario runs
+    TenDays,
+}
+
+/// A fault kind without its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum FaultClass {
+    /// Power loss for 10 to 60 s
+    Reboot,
+    /// A freeze for 1 to 30 s
+    Pause,
+    /// A reboot with a disk that is 1 s to 10 min old
+    StaleDisk,
+    /// A reboot with an empty disk
+    EmptyDisk,
+    /// A wall clock offset of up to 6 hours, for 1 to 10 min
+    ClockSkew,
+}
+
+/// The input of [`generate_scenario`](crate::generate_scenario). `None` selects the preset's value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Args)]
+pub struct GeneratorOptions {
+    /// The kind of town
+    pub preset: Preset,
+    /// Seeds the town, and becomes the scenario's seed
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Phones and kiosks together; area and payment rate scale with it
+    #[arg(long, alias = "nodes")]
+    pub node_count: Option<usize>,
+    /// How long payments are offered; contacts continue for another 60 s (islands: 1 hour)
+    #[arg(long)]
+    pub duration_s: Option<f64>,
+    /// Offered payments per hour in the whole town (ten-days: in the peak hour)
+    #[arg(long, alias = "rate")]
+    pub payments_per_hour: Option<f64>,
+    /// How long channel peers can exchange messages before the storm [default: 60]
+    #[arg(long)]
+    pub pre_storm_s: Option<f64>,
+    /// Multiplies every channel balance
+    #[arg(long, default_value_t = 1.0)]
+    pub funding_scale: f64,
+    /// Faults per node and hour, besides flat batteries
+    #[arg(long, default_value_t = DEFAULT_FAULT_RATE)]
+    pub fault_rate: f64,
+    /// The kinds that these faults are drawn from, separated by commas
+    #[arg(long, value_delimiter = ',', default_value = "reboot")]
+    pub fault_kinds: Vec<FaultClass>,
+    /// Reboots this many of the kiosks with the most payments, for 30 s at half time
+    #[arg(long, default_value_t = 0)]
+    pub busiest_reboot_count: usize,
+}
+
+const DEFAULT_FAULT_RATE: f64 = 0.01;
+
+/// Each part of the generator has its own random stream, so that an option changes only its part.
+#[derive(Clone, Copy)]
+pub(super) enum Stream {
+    Layout,
+    Channels,
+    Habits,
+    Movement,
+    Radio,
+    Payments,
+    Burst,
+    Batteries,
+    Faults,
+}
+
+impl GeneratorOptions {
+    /// Returns the unmodified `preset`.
+    pub fn new(preset: Preset, seed: u64) -> Self {
+        Self {
+            preset,
+            seed,
+            node_count: None,
+            duration_s: None,
+            payments_per_hour: None,
+            pre_storm_s: None,
+            funding_scale: 1.0,
+            fault_rate: DEFAULT_FAULT_RATE,
+            fault_kinds: vec![FaultClass::Reboot],
+            busiest_reboot_count: 0,
+        }
+    }
+
+    /// Returns the number of phones and kiosks.
+    pub fn get_node_count(&self) -> usize {
+        let is_village = self.preset == Preset::Village;
+        self.node_count.unwrap_or(if is_village { 300 } else { REFERENCE_NODE_COUNT })
+    }
+
+    /// Returns how long payments are offered.
+    pub fn get_payment_duration_s(&self) -> f64 {
+        self.duration_s.unwrap_or(match self.preset {
+            Preset::Village => 1200.0,
+            Preset::PortHalder | Preset::AidTruck | Preset::HarshRadio => HOUR_S,
+            Preset::Islands => 3.0 * HOUR_S,
+            Preset::TenDays => 10.0 * DAY_S,
+        })
+    }
+
+    /// Returns when the burst of `aid-truck` starts and the busiest kiosks reboot.
+    pub fn get_half_time_s(&self) -> f64 {
+        self.get_payment_duration_s() / 2.0
+    }
+
+    /// Returns the length of the contact schedule, which lets the last payments finish.
+    pub(super) fn get_schedule_duration_s(&self) -> f64 {
+        self.get_payment_duration_s() + if self.preset == Preset::Islands { HOUR_S } else { 60.0 }
+    }
+
+    /// Returns the town's size relative to Port Halder.
+    pub(super) fn get_size_ratio(&self) -> f64 {
+        self.get_node_count() as f64 / REFERENCE_NODE_COUNT as f64
+    }
+
+    pub(super) fn get_payments_per_hour(&self) -> f64 {
+        self.payments_per_hour.unwrap_or(REFERENCE_PAYMENTS_PER_HOUR * self.get_size_ratio())
+    }
+
+    pub(super) fn create_rng(&self, stream: Stream) -> ChaCha8Rng {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+        rng.set_stream(stream as u64);
+        rng
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let node_count = self.get_node_count() as f64;
+        let hour_count = self.get_payment_duration_s() / HOUR_S;
+        check_seed(self.seed)?;
+        check_range("node_count", node_count, MIN_NODE_COUNT as f64, MAX_NODE_COUNT as f64)?;
+        let max_duration_s = MAX_DURATION_S.min(MAX_NODE_HOUR_COUNT / node_count * HOUR_S);
+        check_range("duration_s", self.get_payment_duration_s(), 1.0, max_duration_s)?;
+        let max_rate = MAX_EVENT_COUNT / hour_count.max(1.0);
+        check_range("payments_per_hour", self.get_payments_per_hour(), 0.0, max_rate)?;
+        check_range("pre_storm_s", self.pre_storm_s.unwrap_or(0.0), 0.0, DAY_S)?;
+        check_range("funding_scale", self.funding_scale, 0.001, 10_000.0)?;
+        check_range("fault_rate", self.fault_rate, 0.0, max_rate / node_count)?;
+        check_range("the length of fault_kinds", self.fault_kinds.len() as f64, 1.0, 100.0)
+    }
+}
+
+/// Checks that `seed` fits a TOML integer.
+pub(crate) fn check_seed(seed: u64) -> Result<(), Error> {
+    let error = || Error::InvalidOption(format!("seed is {seed}; expected at most {}", i64::MAX));
+    i64::try_from(seed).map(drop).map_err(|_| error())
+}
+
+/// Checks that the option `name` lies in `min..=max`.
+pub(crate) fn check_range(name: &str, value: f64, min: f64, max: f64) -> Result<(), Error> {
+    if (min..=max).contains(&value) {
+        return Ok(());
+    }
+    Err(Error::InvalidOption(format!("{name} is {value}; expected {min} to {max}")))
+}

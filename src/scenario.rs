@@ -1,0 +1,192 @@
+//! `meshpay scenario`: generates, imports and measures scenarios.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use meshpay_scenario::{
+    BoundSummary, GeneratorOptions, Method, Optimum, Payment, SECOND_US, Scenario, Shares,
+    compute_bound, compute_exact_bound, compute_roofline, convert_seconds, format_seconds,
+    generate_scenario,
+};
+use serde_json::{Value, json};
+
+/// The arguments of `meshpay scenario`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Generate a town from a preset
+    Generate {
+        #[command(flatten)]
+        options: GeneratorOptions,
+        /// The scenario directory to write
+        #[arg(long = "out", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Print the shares of payments that an omniscient router could finish
+    Bound {
+        #[command(flatten)]
+        selection: Selection,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print, as JSON, the least possible times to finish a sample of the payments
+    Roofline {
+        #[command(flatten)]
+        selection: Selection,
+        /// The number of payments to solve, evenly spaced in file order
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
+        sample_count: u32,
+    },
+    /// Validate a scenario, and print figures of its contacts and payments as JSON
+    Describe {
+        /// The scenario directory
+        scenario: PathBuf,
+    },
+}
+
+/// A scenario and a time window of its payments.
+#[derive(clap::Args)]
+struct Selection {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// Select the payments that start at or after this time
+    #[arg(long = "from-s", value_name = "SECONDS", value_parser = parse_time, default_value = "0")]
+    start_us: u64,
+    /// Select the payments that start before this time
+    #[arg(long = "to-s", value_name = "SECONDS", value_parser = parse_time)]
+    end_us: Option<u64>,
+}
+
+impl Selection {
+    fn contains_payment(&self, payment: &Payment, method: Option<Method>) -> bool {
+        (self.start_us..self.end_us.unwrap_or(u64::MAX)).contains(&payment.time_us)
+            && method.is_none_or(|method| method == payment.method)
+    }
+}
+
+/// The sets of payments that figures are given for.
+const GROUPS: [(&str, Option<Method>); 3] =
+    [("counter", Some(Method::Invoice)), ("remote", Some(Method::Address)), ("all", None)];
+
+fn parse_time(text: &str) -> Result<u64, &'static str> {
+    text.parse().ok().and_then(convert_seconds).ok_or("expected a non-negative number of seconds")
+}
+
+/// Runs `meshpay scenario`.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let output = match args.command {
+        Command::Generate { options, output_directory } => {
+            write_scenario(&generate_scenario(&options)?, &output_directory)?
+        }
+        Command::Bound { selection, json } => format_bound(&selection, json)?,
+        Command::Roofline { selection, sample_count } => {
+            format!("{:#}", measure_roofline(&selection, sample_count as usize)?)
+        }
+        Command::Describe { scenario } => {
+            let scenario = Scenario::load(&scenario)?;
+            let (contacts, payments) = (scenario.measure_contacts(), scenario.measure_payments());
+            let summary = format_size(&scenario);
+            format!("{:#}", json!({"summary": summary, "contacts": contacts, "payments": payments}))
+        }
+    };
+    writeln!(stdout(), "{output}")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_scenario(scenario: &Scenario, output_directory: &Path) -> Result<String> {
+    scenario.write(output_directory)?;
+    Ok(format!("Wrote {}: {}", output_directory.display(), format_size(scenario)))
+}
+
+fn format_size(scenario: &Scenario) -> String {
+    format!(
+        "{} nodes, {} channels, {} payments and {} faults in {} s",
+        scenario.nodes.len(),
+        scenario.channels.len(),
+        scenario.payments.len(),
+        scenario.faults.len(),
+        format_seconds(scenario.settings.duration_us),
+    )
+}
+
+fn format_bound(selection: &Selection, is_json: bool) -> Result<String> {
+    let scenario = Scenario::load(&selection.scenario)?;
+    let bound = compute_bound(&scenario);
+    let summaries = GROUPS.map(|(name, method)| {
+        (name, bound.summarize(&scenario, |_, payment| selection.contains_payment(payment, method)))
+    });
+    if is_json {
+        return Ok(format!("{:#}", Value::from_iter(summaries.map(|(name, s)| (name, json!(s))))));
+    }
+    let header = "          payments     5 s    15 s    60 s   120 s  deadline   on time  liquidity  ceiling";
+    let rows = summaries.map(|(name, summary)| format_bound_row(name, &summary));
+    Ok(format!("{header}\n{}", rows.join("\n")))
+}
+
+fn format_bound_row(name: &str, summary: &BoundSummary) -> String {
+    let Shares { within_5_s, within_15_s, within_60_s, within_120_s, by_deadline, on_time } =
+        summary.bound;
+    let cells = [
+        (within_5_s, 7),
+        (within_15_s, 7),
+        (within_60_s, 7),
+        (within_120_s, 7),
+        (by_deadline, 9),
+        (on_time, 9),
+        (summary.liquidity_replay, 10),
+        (summary.ceiling.on_time, 8),
+    ];
+    let cells = cells.map(|(share, width)| format!("{:width$.1}%", 100.0 * share));
+    format!("{name:8}{:10}{}", summary.payment_count, cells.concat())
+}
+
+fn measure_roofline(selection: &Selection, sample_count: usize) -> Result<Value> {
+    let scenario = Scenario::load(&selection.scenario)?;
+    let payments = &scenario.payments;
+    let selected: Vec<_> = (0..payments.len())
+        .filter(|index| selection.contains_payment(&payments[*index], None))
+        .collect();
+    let step = selected.len().div_ceil(sample_count).max(1);
+    let indices: Vec<_> = selected.into_iter().step_by(step).collect();
+    let summarize_groups = |optima: Vec<Option<Optimum>>| {
+        Value::from_iter(GROUPS.map(|(name, method)| {
+            let rows = indices.iter().zip(&optima);
+            let rows =
+                rows.filter(|(index, _)| selection.contains_payment(&payments[**index], method));
+            (name, summarize_optima(&rows.map(|(_, optimum)| *optimum).collect::<Vec<_>>()))
+        }))
+    };
+    Ok(json!({
+        "receipt": summarize_groups(compute_roofline(&scenario, &indices)),
+        "lock_and_reply": summarize_groups(compute_exact_bound(&scenario, &indices)),
+    }))
+}
+
+/// Returns the figures of the payments that can finish by their deadline.
+fn summarize_optima(optima: &[Option<Optimum>]) -> Value {
+    let finished: Vec<_> = optima.iter().flatten().collect();
+    let compute_median = |get_value: fn(&Optimum) -> f64| {
+        let mut values: Vec<_> = finished.iter().map(|optimum| get_value(optimum)).collect();
+        values.sort_by(f64::total_cmp);
+        values.get(values.len() / 2).copied()
+    };
+    let get_duration_s = |optimum: &Optimum| optimum.duration_us as f64 / SECOND_US as f64;
+    let total_s: f64 = finished.iter().map(|optimum| get_duration_s(optimum)).sum();
+    json!({
+        "sample_count": optima.len(),
+        "finished_count": finished.len(),
+        "median_s": compute_median(get_duration_s),
+        "mean_s": total_s / finished.len() as f64,
+        "median_channel_hop_count": compute_median(|optimum| optimum.hop_count.into()),
+        "median_radio_link_count": compute_median(|optimum| optimum.link_count.into()),
+    })
+}
