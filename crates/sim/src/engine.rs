@@ -13,7 +13,7 @@ mod shard;
 use std::collections::VecDeque;
 
 use meshpay_emulator::model::{Impairments, LinkEvent, LinkModel};
-use meshpay_scenario::{Fault, NodeId, Scenario};
+use meshpay_scenario::{Fault, NodeId, SECOND_US, Scenario};
 
 pub use self::device::{Context, Device, Event, EventKind, Input, get_wall_time};
 use self::host::{Action, Host, Outputs};
@@ -60,15 +60,15 @@ struct ShardView<C> {
 
 impl<'a, D: Device> Engine<'a, D> {
     /// Prepares a run with one device per node of `scenario`. The clock stands at `-pre_storm_us`,
-    /// where the first window powers every device on. The scenario's faults are scheduled; they
-    /// all end at `duration_us` at the latest.
+    /// and at least a second before the storm, where the first window powers every device on. The
+    /// scenario's faults are scheduled; they all end at `duration_us` at the latest.
     ///
     /// # Panics
     ///
     /// If the number of `devices` is not the scenario's node count.
     pub fn new(scenario: &'a Scenario, options: EngineOptions, devices: Vec<D>) -> Self {
         assert_eq!(devices.len(), scenario.nodes.len(), "expected one device per node");
-        let now_us = -scenario.settings.pre_storm_us.cast_signed();
+        let now_us = -scenario.settings.pre_storm_us.max(SECOND_US).cast_signed();
         let mut model = LinkModel::new(scenario, options.seed);
         model.set_impairments(options.impairments);
         let thread_count = choose_thread_count(options.thread_count, devices.len());

@@ -3,3 +3,4 @@
 //! [`engine`] is generic over the simulated device. `docs/simulator.md` describes the rest.
 
 pub mod engine;
+pub mod plan;
