@@ -1,0 +1,165 @@
+//! The asynchronous client of a ledger process.
+
+use std::io;
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
+use meshpay_protocol::ledger::{AccountView, Agreement, Signed, Visit};
+use meshpay_protocol::{Amount, Identity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+use crate::wire::{Command, Deposit, Provisioned, Reply, Request, Response, WIRE_VERSION};
+use crate::{Audit, RequestError};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a call failed. Every request is idempotent, so the caller may repeat it.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The connection failed or broke.
+    #[error("cannot reach the ledger at {address}: {cause}")]
+    Connection { address: String, cause: io::Error },
+    /// No response arrived within the timeout.
+    #[error("the ledger did not answer within {0:?}")]
+    Timeout(Duration),
+    /// The response does not decode.
+    #[error("the ledger's response is unreadable: {0}")]
+    Malformed(DecodeError),
+    /// The response is of another type than the request expects.
+    #[error("the ledger's response does not match the request")]
+    UnexpectedReply,
+    /// The ledger rejected the request.
+    #[error(transparent)]
+    Rejected(#[from] RequestError),
+}
+
+/// Makes one connection per call. Methods that take `operator` need the ledger's own identity.
+#[derive(Clone, Debug)]
+pub struct Client {
+    address: String,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client of the ledger at `address` (`HOST:PORT`), with a timeout of 30 s per call.
+    pub fn new(address: impl ToString) -> Self {
+        Self { address: address.to_string(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Sets the timeout of each call.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Sends `visit`. The caller verifies the signer, signature and nonce of the view.
+    pub async fn visit(
+        &self,
+        visit: Signed<Visit>,
+    ) -> Result<Box<Signed<AccountView>>, ClientError> {
+        match self.send_request(&Request::Visit(visit)).await? {
+            Reply::View(view) => Ok(view),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Credits an account, and returns its balance.
+    pub async fn deposit(
+        &self,
+        operator: &Identity,
+        deposit: Deposit,
+    ) -> Result<Amount, ClientError> {
+        match self.send_command(operator, Command::Deposit(deposit)).await? {
+            Reply::Balance(balance) => Ok(balance),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Funds and opens one channel per agreement.
+    pub async fn provision(
+        &self,
+        operator: &Identity,
+        agreements: Vec<Agreement>,
+    ) -> Result<Provisioned, ClientError> {
+        let agreement_count = agreements.len();
+        match self.send_command(operator, Command::Provision(agreements)).await? {
+            Reply::Provisioned(result) if result.certificates.len() == agreement_count => {
+                Ok(result)
+            }
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Returns the ledger's time and where its money is.
+    pub async fn audit(&self, operator: &Identity) -> Result<Audit, ClientError> {
+        match self.send_command(operator, Command::Audit).await? {
+            Reply::Audit(audit) => Ok(audit),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// A test control: moves the ledger's clock forward to `time`. Returns the ledger's time.
+    pub async fn advance_clock(
+        &self,
+        operator: &Identity,
+        time: Timestamp,
+    ) -> Result<Timestamp, ClientError> {
+        self.send_control(operator, Command::AdvanceClock(time)).await
+    }
+
+    /// A test control: makes every visit fail, or succeed again. Returns the ledger's time.
+    pub async fn set_reachable(
+        &self,
+        operator: &Identity,
+        is_reachable: bool,
+    ) -> Result<Timestamp, ClientError> {
+        self.send_control(operator, Command::SetReachable(is_reachable)).await
+    }
+
+    async fn send_control(
+        &self,
+        operator: &Identity,
+        command: Command,
+    ) -> Result<Timestamp, ClientError> {
+        match self.send_command(operator, command).await? {
+            Reply::Time(time) => Ok(time),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    async fn send_command(
+        &self,
+        operator: &Identity,
+        command: Command,
+    ) -> Result<Reply, ClientError> {
+        self.send_request(&Request::Command(Signed::sign(operator, command))).await
+    }
+
+    async fn send_request(&self, request: &Request) -> Result<Reply, ClientError> {
+        let request = encode_versioned(WIRE_VERSION, request);
+        if request.len() > MAX_REQUEST_BYTES {
+            return Err(RequestError::TooLarge.into());
+        }
+        let response = tokio::time::timeout(self.timeout, self.exchange_bytes(&request))
+            .await
+            .map_err(|_| ClientError::Timeout(self.timeout))?
+            .map_err(|cause| ClientError::Connection { address: self.address.clone(), cause })?;
+        let response: Response =
+            decode_versioned(WIRE_VERSION, &response).map_err(ClientError::Malformed)?;
+        Ok(response?)
+    }
+
+    async fn exchange_bytes(&self, request: &[u8]) -> io::Result<Vec<u8>> {
+        let mut stream = TcpStream::connect(&self.address).await?;
+        stream.write_all(request).await?;
+        stream.shutdown().await?;
+        let mut response = Vec::new();
+        if stream.take(MAX_RESPONSE_BYTES as u64).read_to_end(&mut response).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(response)
+    }
+}

@@ -1,0 +1,109 @@
+//! Why the ledger rejects a request or one action.
+
+use meshpay_base::Address;
+use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
+use meshpay_protocol::state::ListError;
+use meshpay_protocol::{Amount, ChannelId};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_REQUEST_BYTES};
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RequestError {
+    /// The request does not decode.
+    #[error("the request does not decode: {0}")]
+    Malformed(String),
+    /// The request is longer than [`MAX_REQUEST_BYTES`].
+    #[error("the request is longer than {MAX_REQUEST_BYTES} bytes")]
+    TooLarge,
+    /// The request's signature does not verify.
+    #[error("the request's signature is invalid")]
+    InvalidSignature,
+    /// A command is signed by a key other than the ledger's.
+    #[error("the command is not signed with this ledger's key")]
+    NotOperator,
+    /// A deposit is zero or above [`Amount::MAX`].
+    #[error("a deposit of {0} is outside 1 to {max}", max = Amount::MAX)]
+    InvalidAmount(Amount),
+    /// A deposit names an account that no private key controls.
+    #[error("the account is not a valid public key")]
+    InvalidAccount,
+    /// A deposit id was used before, with another account or amount.
+    #[error("the deposit id was already used with another account or amount")]
+    DepositIdReused,
+    /// The sum of all deposits would exceed `u64::MAX` cents.
+    #[error("the sum of all deposits would overflow")]
+    SupplyOverflow,
+    /// A provisioning command has more than [`MAX_AGREEMENT_COUNT`] agreements.
+    #[error("the command has more than {MAX_AGREEMENT_COUNT} agreements")]
+    TooManyAgreements,
+    /// One agreement of a provisioning command was rejected. Those before it took effect.
+    #[error("agreement {index} was rejected: {cause}")]
+    AgreementRejected { index: usize, cause: ActionError },
+    /// The server was started without test controls.
+    #[error("this ledger was started without --test-controls")]
+    TestControlsDisabled,
+    /// The server is at its limit of buffered request bytes.
+    #[error("the ledger is overloaded; retry later")]
+    Overloaded,
+    /// The operator made the server unreachable.
+    #[error("the ledger is unreachable")]
+    Unreachable,
+}
+
+/// Why an action had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ActionError {
+    /// The visit has more than [`MAX_ACTION_COUNT`] actions. This one and all later ones failed.
+    #[error("a visit holds at most {MAX_ACTION_COUNT} actions; the rest were not applied")]
+    TooManyActions,
+    /// The visitor never had a deposit or a channel.
+    #[error("the ledger has no account for this key; ask its operator to fund one")]
+    UnknownAccount,
+    /// The opening has unordered or invalid keys, or its total is out of range.
+    #[error("the opening needs two distinct valid keys and a total of 1 to {}", Amount::MAX)]
+    InvalidOpening,
+    /// The visitor is neither party.
+    #[error("the account is not a party of the channel")]
+    NotParty,
+    /// The signature of an opening or a state does not verify.
+    #[error("the signature is invalid")]
+    InvalidSignature,
+    /// The pair has a channel that is open or disputed.
+    #[error("the pair's channel {0} is not closed")]
+    PairHasChannel(ChannelId),
+    /// The generation is not the number of the pair's earlier channels.
+    #[error("the generation is {found}, expected {expected}")]
+    WrongGeneration { found: u32, expected: u32 },
+    /// Another opening has the same channel id.
+    #[error("channel id {0} belongs to another opening; change a deposit by one cent")]
+    ChannelIdCollision(ChannelId),
+    /// A party is at [`MAX_CHANNEL_COUNT`].
+    #[error("account {0} already has {MAX_CHANNEL_COUNT} channels")]
+    TooManyChannels(Address),
+    /// A party's deposit exceeds its balance.
+    #[error("account {account} holds {balance}, less than its deposit of {deposit}")]
+    InsufficientBalance { account: Address, balance: Amount, deposit: Amount },
+    /// No channel has this id.
+    #[error("channel {0} does not exist")]
+    UnknownChannel(ChannelId),
+    /// A state's total differs from the channel's, or it exceeds a limit.
+    #[error("the state's total differs from the channel's, or it exceeds a limit on locks")]
+    InvalidState,
+    /// The list is invalid on its state.
+    #[error("the list is invalid: {0}")]
+    InvalidList(ListError),
+    /// A secret or receipt does not match its condition.
+    #[error("the secret or receipt does not match the condition")]
+    InvalidProof,
+    /// A release names a channel that is open or disputed.
+    #[error("channel {0} is not closed")]
+    ChannelNotClosed(ChannelId),
+    /// A release names a lock that the visitor did not receive in the deciding state.
+    #[error("the deciding state has no lock {0} that this account received")]
+    UnknownLock(u64),
+    /// A release names a lock that was paid.
+    #[error("lock {0} is already paid")]
+    LockPaid(u64),
+}

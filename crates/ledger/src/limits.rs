@@ -1,0 +1,14 @@
+//! The limits of the ledger.
+
+/// Actions of one visit that the ledger applies. It rejects the rest.
+pub const MAX_ACTION_COUNT: usize = 16_384;
+/// Unanswered proposals of one account. A further one withdraws the oldest.
+pub const MAX_PROPOSAL_COUNT: usize = 64;
+/// Proposals that one account view lists.
+pub const MAX_LISTED_PROPOSAL_COUNT: usize = 1024;
+/// Agreements in one provisioning command.
+pub const MAX_AGREEMENT_COUNT: usize = 4096;
+/// Bytes of one request.
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// Bytes of one response. It covers an account with every channel and every lock slot in use.
+pub const MAX_RESPONSE_BYTES: usize = 320 << 20;

@@ -1,0 +1,227 @@
+//! The rules of the ledger, free of I/O.
+
+mod close;
+mod dispute;
+mod open;
+mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{
+    AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, Visit,
+};
+use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use self::records::{Account, Channel, Filing, Stage};
+pub use self::records::{Record, RecordKey};
+use crate::error::{ActionError, RequestError};
+use crate::limits::MAX_ACTION_COUNT;
+use crate::wire::{Deposit, DepositId};
+
+/// Accounts, channels and filed proofs. Every method that takes `now` first advances the ledger's
+/// time to it, unless that time is already later.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    identity: Identity,
+    time: Timestamp,
+    /// The sum of all deposits. It bounds every balance, so no credit overflows.
+    supply: Amount,
+    accounts: BTreeMap<NodeKey, Account>,
+    channels: BTreeMap<ChannelId, Channel>,
+    filings: BTreeMap<Condition, Filing>,
+    deposits: BTreeMap<DepositId, Deposit>,
+    /// Index: the proposers of each recipient.
+    proposers: BTreeMap<NodeKey, BTreeSet<NodeKey>>,
+    /// Index: the closed channels that had a pending lock with a condition that is not yet filed.
+    claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
+    /// Index: the first time at which a dispute window has ended or a claim has expired.
+    timers: BTreeSet<(Timestamp, ChannelId)>,
+    /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
+    changes: Option<BTreeSet<RecordKey>>,
+}
+
+/// Where all the money is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub time: Timestamp,
+    /// The sum of all deposits.
+    pub supply: Amount,
+    pub in_accounts: Amount,
+    /// In channels that are open or disputed.
+    pub in_channels: Amount,
+    /// In pending locks of closed channels.
+    pub in_pending_locks: Amount,
+}
+
+impl Audit {
+    /// Whether the parts add up to the supply.
+    pub fn is_balanced(&self) -> bool {
+        let parts = [self.in_accounts, self.in_channels, self.in_pending_locks];
+        parts.iter().map(|part| u128::from(part.0)).sum::<u128>() == u128::from(self.supply.0)
+    }
+}
+
+impl Ledger {
+    /// An empty ledger that signs with `identity`.
+    pub fn new(identity: Identity) -> Self {
+        Self {
+            identity,
+            time: Timestamp::default(),
+            supply: Amount::ZERO,
+            accounts: BTreeMap::new(),
+            channels: BTreeMap::new(),
+            filings: BTreeMap::new(),
+            deposits: BTreeMap::new(),
+            proposers: BTreeMap::new(),
+            claimants: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            changes: None,
+        }
+    }
+
+    /// The key that signs certificates and account views.
+    pub fn key(&self) -> NodeKey {
+        self.identity.key()
+    }
+
+    /// The latest time that the ledger was given.
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// The next time at which a dispute window may end or a claim may expire.
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.timers.first().map(|(time, _)| *time)
+    }
+
+    /// The money of `account` outside channels.
+    pub fn get_balance(&self, account: &NodeKey) -> Amount {
+        self.accounts.get(account).map_or(Amount::ZERO, |account| account.balance)
+    }
+
+    /// The stage of `channel`, with its payouts once it is closed.
+    pub fn get_status(&self, channel: ChannelId) -> Option<LedgerStatus> {
+        self.channels.get(&channel).map(Channel::to_status)
+    }
+
+    /// Ends the dispute windows and expires the claims that are due at `now`.
+    pub fn advance_time(&mut self, now: Timestamp) {
+        self.time = self.time.max(now);
+        while let Some(&(time, channel)) = self.timers.first()
+            && time <= self.time
+        {
+            self.timers.pop_first();
+            self.handle_timer(channel);
+        }
+    }
+
+    /// Applies the actions of `visit` in order, and returns the account as it is after them.
+    pub fn handle_visit(
+        &mut self,
+        now: Timestamp,
+        visit: &Signed<Visit>,
+    ) -> Result<Signed<AccountView>, RequestError> {
+        if !visit.verify() {
+            return Err(RequestError::InvalidSignature);
+        }
+        self.advance_time(now);
+        let mut rejections = Vec::new();
+        for (action_index, action) in (0..).zip(&visit.body.actions).take(MAX_ACTION_COUNT + 1) {
+            let result = if action_index as usize == MAX_ACTION_COUNT {
+                Err(ActionError::TooManyActions)
+            } else {
+                self.apply_action(visit.signer, action)
+            };
+            if let Err(error) = result {
+                rejections.push(Rejection { action_index, message: error.to_string() });
+            }
+        }
+        let view = AccountView {
+            account: visit.signer,
+            nonce: visit.body.nonce,
+            time: self.time,
+            balance: self.get_balance(&visit.signer),
+            channels: self.list_channels(&visit.signer),
+            proposals: self.list_proposals(&visit.signer),
+            rejections,
+        };
+        Ok(Signed::sign(&self.identity, view))
+    }
+
+    /// Credits an account once per deposit id, and returns its balance. The caller authenticates
+    /// the operator.
+    pub fn deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
+        if deposit.amount == Amount::ZERO || deposit.amount > Amount::MAX {
+            return Err(RequestError::InvalidAmount(deposit.amount));
+        }
+        if !deposit.account.is_valid() {
+            return Err(RequestError::InvalidAccount);
+        }
+        match self.deposits.get(&deposit.id) {
+            Some(earlier) if *earlier == deposit => {}
+            Some(_) => return Err(RequestError::DepositIdReused),
+            None => {
+                self.increase_supply(deposit.amount)?;
+                self.credit_account(deposit.account, deposit.amount);
+                self.deposits.insert(deposit.id, deposit);
+                self.mark_changed(RecordKey::Deposit(deposit.id));
+            }
+        }
+        Ok(self.get_balance(&deposit.account))
+    }
+
+    /// Sums all money. It takes time linear in the size of the ledger.
+    pub fn audit(&self) -> Audit {
+        let is_closed = |channel: &&Channel| matches!(channel.stage, Stage::Closed(_));
+        let funded = self.channels.values().filter(|channel| !is_closed(channel));
+        let pending = self.channels.values().flat_map(Channel::iter_pending_locks);
+        Audit {
+            time: self.time,
+            supply: self.supply,
+            in_accounts: self.accounts.values().map(|account| account.balance).sum(),
+            in_channels: funded.map(|channel| open::sum_deposits(channel.get_opening())).sum(),
+            in_pending_locks: pending.map(|lock| lock.amount).sum(),
+        }
+    }
+
+    /// Every channel that `account` ever had, oldest first.
+    pub fn list_channels(&self, account: &NodeKey) -> Vec<ListedChannel> {
+        self.iter_channels(account)
+            .map(|channel| ListedChannel {
+                certificate: channel.certificate.clone(),
+                status: channel.to_status(),
+            })
+            .collect()
+    }
+
+    fn iter_channels(&self, account: &NodeKey) -> impl Iterator<Item = &Channel> {
+        let ids = self.accounts.get(account).into_iter().flat_map(|account| &account.channels);
+        ids.map(|id| &self.channels[id])
+    }
+
+    fn apply_action(&mut self, visitor: NodeKey, action: &Action) -> Result<(), ActionError> {
+        match action {
+            Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
+            _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
+            Action::Submit { channel, evidence } => self.submit(visitor, *channel, evidence),
+            Action::FileProof { condition, proof } => {
+                self.check_proof(condition, proof)?;
+                self.file_proof(*condition, proof);
+                Ok(())
+            }
+            Action::Release { channel, index } => self.release_lock(visitor, *channel, *index),
+        }
+    }
+
+    fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {
+        self.supply.0 = self.supply.0.checked_add(amount.0).ok_or(RequestError::SupplyOverflow)?;
+        Ok(())
+    }
+
+    fn credit_account(&mut self, account: NodeKey, amount: Amount) {
+        let balance = &mut self.edit_account(account).balance;
+        balance.0 = balance.0.checked_add(amount.0).expect("a balance is at most the supply");
+    }
+}

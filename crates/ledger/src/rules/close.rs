@@ -1,0 +1,187 @@
+//! Closes, filed proofs and the claims on pending locks (C5, L1).
+
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{Claim, LockOutcome, Outcome};
+use meshpay_protocol::limits::DISPUTE_WINDOW;
+use meshpay_protocol::state::{ChannelState, Side, SignedState};
+use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
+
+use super::Ledger;
+use super::dispute::{Dispute, check_evidence, iter_proofs};
+use super::records::{Channel, Filing, RecordKey, Stage};
+use crate::error::ActionError;
+
+/// The first time at which a proof for `lock` is too late.
+fn get_refund_time(lock: &Lock) -> Timestamp {
+    lock.get_claim_expiry() + Duration::from_secs(1)
+}
+
+impl Ledger {
+    /// Files the proofs in `evidence` and, unless the channel is closed, adds it to the dispute.
+    pub(super) fn submit(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        evidence: &SignedState,
+    ) -> Result<(), ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let signer = side.opposite();
+        check_evidence(channel.get_opening(), signer, evidence)?;
+        for (condition, proof) in iter_proofs(signer, evidence) {
+            self.check_proof(condition, proof)?;
+        }
+        let dispute = match &channel.stage {
+            Stage::Open => Some(Box::new(Dispute::new(self.time + DISPUTE_WINDOW))),
+            Stage::Disputed(dispute) => Some(dispute.clone()),
+            Stage::Closed(_) => None,
+        };
+        for (condition, proof) in iter_proofs(signer, evidence) {
+            self.file_proof(*condition, proof);
+        }
+        let Some(mut dispute) = dispute else { return Ok(()) };
+        dispute.insert_evidence(side, evidence);
+        let state = dispute.decide_state();
+        if state.is_final() {
+            self.timers.remove(&(dispute.ends_at, id));
+            self.close_channel(id, &state);
+        } else {
+            *self.edit_stage(id) = Stage::Disputed(dispute);
+            self.index_channel(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_proof(
+        &self,
+        condition: &Condition,
+        proof: &Proof,
+    ) -> Result<(), ActionError> {
+        let is_filed = self.filings.get(condition).is_some_and(|filing| filing.proof == *proof);
+        if is_filed || condition.is_met_by(proof) { Ok(()) } else { Err(ActionError::InvalidProof) }
+    }
+
+    /// Records the first filing of a checked proof, and pays the pending locks that it meets.
+    pub(super) fn file_proof(&mut self, condition: Condition, proof: &Proof) {
+        if self.filings.contains_key(&condition) {
+            return;
+        }
+        self.filings.insert(condition, Filing { proof: proof.clone(), time: self.time });
+        self.mark_changed(RecordKey::Filing(condition));
+        for id in self.claimants.remove(&condition).unwrap_or_default() {
+            self.decide_claims(id);
+        }
+    }
+
+    /// Refunds a pending lock at the request of its receiver (P8).
+    pub(super) fn release_lock(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        index: u64,
+    ) -> Result<(), ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let Stage::Closed(outcome) = &channel.stage else {
+            return Err(ActionError::ChannelNotClosed(id));
+        };
+        let is_named = |entry: &LockOutcome| entry.offerer != side && entry.index == index;
+        let position =
+            outcome.locks.iter().position(is_named).ok_or(ActionError::UnknownLock(index))?;
+        match outcome.locks[position].claim {
+            Claim::Pending => self.set_claim(id, position, Claim::Refunded),
+            Claim::Refunded => {}
+            Claim::Paid(_) => return Err(ActionError::LockPaid(index)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_timer(&mut self, id: ChannelId) {
+        match &self.channels[&id].stage {
+            Stage::Disputed(dispute) => self.close_channel(id, &dispute.decide_state()),
+            Stage::Open | Stage::Closed(_) => self.decide_claims(id),
+        }
+    }
+
+    /// Adds the dispute window or the pending locks of a channel to the indices.
+    pub(super) fn index_channel(&mut self, id: ChannelId) {
+        let channel = &self.channels[&id];
+        if let Stage::Disputed(dispute) = &channel.stage {
+            self.timers.insert((dispute.ends_at, id));
+        }
+        for lock in channel.iter_pending_locks() {
+            self.timers.insert((get_refund_time(lock), id));
+            self.claimants.entry(lock.condition).or_default().insert(id);
+        }
+    }
+
+    fn find_own_channel(
+        &self,
+        visitor: &NodeKey,
+        id: ChannelId,
+    ) -> Result<(&Channel, Side), ActionError> {
+        let channel = self.channels.get(&id).ok_or(ActionError::UnknownChannel(id))?;
+        Ok((channel, channel.get_opening().find_side(visitor).ok_or(ActionError::NotParty)?))
+    }
+
+    /// Pays the balances of `state` and makes its open locks pending.
+    fn close_channel(&mut self, id: ChannelId, state: &ChannelState) {
+        let locks = Side::BOTH.into_iter().flat_map(|offerer| {
+            state.sides[offerer].locks.iter().map(move |(index, entry)| LockOutcome {
+                offerer,
+                index: *index,
+                lock: entry.lock.clone(),
+                claim: entry.proof.clone().map_or(Claim::Pending, Claim::Paid),
+            })
+        });
+        let outcome = Outcome { payouts: [Amount::ZERO; 2], locks: locks.collect() };
+        *self.edit_stage(id) = Stage::Closed(outcome);
+        for side in Side::BOTH {
+            self.pay_party(id, side, state.sides[side].balance);
+        }
+        self.decide_claims(id);
+        self.index_channel(id);
+    }
+
+    /// Pays each pending lock whose proof was filed in time, and refunds each expired one.
+    fn decide_claims(&mut self, id: ChannelId) {
+        let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
+        let pending = outcome.locks.iter().enumerate().filter(|(_, e)| e.claim == Claim::Pending);
+        let decided: Vec<_> = pending
+            .filter_map(|(position, entry)| Some((position, self.find_claim(&entry.lock)?)))
+            .collect();
+        for (position, claim) in decided {
+            self.set_claim(id, position, claim);
+        }
+    }
+
+    fn find_claim(&self, lock: &Lock) -> Option<Claim> {
+        let refund_time = get_refund_time(lock);
+        match self.filings.get(&lock.condition) {
+            Some(filing) if filing.time < refund_time => Some(Claim::Paid(filing.proof.clone())),
+            _ => (self.time >= refund_time).then_some(Claim::Refunded),
+        }
+    }
+
+    /// Decides the pending lock at `position` in the outcome, and pays its amount.
+    fn set_claim(&mut self, id: ChannelId, position: usize, claim: Claim) {
+        let entry = &mut self.edit_outcome(id).locks[position];
+        let side = if claim == Claim::Refunded { entry.offerer } else { entry.offerer.opposite() };
+        entry.claim = claim;
+        let amount = entry.lock.amount;
+        self.pay_party(id, side, amount);
+    }
+
+    fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
+        let payout = &mut self.edit_outcome(id).payouts[side];
+        *payout = payout.checked_add(amount).expect("a payout is at most the channel's total");
+        self.credit_account(self.channels[&id].get_opening().parties[side].key, amount);
+    }
+
+    fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {
+        match self.edit_stage(id) {
+            Stage::Closed(outcome) => outcome,
+            Stage::Open | Stage::Disputed(_) => unreachable!("only a closed channel pays"),
+        }
+    }
+}

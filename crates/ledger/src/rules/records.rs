@@ -1,0 +1,159 @@
+//! What the ledger stores, and how it is rebuilt from that.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{Certificate, Claim, LedgerStatus, Outcome};
+use meshpay_protocol::state::Opening;
+use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use super::dispute::Dispute;
+use crate::wire::{Deposit, DepositId};
+
+/// One key's money and channels.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Account {
+    pub(super) balance: Amount,
+    /// Oldest first.
+    pub(super) channels: Vec<ChannelId>,
+    /// Oldest first, at most one per recipient.
+    pub(super) proposals: Vec<Proposal>,
+}
+
+/// An opening that only the proposer has signed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Proposal {
+    pub recipient: NodeKey,
+    pub opening: Opening,
+    pub signature: Signature,
+}
+
+/// One channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    pub(super) certificate: Certificate,
+    pub(super) stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Stage {
+    Open,
+    Disputed(Box<Dispute>),
+    Closed(Outcome),
+}
+
+impl Channel {
+    pub(super) fn get_opening(&self) -> &Opening {
+        &self.certificate.body.opening
+    }
+
+    pub(super) fn to_status(&self) -> LedgerStatus {
+        match &self.stage {
+            Stage::Open => LedgerStatus::Open,
+            Stage::Disputed(dispute) => dispute.to_status(),
+            Stage::Closed(outcome) => LedgerStatus::Closed(outcome.clone()),
+        }
+    }
+
+    pub(super) fn iter_pending_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+        let locks = match &self.stage {
+            Stage::Closed(outcome) => &outcome.locks[..],
+            Stage::Open | Stage::Disputed(_) => &[],
+        };
+        locks.iter().filter(|entry| entry.claim == Claim::Pending).map(|entry| &entry.lock)
+    }
+}
+
+/// The first valid proof of a condition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Filing {
+    pub(super) proof: Proof,
+    pub(super) time: Timestamp,
+}
+
+/// Names a [`Record`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RecordKey {
+    Header,
+    Account(NodeKey),
+    Channel(ChannelId),
+    Filing(Condition),
+    Deposit(DepositId),
+}
+
+/// One stored part of a [`Ledger`]. Records are replaced and never deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Header { key: NodeKey, time: Timestamp, supply: Amount },
+    Account(NodeKey, Account),
+    Channel(ChannelId, Box<Channel>),
+    Filing(Condition, Filing),
+    Deposit(Deposit),
+}
+
+impl Ledger {
+    /// Rebuilds a ledger from the newest record of every key, and tracks changes from then on.
+    pub fn restore(identity: Identity, records: impl IntoIterator<Item = Record>) -> Self {
+        let mut ledger = Self::new(identity);
+        ledger.changes = Some(BTreeSet::new());
+        for record in records {
+            match record {
+                Record::Header { time, supply, .. } => {
+                    (ledger.time, ledger.supply) = (time, supply);
+                }
+                Record::Account(key, account) => {
+                    for proposal in &account.proposals {
+                        ledger.proposers.entry(proposal.recipient).or_default().insert(key);
+                    }
+                    ledger.accounts.insert(key, account);
+                }
+                Record::Channel(id, channel) => {
+                    ledger.channels.insert(id, *channel);
+                    ledger.index_channel(id);
+                }
+                Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
+                Record::Deposit(deposit) => drop(ledger.deposits.insert(deposit.id, deposit)),
+            }
+        }
+        ledger
+    }
+
+    /// The header, and the records that changed since the last call or [`restore`](Self::restore).
+    pub fn take_changes(&mut self) -> Vec<(RecordKey, Record)> {
+        let changes = self.changes.as_mut().map(std::mem::take).unwrap_or_default();
+        let keys = std::iter::once(RecordKey::Header).chain(changes);
+        keys.map(|key| (key, self.build_record(key))).collect()
+    }
+
+    fn build_record(&self, key: RecordKey) -> Record {
+        match key {
+            RecordKey::Header => {
+                Record::Header { key: self.key(), time: self.time, supply: self.supply }
+            }
+            RecordKey::Account(key) => Record::Account(key, self.accounts[&key].clone()),
+            RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
+            RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
+            RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
+        }
+    }
+
+    pub(super) fn mark_changed(&mut self, key: RecordKey) {
+        if let Some(changes) = &mut self.changes {
+            changes.insert(key);
+        }
+    }
+
+    /// The account of `key`, which is created if it does not exist.
+    pub(super) fn edit_account(&mut self, key: NodeKey) -> &mut Account {
+        self.mark_changed(RecordKey::Account(key));
+        self.accounts.entry(key).or_default()
+    }
+
+    pub(super) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {
+        self.mark_changed(RecordKey::Channel(id));
+        &mut self.channels.get_mut(&id).expect("the caller looked the channel up").stage
+    }
+}
