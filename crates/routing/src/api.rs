@@ -45,6 +45,11 @@ pub enum PathEstimate {
 pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
+
+    /// The nodes that a message reaches in one or very few radio links, nearest first.
+    fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
+        Vec::new()
+    }
 }
 
 /// Why a hop did not pass a lock on.
@@ -98,13 +103,21 @@ pub enum Output {
         /// The cause to report.
         reason: GiveUpReason,
     },
-    /// Send a routing message once, encrypted and authenticated.
+    /// Send a routing message once.
     Send {
-        /// A channel peer, the payee of a running search, or the source of a recent message.
+        /// A channel peer, a neighbour, a node near the payee of a running search, or the source
+        /// of a recent message.
         destination: Address,
         /// True for table upkeep, false for discovery on behalf of a payment.
         is_upkeep: bool,
         /// The argument of the destination's `handle_message`.
         payload: Vec<u8>,
     },
+}
+
+impl PathEstimate {
+    /// Whether a message needs no relay.
+    pub(crate) fn is_direct(self) -> bool {
+        matches!(self, Self::Internet | Self::Live { hop_count: 0 | 1, .. })
+    }
 }

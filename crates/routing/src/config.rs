@@ -22,10 +22,27 @@ pub struct RouterConfig {
 pub struct RouterOptions {
     /// Starts another attempt on a different route when one is slow.
     pub hedge: bool,
+    /// Sends a probe along each route and locks only after it has returned.
+    pub probe_first: bool,
+    /// Replaces tables and queries by one flood per search.
+    pub flood_search: bool,
+    /// Pulls the delays and balances of backbone channels from radio neighbours.
+    pub refresh_from_neighbours: bool,
+    /// The interval at which a phone pulls them.
+    pub phone_refresh_seconds: u64,
+    /// The most channels of other nodes to hold in a town of any size, from 200 to 1,024.
+    pub max_channel_count: usize,
 }
 
 impl Default for RouterOptions {
     fn default() -> Self {
-        Self { hedge: true }
+        Self {
+            hedge: true,
+            probe_first: false,
+            flood_search: false,
+            refresh_from_neighbours: true,
+            phone_refresh_seconds: 180,
+            max_channel_count: 1024,
+        }
     }
 }

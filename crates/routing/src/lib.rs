@@ -1,9 +1,39 @@
 //! Channel path discovery without a global map, and the policy for a payment's attempts.
+//!
+//! Each node holds a bounded table of channels: paths to well-connected nodes, and alternatives
+//! between them. A payee's invoice or address names its ways in. The payer joins the two and locks
+//! at once; it queries other nodes only if they do not meet. See `docs/routing.md`.
 
 mod api;
+mod cache;
 mod config;
+mod context;
+mod cost;
+mod graph;
+mod path;
+mod probe;
+mod query;
+mod rate_limit;
 mod router;
+mod search;
+mod selection;
+mod table;
+mod units;
+mod upkeep;
+mod wire;
 
 pub use api::{ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, SearchId};
 pub use config::{RouterConfig, RouterOptions};
 pub use router::Router;
+pub use search::MAX_INTERACTIVE_TIMEOUT;
+pub use wire::{DecodeError, MAX_MESSAGE_BYTES};
+
+/// A fixed seed makes the property tests repeatable. `PROPTEST_CASES` lengthens them.
+#[cfg(test)]
+fn create_proptest_config() -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    }
+}

@@ -1,87 +1,223 @@
-//! The router's interface. This version pays channel peers only.
+//! The router's interface: it dispatches inputs to the table, the upkeep and the searches.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::{Address, Instant};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
-use crate::{ChannelInfo, FailureCause, GiveUpReason, Output, Radio, RouterConfig, SearchId};
+use crate::cache::Cache;
+use crate::context::Shared;
+use crate::graph::Graph;
+use crate::probe::{FloodFilter, forward_probe};
+use crate::query::{answer_query, encode_hints};
+use crate::rate_limit::RateLimit;
+use crate::search::Search;
+use crate::table::Table;
+use crate::units::Tick;
+use crate::upkeep::Upkeep;
+use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
+use crate::{ChannelInfo, FailureCause, Output, Radio, RouterConfig, SearchId};
+
+const QUERIES_PER_SECOND: u32 = 50;
+const QUERY_BURST_COUNT: u32 = 200;
+const EXPORTED_EDGES_PER_SECOND: u32 = 1000;
+const EXPORTED_EDGE_BURST_COUNT: u32 = 8000;
+/// What a table request costs beyond the edges of its reply.
+const TABLE_REQUEST_EDGE_COUNT: u32 = 20;
 
 /// Finds channel paths and decides when to try them.
+///
+/// After each call, drain [`Self::poll_output`] and read [`Self::get_next_deadline`].
 pub struct Router {
-    channels: BTreeMap<Address, ChannelInfo>,
-    outputs: VecDeque<Output>,
+    shared: Shared,
+    upkeep: Upkeep,
+    searches: BTreeMap<SearchId, Search>,
+    flood_filter: FloodFilter,
+    query_limit: RateLimit,
+    export_limit: RateLimit,
 }
 
 impl Router {
     /// Creates a router that knows no channel.
-    pub fn new(_config: RouterConfig, _seed: [u8; 32], _now: Instant) -> Self {
-        Self { channels: BTreeMap::new(), outputs: VecDeque::new() }
+    pub fn new(config: RouterConfig, seed: [u8; 32], now: Instant) -> Self {
+        let mut shared = Shared {
+            created_at: now,
+            table: Table::new(&config),
+            cache: Cache::default(),
+            random: ChaCha8Rng::from_seed(seed),
+            outputs: VecDeque::new(),
+            config,
+        };
+        Self {
+            upkeep: Upkeep::new(&mut shared, now),
+            shared,
+            searches: BTreeMap::new(),
+            flood_filter: FloodFilter::default(),
+            query_limit: RateLimit::new(QUERIES_PER_SECOND, QUERY_BURST_COUNT),
+            export_limit: RateLimit::new(EXPORTED_EDGES_PER_SECOND, EXPORTED_EDGE_BURST_COUNT),
+        }
     }
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
-    pub fn update_channel(&mut self, _now: Instant, channel: ChannelInfo) {
-        self.channels.insert(channel.peer, channel);
+    pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
+        let previous = self.shared.table.update_channel(channel);
+        if previous.is_none() {
+            self.upkeep.reset_peer(&self.shared, now, channel.peer);
+        }
+        let get_usable_cents =
+            |own: ChannelInfo| if own.is_usable { own.outbound_cents } else { 0 };
+        let usable_cents = [previous.map_or(0, get_usable_cents), get_usable_cents(channel)];
+        if usable_cents[0] < usable_cents[1] {
+            for search in self.searches.values_mut() {
+                search.handle_channel_improved(now, usable_cents);
+            }
+        }
     }
 
     /// Forgets the channel with `peer`.
-    pub fn remove_channel(&mut self, _now: Instant, peer: Address) {
-        self.channels.remove(&peer);
+    pub fn remove_channel(&mut self, now: Instant, peer: Address) {
+        self.shared.table.remove_channel(peer);
+        self.upkeep.remove_peer(&self.shared, now, peer);
     }
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
-    pub fn handle_peer_restarted(&mut self, _now: Instant, _peer: Address) {}
+    pub fn handle_peer_restarted(&mut self, now: Instant, peer: Address) {
+        self.upkeep.reset_peer(&self.shared, now, peer);
+    }
 
-    /// Handles the payload of another router's [`Output::Send`]. A malformed one is ignored.
+    /// Handles the payload of another router's [`Output::Send`]. A malformed one changes nothing.
     pub fn handle_message(
         &mut self,
-        _now: Instant,
-        _source: Address,
-        _payload: &[u8],
-        _radio: &dyn Radio,
+        now: Instant,
+        source: Address,
+        payload: &[u8],
+        radio: &dyn Radio,
+    ) -> Result<(), DecodeError> {
+        let tick = self.shared.get_tick(now);
+        let is_peer = self.shared.table.get_own_channels().contains_key(&source);
+        match decode_value(payload)? {
+            Message::TableRequest { scope, max_age_seconds } => {
+                let since = max_age_seconds.map_or(Tick::MIN, |age| tick.subtract_seconds(age));
+                self.answer_table_request(now, source, scope, since, radio);
+            }
+            Message::TableReply(graph) => self.import_table(now, source, &graph, true, radio)?,
+            Message::TableUpdate(graph) => self.import_table(now, source, &graph, false, radio)?,
+            Message::Query(query) if self.query_limit.take_tokens(now, 1) => {
+                answer_query(&mut self.shared, now, source, &query, radio)?;
+            }
+            Message::Answer { search, graph } => {
+                let graph = graph.to_graph(tick)?;
+                self.update_search(now, SearchId(search), radio, |search, _| {
+                    search.handle_answer(&graph)
+                });
+            }
+            Message::Probe(probe) if is_peer && self.query_limit.take_tokens(now, 1) => {
+                forward_probe(&mut self.shared, probe, radio);
+            }
+            Message::Flood(flood) if is_peer && self.shared.config.options.flood_search => {
+                self.flood_filter.forward_flood(&mut self.shared, flood, radio);
+            }
+            Message::ProbeResult { search, route, failed_hop } => {
+                self.update_search(now, SearchId(search), radio, |search, shared| {
+                    search.handle_probe_result(shared, now, route, failed_hop, radio);
+                });
+            }
+            Message::Query(_) | Message::Probe(_) | Message::Flood(_) => {}
+        }
+        Ok(())
+    }
+
+    fn answer_table_request(
+        &mut self,
+        now: Instant,
+        source: Address,
+        scope: Scope,
+        since: Tick,
+        radio: &dyn Radio,
     ) {
+        if !self.export_limit.take_tokens(now, TABLE_REQUEST_EDGE_COUNT) {
+            return;
+        }
+        let shared = &mut self.shared;
+        shared.table.publish_opened_channels(shared.get_tick(now), radio);
+        let graph = shared.table.export_edges(source, scope, since);
+        self.export_limit.take_tokens(now, graph.get_edge_count() as u32);
+        shared.send_message(source, &Message::TableReply(shared.encode_graph(&graph, now)));
+    }
+
+    fn import_table(
+        &mut self,
+        now: Instant,
+        source: Address,
+        graph: &WireGraph,
+        is_reply: bool,
+        radio: &dyn Radio,
+    ) -> Result<(), DecodeError> {
+        let tick = self.shared.get_tick(now);
+        let graph = graph.to_graph(tick)?;
+        self.shared.table.publish_opened_channels(tick, radio);
+        let overlay_edge_count = self.count_overlay_edges();
+        self.shared.table.reserve_edges(overlay_edge_count + Cache::MAX_EDGE_COUNT);
+        self.upkeep.handle_table(&mut self.shared, now, source, &graph, is_reply);
+        Ok(())
     }
 
     /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self, _now: Instant, _radio: &dyn Radio) {}
+    pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
+        if !self.shared.config.options.flood_search {
+            self.upkeep.handle_timeout(&mut self.shared, now, radio);
+        }
+        let due = self.searches.iter().filter(|(_, search)| search.get_next_deadline() <= now);
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.update_search(now, id, radio, |_, _| {});
+        }
+    }
 
     /// The time of the next call of [`Self::handle_timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        None
+        let has_upkeep = !self.shared.config.options.flood_search;
+        let upkeep = has_upkeep.then(|| self.upkeep.get_next_deadline());
+        self.searches.values().map(Search::get_next_deadline).chain(upkeep).min()
     }
 
     /// Takes the next action.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.shared.outputs.pop_front()
     }
 
     /// Encodes this node's ways in, in at most `max_byte_count` bytes. `amount_cents` is `None`
     /// for a static address.
     pub fn get_hints(
         &self,
-        _now: Instant,
-        _max_byte_count: usize,
-        _amount_cents: Option<u64>,
+        now: Instant,
+        max_byte_count: usize,
+        amount_cents: Option<u64>,
+        radio: &dyn Radio,
     ) -> Vec<u8> {
-        Vec::new()
+        encode_hints(&self.shared, now, max_byte_count, amount_cents.unwrap_or(0), radio)
     }
 
-    /// Starts the attempts of one payment. `hints` comes from the payee's [`Self::get_hints`].
+    /// Starts the attempts of one payment. `hints` comes from the payee's [`Self::get_hints`];
+    /// if they are empty or malformed, the search relies on the table and on queries.
     #[expect(clippy::too_many_arguments, reason = "the arguments are independent")]
     pub fn start_search(
         &mut self,
-        _now: Instant,
+        now: Instant,
         search: SearchId,
         payee: Address,
-        _hints: &[u8],
-        _amount_cents: u64,
-        _deadline: Instant,
-        _radio: &dyn Radio,
+        hints: &[u8],
+        amount_cents: u64,
+        deadline: Instant,
+        radio: &dyn Radio,
     ) {
-        self.outputs.push_back(if self.channels.contains_key(&payee) {
-            Output::Attempt { search, route: vec![payee] }
-        } else {
-            Output::GiveUp { search, reason: GiveUpReason::NoRoute }
-        });
+        let tick = self.shared.get_tick(now);
+        let hints: Graph = decode_value(hints)
+            .and_then(|graph: WireGraph| graph.to_graph(tick))
+            .unwrap_or_default();
+        self.searches
+            .insert(search, Search::new(search, payee, hints, amount_cents, now, deadline));
+        self.update_search(now, search, radio, |_, _| {});
     }
 
     /// Handles the end of an attempt. The lock did not get to `route[failed_hop_index]`: 0 means
@@ -89,26 +225,64 @@ impl Router {
     /// is ignored.
     pub fn handle_attempt_failed(
         &mut self,
-        _now: Instant,
+        now: Instant,
         search: SearchId,
-        _route: &[Address],
-        _failed_hop_index: usize,
-        _cause: FailureCause,
-        _radio: &dyn Radio,
+        route: &[Address],
+        failed_hop_index: usize,
+        cause: FailureCause,
+        radio: &dyn Radio,
     ) {
-        self.outputs.push_back(Output::GiveUp { search, reason: GiveUpReason::NoRoute });
+        self.update_search(now, search, radio, |search, shared| {
+            search.handle_attempt_failed(shared, now, route, failed_hop_index, cause, radio);
+        });
     }
 
     /// Ends a search, with the route that the payee accepted, if any.
-    pub fn finish_search(&mut self, _now: Instant, _search: SearchId, _route: Option<&[Address]>) {}
+    pub fn finish_search(&mut self, _now: Instant, search: SearchId, route: Option<&[Address]>) {
+        if let (Some(search), Some(route)) = (self.searches.remove(&search), route) {
+            search.cache_route(&mut self.shared, route);
+        }
+    }
 
-    /// The number of other nodes' channels that this router holds.
+    /// Applies `update` to a search, if it is running, and lets the search act on it.
+    fn update_search(
+        &mut self,
+        now: Instant,
+        id: SearchId,
+        radio: &dyn Radio,
+        update: impl FnOnce(&mut Search, &mut Shared),
+    ) {
+        let Some(mut search) = self.searches.remove(&id) else { return };
+        update(&mut search, &mut self.shared);
+        let table = &self.shared.table;
+        let used_count =
+            table.count_foreign_edges() + Cache::MAX_EDGE_COUNT + self.count_overlay_edges();
+        let free_count = table.get_channel_limit().saturating_sub(used_count);
+        match search.advance(&mut self.shared, now, free_count, radio) {
+            Ok(()) => drop(self.searches.insert(id, search)),
+            Err(reason) => self.shared.outputs.push_back(Output::GiveUp { search: id, reason }),
+        }
+    }
+
+    fn count_overlay_edges(&self) -> usize {
+        self.searches.values().map(Search::get_overlay_edge_count).sum()
+    }
+
+    /// An upper bound of the number of other nodes' channels that this router holds: a channel
+    /// counts once for the table, the cache and each search that has it.
     pub fn get_known_channel_count(&self) -> usize {
-        0
+        self.shared.table.count_foreign_edges()
+            + self.shared.cache.get_edge_count()
+            + self.count_overlay_edges()
     }
 
     /// The size of the routing state in memory.
     pub fn get_state_size_bytes(&self) -> usize {
-        self.channels.len() * size_of::<ChannelInfo>()
+        size_of::<Self>()
+            + self.shared.table.get_size_bytes()
+            + self.shared.cache.get_size_bytes()
+            + self.upkeep.get_size_bytes()
+            + self.flood_filter.get_size_bytes()
+            + self.searches.values().map(Search::get_size_bytes).sum::<usize>()
     }
 }

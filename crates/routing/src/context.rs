@@ -1,0 +1,59 @@
+//! What the router's parts share while it handles one input.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::cache::Cache;
+use crate::graph::Graph;
+use crate::table::Table;
+use crate::units::Tick;
+use crate::wire::{Message, WireGraph, encode_value};
+use crate::{Output, Radio, RouterConfig};
+
+/// The router's state apart from its timers and searches.
+pub struct Shared {
+    pub config: RouterConfig,
+    pub created_at: Instant,
+    pub table: Table,
+    pub cache: Cache,
+    pub random: ChaCha8Rng,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Shared {
+    pub fn get_tick(&self, now: Instant) -> Tick {
+        Tick::from_instant(now, self.created_at)
+    }
+
+    /// A random duration between 0.75 and 1.25 times `duration`.
+    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
+        duration.mul_f64(self.random.random_range(0.75..1.25))
+    }
+
+    pub fn send_message(&mut self, destination: Address, message: &Message) {
+        let is_upkeep = matches!(
+            message,
+            Message::TableRequest { .. } | Message::TableReply(_) | Message::TableUpdate(_)
+        );
+        self.outputs.push_back(Output::Send {
+            destination,
+            is_upkeep,
+            payload: encode_value(message),
+        });
+    }
+
+    pub fn encode_graph(&self, graph: &Graph, now: Instant) -> WireGraph {
+        WireGraph::from_graph(graph, self.get_tick(now))
+    }
+
+    /// Everything that this node knows now, with `overlay` on top.
+    pub fn create_snapshot(&self, overlay: &Graph, now: Instant, radio: &dyn Radio) -> Graph {
+        let tick = self.get_tick(now);
+        let cached = self.cache.get_graph(self.table.get_graph(), tick);
+        self.table.create_snapshot(&[&cached, overlay], tick, radio)
+    }
+}

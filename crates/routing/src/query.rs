@@ -1,0 +1,97 @@
+//! Hints, and answers to the queries of payers whose own tables do not suffice.
+
+use meshpay_base::{Address, Instant};
+
+use crate::Radio;
+use crate::context::Shared;
+use crate::cost::compute_costs;
+use crate::graph::Graph;
+use crate::path::{BLOCKED, find_diverse_edges};
+use crate::selection::select_vicinity;
+use crate::wire::{DecodeError, Message, Query, encode_value};
+
+/// The most edges in a payee's hints.
+const MAX_HINT_EDGE_COUNT: usize = 12;
+const ANSWER_PATH_COUNT: usize = 3;
+/// The responder's own ways in or out that an answer adds, to meet the payer's table.
+const ANSWER_VICINITY_EDGE_COUNT: usize = 8;
+pub const MAX_EXCLUDED_HOP_COUNT: usize = 8;
+
+/// Whether a payment ends or starts at a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Inbound,
+    Outbound,
+}
+
+/// Up to `edge_count` edges that lead to or from `address`, best first.
+pub fn select_access_edges(
+    graph: &Graph,
+    address: Address,
+    direction: Direction,
+    amount_cents: u64,
+    edge_count: usize,
+) -> Vec<usize> {
+    let Some(root) = graph.find_vertex(address) else { return Vec::new() };
+    select_vicinity(graph, root, edge_count, |edge, near_side| {
+        let side = if direction == Direction::Outbound { near_side } else { 1 - near_side };
+        graph.get_edges()[edge].state.liquidity[side].get_max_cents() >= amount_cents
+    })
+}
+
+/// This node's best ways in that fit into `max_byte_count` bytes.
+pub fn encode_hints(
+    shared: &Shared,
+    now: Instant,
+    max_byte_count: usize,
+    amount_cents: u64,
+    radio: &dyn Radio,
+) -> Vec<u8> {
+    let graph = shared.create_snapshot(&Graph::default(), now, radio);
+    let address = shared.config.address;
+    let edges =
+        select_access_edges(&graph, address, Direction::Inbound, amount_cents, MAX_HINT_EDGE_COUNT);
+    let all = graph.select_edges(edges.iter().copied());
+    // `all` keeps the order of `graph`, so an edge's new index is the number of lower indices.
+    let get_new_index = |edge: &usize| edges.iter().filter(|other| *other < edge).count();
+    (1..=edges.len())
+        .rev()
+        .map(|count| all.select_edges(edges[..count].iter().map(get_new_index)))
+        .map(|hints| encode_value(&shared.encode_graph(&hints, now)))
+        .find(|bytes| bytes.len() <= max_byte_count)
+        .unwrap_or_default()
+}
+
+/// Answers with the best paths from `payer` to the payee over this node's table and the query.
+pub fn answer_query(
+    shared: &mut Shared,
+    now: Instant,
+    payer: Address,
+    query: &Query,
+    radio: &dyn Radio,
+) -> Result<(), DecodeError> {
+    let tick = shared.get_tick(now);
+    let graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
+    let mut costs = compute_costs(&graph, Some(query.amount_cents), tick);
+    for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
+        if let Some((edge, side)) = graph.find_edge(from, to) {
+            costs[edge][side] = BLOCKED;
+        }
+    }
+    let mut edges = match (graph.find_vertex(payer), graph.find_vertex(query.payee)) {
+        (Some(source), Some(target)) => {
+            let max_hop_count = shared.config.max_hop_count.into();
+            find_diverse_edges(&graph, costs, [source, target], max_hop_count, ANSWER_PATH_COUNT)
+        }
+        _ => Vec::new(),
+    };
+    let address = shared.config.address;
+    let direction = if address == query.payee { Direction::Inbound } else { Direction::Outbound };
+    if address == query.payee || edges.is_empty() {
+        let count = ANSWER_VICINITY_EDGE_COUNT;
+        edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
+    }
+    let graph = shared.encode_graph(&graph.select_edges(edges), now);
+    shared.send_message(payer, &Message::Answer { search: query.search, graph });
+    Ok(())
+}

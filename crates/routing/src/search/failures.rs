@@ -1,0 +1,95 @@
+//! The hops that have failed during one search.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use crate::FailureCause;
+use crate::graph::Graph;
+use crate::path::{BLOCKED, Costs, add_penalty};
+use crate::query::MAX_EXCLUDED_HOP_COUNT;
+
+/// Added to a hop for each of its failures, once its exclusion has ended.
+const HOP_PENALTY_MS: u32 = 2500;
+/// Added to every hop into a relay that one of its peers could not reach.
+const RELAY_PENALTY_MS: u32 = 1200;
+
+struct Failure {
+    hop: [Address; 2],
+    cause: FailureCause,
+    count: u32,
+    excluded_until: Instant,
+}
+
+#[derive(Default)]
+pub struct Failures {
+    entries: Vec<Failure>,
+}
+
+impl Failures {
+    /// Excludes `hop` for a multiple of `retry_delay` that doubles with each of its failures.
+    pub fn record_failure(
+        &mut self,
+        now: Instant,
+        hop: [Address; 2],
+        cause: FailureCause,
+        retry_delay: Duration,
+    ) {
+        let position = self.entries.iter().position(|entry| entry.hop == hop);
+        let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
+        let factor = match cause {
+            FailureCause::RelayRestarted | FailureCause::PayeeRefused => 0,
+            FailureCause::PeerUnreachable | FailureCause::TooManyLocks => 1,
+            FailureCause::NoLiquidity => 4,
+            FailureCause::UnknownPeer | FailureCause::Clock | FailureCause::Fee => 1 << 16,
+        };
+        let excluded_until = now + retry_delay * factor * (1 << (count - 1).min(4));
+        self.entries.push(Failure { hop, cause, count, excluded_until });
+    }
+
+    pub fn apply_penalties(&self, graph: &Graph, costs: &mut Costs, now: Instant) {
+        for failure in &self.entries {
+            let [from, to] = failure.hop;
+            if let Some((edge, side)) = graph.find_edge(from, to) {
+                add_penalty(&mut costs[edge][side], HOP_PENALTY_MS * failure.count);
+                if now < failure.excluded_until {
+                    costs[edge][side] = BLOCKED;
+                }
+            }
+            match failure.cause {
+                FailureCause::PeerUnreachable => {
+                    penalize_vertex(graph, costs, to, RELAY_PENALTY_MS)
+                }
+                FailureCause::Clock => penalize_vertex(graph, costs, from, 10 * RELAY_PENALTY_MS),
+                _ => {}
+            }
+        }
+    }
+
+    /// The end of the next exclusion.
+    pub fn get_next_expiry(&self, now: Instant) -> Option<Instant> {
+        self.entries.iter().map(|entry| entry.excluded_until).filter(|&until| until > now).min()
+    }
+
+    pub fn get_recent_hops(&self) -> Vec<[Address; 2]> {
+        self.entries.iter().rev().take(MAX_EXCLUDED_HOP_COUNT).map(|entry| entry.hop).collect()
+    }
+
+    pub fn get_last_cause(&self) -> Option<FailureCause> {
+        self.entries.last().map(|entry| entry.cause)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(self.entries.as_slice())
+    }
+}
+
+/// Adds `penalty` to every hop into the vertex at `address`.
+pub fn penalize_vertex(graph: &Graph, costs: &mut Costs, address: Address, penalty: u32) {
+    let Some(vertex) = graph.find_vertex(address) else { return };
+    for (edge, cost) in graph.get_edges().iter().zip(costs) {
+        if let Some(side) = edge.find_side(vertex) {
+            add_penalty(&mut cost[1 - side], penalty);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The channels that a node holds between payments: its own, and a bounded selection of others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, NodeKind};
+
+use crate::graph::{Edge, EdgeState, Graph, Vertex};
+use crate::path::PathTree;
+use crate::selection::{select_table, select_vicinity};
+use crate::units::{Delay, Liquidity, Tick};
+use crate::wire::Scope;
+use crate::{ChannelInfo, Radio, RouterConfig};
+
+/// The number of other nodes' channels that a node may hold in a town of any size.
+const MIN_CHANNEL_LIMIT: usize = 200;
+/// The part of the limit that the table leaves to the cache and to running searches.
+const SEARCH_RESERVE_COUNT: usize = 72;
+/// The most own channels that take part in routing.
+const MAX_OWN_CHANNEL_COUNT: usize = 16_384;
+/// The shortest time between two reports about one backbone channel.
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// The size of a [`Scope::Vicinity`] reply.
+const VICINITY_EDGE_COUNT: usize = 8;
+
+pub struct Table {
+    address: Address,
+    kind: NodeKind,
+    max_hop_count: usize,
+    max_channel_limit: usize,
+    own_channels: BTreeMap<Address, ChannelInfo>,
+    /// Own channels that `graph` does not reflect yet, because they were just opened or closed.
+    unpublished_peers: Vec<(Address, NodeKind)>,
+    graph: Graph,
+    /// A lower bound of the number of channels in the town.
+    town_channel_count: usize,
+    /// The part of the limit that is held outside the table.
+    reserved_count: usize,
+}
+
+impl Table {
+    pub fn new(config: &RouterConfig) -> Self {
+        Self {
+            address: config.address,
+            kind: config.kind,
+            max_hop_count: config.max_hop_count.into(),
+            max_channel_limit: config.options.max_channel_count.clamp(MIN_CHANNEL_LIMIT, 1024),
+            own_channels: BTreeMap::new(),
+            unpublished_peers: Vec::new(),
+            graph: Graph::default(),
+            town_channel_count: 0,
+            reserved_count: SEARCH_RESERVE_COUNT,
+        }
+    }
+
+    pub fn get_graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    pub fn get_own_channels(&self) -> &BTreeMap<Address, ChannelInfo> {
+        &self.own_channels
+    }
+
+    /// The most channels of other nodes that the router may hold: a tenth of the town's.
+    pub fn get_channel_limit(&self) -> usize {
+        (self.town_channel_count / 10).clamp(MIN_CHANNEL_LIMIT, self.max_channel_limit)
+    }
+
+    pub fn count_foreign_edges(&self) -> usize {
+        self.graph.count_foreign_edges(self.address)
+    }
+
+    /// Keeps imports from growing the table into `edge_count` edges of the limit.
+    pub fn reserve_edges(&mut self, edge_count: usize) {
+        self.reserved_count = edge_count.max(SEARCH_RESERVE_COUNT);
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.graph.get_size_bytes() + self.own_channels.len() * size_of::<ChannelInfo>()
+    }
+
+    /// Returns the previous value.
+    pub fn update_channel(&mut self, channel: ChannelInfo) -> Option<ChannelInfo> {
+        let previous = self.own_channels.get(&channel.peer).copied();
+        if previous.is_none() && self.own_channels.len() >= MAX_OWN_CHANNEL_COUNT {
+            return Some(channel);
+        }
+        if previous.is_none_or(|previous| previous.outbound_cents | previous.inbound_cents == 0) {
+            self.unpublished_peers.push((channel.peer, channel.peer_kind));
+        }
+        self.own_channels.insert(channel.peer, channel)
+    }
+
+    pub fn remove_channel(&mut self, peer: Address) {
+        if let Some(channel) = self.own_channels.remove(&peer) {
+            self.unpublished_peers.push((peer, channel.peer_kind));
+        }
+    }
+
+    fn create_own_vertex(&self) -> Vertex {
+        // A channel counts at its kiosk end, or at the lower address if the kinds are equal.
+        let is_counted = |channel: &&ChannelInfo| match channel.peer_kind == self.kind {
+            true => self.address < channel.peer,
+            false => self.kind == NodeKind::Kiosk,
+        };
+        let counted_channel_count = self.own_channels.values().filter(is_counted).count();
+        Vertex {
+            degree: self.own_channels.len().min(127) as u8,
+            counted_channel_count: counted_channel_count.min(255) as u8,
+            ..Vertex::new(self.address, self.kind)
+        }
+    }
+
+    /// The current state of the channels with `peers`. A removed channel appears as closed.
+    fn measure_channels(
+        &self,
+        peers: impl Iterator<Item = (Address, NodeKind)>,
+        now: Tick,
+        radio: &dyn Radio,
+    ) -> Graph {
+        let measure_channel = |(peer, kind): (Address, NodeKind)| {
+            let state = self.own_channels.get(&peer).map(|channel| EdgeState {
+                liquidity: [channel.outbound_cents, channel.inbound_cents]
+                    .map(Liquidity::from_cents),
+                delay: Delay::from_estimate(radio.estimate_path(peer)),
+            });
+            (Vertex::new(peer, kind), state.unwrap_or_default())
+        };
+        Graph::from_star(self.create_own_vertex(), peers.map(measure_channel).collect(), now)
+    }
+
+    fn list_peers(&self) -> impl Iterator<Item = (Address, NodeKind)> {
+        self.own_channels.values().map(|channel| (channel.peer, channel.peer_kind))
+    }
+
+    /// The table with the current state of every own channel, under `overlays`.
+    pub fn create_snapshot(&self, overlays: &[&Graph], now: Tick, radio: &dyn Radio) -> Graph {
+        let mut graph = self.graph.clone();
+        for overlay in overlays {
+            graph.merge(&self.remove_own_edges(overlay));
+        }
+        let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
+        graph.overwrite(&self.measure_channels(peers, now, radio));
+        graph
+    }
+
+    /// Records the own channels that were opened or closed.
+    pub fn publish_opened_channels(&mut self, now: Tick, radio: &dyn Radio) {
+        let unpublished = std::mem::take(&mut self.unpublished_peers);
+        if !unpublished.is_empty() {
+            self.graph.overwrite(&self.measure_channels(unpublished.into_iter(), now, radio));
+        }
+    }
+
+    /// Also records the own backbone channels that changed a lot.
+    pub fn publish_own_channels(&mut self, now: Tick, radio: &dyn Radio) {
+        self.publish_opened_channels(now, radio);
+        if self.kind == NodeKind::Phone {
+            return;
+        }
+        let kiosks = self.list_peers().filter(|&(_, kind)| kind == NodeKind::Kiosk);
+        let measured = self.measure_channels(kiosks, now, radio);
+        let changed = measured.filter_edges(|_, edge| {
+            let [first, second] = measured.get_edge_vertices(edge).map(|vertex| vertex.address);
+            self.graph.find_edge(first, second).is_none_or(|(index, _)| {
+                is_report_due(&self.graph.get_edges()[index], edge.state, now)
+            })
+        });
+        if changed.get_edge_count() > 0 {
+            self.graph.overwrite(&changed);
+        }
+    }
+
+    /// Only this node reports its own channels to itself.
+    fn remove_own_edges(&self, graph: &Graph) -> Graph {
+        let root = graph.find_vertex(self.address).unwrap_or(usize::MAX);
+        graph.filter_edges(|_, edge| edge.find_side(root).is_none())
+    }
+
+    /// Merges another node's edges and drops what exceeds the limit. Returns whether the table
+    /// gained or changed an edge.
+    pub fn import_edges(&mut self, source: Address, offered: &Graph, now: Tick) -> bool {
+        let previous_count = self.graph.get_edge_count();
+        self.graph.merge(&self.remove_own_edges(offered));
+        self.graph.copy_vertex(offered, source);
+        let vertices = self.graph.get_vertices().iter();
+        let counted = vertices.map(|vertex| usize::from(vertex.counted_channel_count)).sum();
+        self.town_channel_count = self.town_channel_count.max(counted);
+        if self.graph.get_edge_count() > previous_count {
+            let edge_count = self.get_channel_limit().saturating_sub(self.reserved_count);
+            self.graph = match self.graph.find_vertex(self.address) {
+                Some(root) => select_table(&self.graph, root, edge_count, self.max_hop_count, now),
+                None => Graph::default(),
+            };
+        }
+        self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
+    }
+
+    /// The edges of `scope` that changed at or after `since`, for `receiver`.
+    pub fn export_edges(&self, receiver: Address, scope: Scope, since: Tick) -> Graph {
+        let graph = &self.graph;
+        let Some(root) = graph.find_vertex(self.address) else { return Graph::default() };
+        let is_changed = |edge: &Edge| edge.changed_at >= since;
+        let is_for_kiosk = self.kind == NodeKind::Phone
+            && self.own_channels.get(&receiver).is_some_and(|own| own.peer_kind == NodeKind::Kiosk);
+        match scope {
+            Scope::Vicinity => {
+                graph.select_edges(select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true))
+            }
+            Scope::Backbone => {
+                graph.filter_edges(|_, edge| is_changed(edge) && graph.is_backbone(edge))
+            }
+            Scope::Full if is_for_kiosk => {
+                let is_near = self.find_phone_region(root);
+                graph.filter_edges(|_, edge| {
+                    is_changed(edge) && edge.get_ends().iter().any(|&end| is_near[end])
+                })
+            }
+            Scope::Full => graph.filter_edges(|_, edge| is_changed(edge)),
+        }
+    }
+
+    /// Marks the phones that `root` reaches through phones alone. A kiosk learns the rest of the
+    /// town from other kiosks, and would otherwise get one copy of it from each of its phones.
+    fn find_phone_region(&self, root: usize) -> Vec<bool> {
+        let is_between_phones =
+            |edge| self.graph.get_edge_vertices(edge).iter().all(|end| !end.is_kiosk());
+        let costs = (self.graph.get_edges().iter())
+            .map(|edge| [if is_between_phones(edge) { 1 } else { crate::path::BLOCKED }; 2])
+            .collect();
+        let tree = PathTree::compute(&self.graph, &costs, root, self.max_hop_count);
+        (0..self.graph.get_vertices().len())
+            .map(|vertex| tree.get_hop_count(vertex).is_some())
+            .collect()
+    }
+}
+
+/// Whether `current` differs enough from the last report to be worth the town's radio time.
+fn is_report_due(reported: &Edge, current: EdgeState, now: Tick) -> bool {
+    let is_first_measurement = reported.state.delay == Delay::UNKNOWN;
+    let has_delay_changed =
+        current.delay != Delay::UNKNOWN && current.delay.is_far_from(reported.state.delay);
+    let has_liquidity_changed =
+        (0..2).any(|side| current.liquidity[side].is_far_from(reported.state.liquidity[side]));
+    (has_delay_changed || has_liquidity_changed)
+        && (is_first_measurement || reported.observed_at.get_age(now) >= REPORT_INTERVAL)
+}

@@ -1,0 +1,182 @@
+//! The encoding of routing messages and hints: one version byte, then postcard.
+
+use meshpay_base::{Address, NodeKind};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{Edge, EdgeState, Graph, Vertex};
+use crate::units::Tick;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The largest routing message that is sent or parsed.
+pub const MAX_MESSAGE_BYTES: usize = 32 * 1024;
+
+/// The most edges in one encoded graph. That many always fit into [`MAX_MESSAGE_BYTES`].
+pub const MAX_WIRE_EDGE_COUNT: usize = 1100;
+
+/// Why a routing message or a payee's hints were ignored.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The input exceeds [`MAX_MESSAGE_BYTES`].
+    #[error("routing data has {0} bytes, more than the limit of {MAX_MESSAGE_BYTES}")]
+    TooLong(usize),
+    /// The first byte names a format that this build does not know.
+    #[error("routing data has format version {0}, expected {FORMAT_VERSION}")]
+    UnknownVersion(u8),
+    /// The input is empty, truncated, or not a value of the format.
+    #[error("routing data is malformed: {0}")]
+    Malformed(String),
+    /// A channel list is unsorted, too long, or refers to a node that it does not contain.
+    #[error("routing data holds an invalid channel list")]
+    InvalidGraph,
+}
+
+/// The part of a table that is requested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// The responder's few best ways toward the rest of the town.
+    Vicinity,
+    /// Channels between kiosks.
+    Backbone,
+    /// Everything that is useful to a channel peer.
+    Full,
+}
+
+/// Asks for the best paths from the sender to `payee`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub search: u64,
+    pub payee: Address,
+    pub amount_cents: u64,
+    /// The payer's ways out and the payee's ways in.
+    pub graph: WireGraph,
+    /// Hops that have failed.
+    pub excluded_hops: Vec<[Address; 2]>,
+}
+
+/// Travels from a payer along channels and holds nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub search: u64,
+    /// Distinguishes the floods of one search.
+    pub round: u32,
+    pub payee: Address,
+    pub amount_cents: u64,
+    /// Starts with the payer. A directed probe names the whole path; a flood, the path so far.
+    pub path: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for the edges that changed within `max_age_seconds`, or for all.
+    TableRequest {
+        scope: Scope,
+        max_age_seconds: Option<u32>,
+    },
+    /// Answers a `TableRequest`.
+    TableReply(WireGraph),
+    /// Changes that a channel peer sends unasked.
+    TableUpdate(WireGraph),
+    Query(Query),
+    Answer {
+        search: u64,
+        graph: WireGraph,
+    },
+    Probe(Probe),
+    Flood(Probe),
+    /// Ends a `Probe` or a `Flood`. `failed_hop` holds the index in `route`, and whether the
+    /// balance was the cause.
+    ProbeResult {
+        search: u64,
+        route: Vec<Address>,
+        failed_hop: Option<(u8, bool)>,
+    },
+}
+
+/// A [`Graph`] with ages in place of local times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WireGraph {
+    vertices: Vec<WireVertex>,
+    edges: Vec<WireEdge>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct WireVertex {
+    address: Address,
+    /// The degree, at most 127, above one bit that is set for a kiosk.
+    degree_and_kind: u8,
+    counted_channel_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct WireEdge {
+    /// The lower end, as the difference from the previous edge's.
+    low_end_step: u16,
+    high_end: u16,
+    state: EdgeState,
+    age_seconds: u32,
+}
+
+impl WireGraph {
+    pub fn from_graph(graph: &Graph, now: Tick) -> Self {
+        if graph.get_edge_count() > MAX_WIRE_EDGE_COUNT {
+            return Self::from_graph(&graph.select_edges(0..MAX_WIRE_EDGE_COUNT), now);
+        }
+        let encode_vertex = |vertex: &Vertex| WireVertex {
+            address: vertex.address,
+            degree_and_kind: vertex.degree.min(127) << 1 | u8::from(vertex.is_kiosk()),
+            counted_channel_count: vertex.counted_channel_count,
+        };
+        let mut low_end = 0;
+        let encode_edge = |edge: &Edge| WireEdge {
+            low_end_step: edge.ends[0] - std::mem::replace(&mut low_end, edge.ends[0]),
+            high_end: edge.ends[1],
+            state: edge.state,
+            age_seconds: edge.observed_at.get_age_seconds(now),
+        };
+        Self {
+            vertices: graph.get_vertices().iter().map(encode_vertex).collect(),
+            edges: graph.get_edges().iter().map(encode_edge).collect(),
+        }
+    }
+
+    pub fn to_graph(&self, now: Tick) -> Result<Graph, DecodeError> {
+        if self.edges.len() > MAX_WIRE_EDGE_COUNT || self.vertices.len() > 2 * self.edges.len() {
+            return Err(DecodeError::InvalidGraph);
+        }
+        let decode_vertex = |vertex: &WireVertex| Vertex {
+            address: vertex.address,
+            kind: if vertex.degree_and_kind & 1 == 1 { NodeKind::Kiosk } else { NodeKind::Phone },
+            degree: vertex.degree_and_kind >> 1,
+            counted_channel_count: vertex.counted_channel_count,
+        };
+        let mut low_end = 0u16;
+        let decode_edge = |edge: &WireEdge| {
+            low_end = low_end.saturating_add(edge.low_end_step);
+            Edge {
+                ends: [low_end, edge.high_end],
+                state: edge.state,
+                observed_at: now.subtract_seconds(edge.age_seconds),
+                changed_at: now,
+            }
+        };
+        let vertices = self.vertices.iter().map(decode_vertex).collect();
+        Graph::from_parts(vertices, self.edges.iter().map(decode_edge).collect())
+            .ok_or(DecodeError::InvalidGraph)
+    }
+}
+
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(&(FORMAT_VERSION, value)).expect("routing values have an encoding")
+}
+
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes {
+        _ if bytes.len() > MAX_MESSAGE_BYTES => Err(DecodeError::TooLong(bytes.len())),
+        [] => Err(DecodeError::Malformed("the input is empty".into())),
+        [FORMAT_VERSION, body @ ..] => postcard::from_bytes_exact(body)
+            .map_err(|error| DecodeError::Malformed(format!("{error:?}"))),
+        [version, ..] => Err(DecodeError::UnknownVersion(*version)),
+    }
+}

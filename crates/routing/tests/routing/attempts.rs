@@ -1,0 +1,89 @@
+//! Retries, hedges and definite failures.
+
+use std::time::Duration;
+
+use meshpay_routing::{GiveUpReason, RouterOptions};
+
+use crate::towns::{BALANCE_CENTS, create_detour};
+
+const DIRECT_ROUTE: [usize; 3] = [0, 1, 4];
+const DETOUR_ROUTE: [usize; 4] = [0, 2, 5, 4];
+
+#[test]
+fn cheapest_route_is_tried_first() {
+    let payment = create_detour(RouterOptions::default()).pay_invoice(3, 4, 100);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(DIRECT_ROUTE.into())), 1));
+}
+
+#[test]
+fn depleted_hop_is_retried_elsewhere_and_remembered() {
+    let mut network = create_detour(RouterOptions::default());
+    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
+    for expected_attempt_count in [2, 1] {
+        let payment = network.pay_invoice(3, 4, 100);
+        assert_eq!(payment.result, Some(Ok(DETOUR_ROUTE.into())));
+        assert_eq!(payment.attempt_count, expected_attempt_count);
+    }
+}
+
+#[test]
+fn invoice_hints_avoid_a_depleted_last_hop() {
+    let mut network = create_detour(RouterOptions::default());
+    network.set_channel([1, 4], [0, 2 * BALANCE_CENTS]);
+    let payment = network.pay_invoice(3, 4, 100);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(DETOUR_ROUTE.into())), 1));
+}
+
+#[test]
+fn flat_relay_is_avoided() {
+    let mut network = create_detour(RouterOptions::default());
+    network.mesh.flat_nodes.insert(1);
+    assert_eq!(network.pay_invoice(3, 4, 100).result, Some(Ok(DETOUR_ROUTE.into())));
+}
+
+#[test]
+fn only_a_hedge_gets_past_a_silent_relay() {
+    for (hedge, expected) in [(true, Ok(DETOUR_ROUTE.into())), (false, Err(GiveUpReason::Timeout))]
+    {
+        let mut network = create_detour(RouterOptions { hedge, ..RouterOptions::default() });
+        network.mesh.silent_nodes.insert(1);
+        let payment = network.pay_invoice(3, 4, 100);
+        assert_eq!(payment.result, Some(expected));
+        assert!(payment.duration < Duration::from_secs(if hedge { 5 } else { 15 }));
+    }
+}
+
+#[test]
+fn amount_above_the_own_balance_fails_without_a_lock() {
+    let payment = create_detour(RouterOptions::default()).pay_invoice(3, 4, BALANCE_CENTS + 1);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoLiquidity)), 0));
+}
+
+#[test]
+fn depletion_of_every_path_is_no_liquidity() {
+    let mut network = create_detour(RouterOptions::default());
+    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
+    network.set_channel([0, 2], [0, 2 * BALANCE_CENTS]);
+    let payment = network.pay_invoice(3, 4, 100);
+    assert_eq!(payment.result, Some(Err(GiveUpReason::NoLiquidity)));
+    assert!(payment.duration < Duration::from_secs(15));
+}
+
+#[test]
+fn probe_spares_the_lock_on_a_depleted_route() {
+    let mut network =
+        create_detour(RouterOptions { probe_first: true, ..RouterOptions::default() });
+    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
+    let payment = network.pay_invoice(3, 4, 100);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(DETOUR_ROUTE.into())), 1));
+}
+
+#[test]
+fn flood_finds_a_route_without_tables() {
+    let mut network =
+        create_detour(RouterOptions { flood_search: true, ..RouterOptions::default() });
+    assert_eq!(network.upkeep_byte_count, 0);
+    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(30));
+    assert_eq!(payment.result, Some(Ok(DIRECT_ROUTE.into())));
+    assert_eq!(network.max_known_channel_count, 0);
+}

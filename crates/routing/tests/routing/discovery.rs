@@ -1,0 +1,151 @@
+//! Paths are found on many kinds of graph, within the limit on what a node holds.
+
+use std::time::Duration;
+
+use meshpay_routing::{GiveUpReason, RouterOptions};
+
+use crate::network::{MAX_HOP_COUNT, Network};
+use crate::towns::{BALANCE_CENTS, create_line, create_network, create_town};
+
+/// Pays between up to 200 pairs that have a path. Returns the share that succeeded, and the share
+/// that did so without a discovery message.
+fn measure_success_shares(network: &mut Network) -> (f64, f64) {
+    let node_count = network.routers.len();
+    let mut counts = [0.0; 3];
+    for index in 0..200 {
+        let (payer, payee) = (index * 7919 % node_count, (index * 104_729 + 13) % node_count);
+        let hop_count = network.compute_hop_counts(payer).get(&payee).copied();
+        if hop_count.is_some_and(|count| (1..=MAX_HOP_COUNT.into()).contains(&count)) {
+            let payment = network.pay_invoice(payer, payee, 10);
+            let is_paid = matches!(payment.result, Some(Ok(_)));
+            counts[0] += 1.0;
+            counts[1] += f64::from(is_paid);
+            counts[2] += f64::from(is_paid && payment.discovery_message_count == 0);
+        }
+    }
+    assert!(counts[0] >= 100.0, "only {} pairs have a path", counts[0]);
+    (counts[1] / counts[0], counts[2] / counts[0])
+}
+
+fn count_channels(network: &Network) -> usize {
+    network.balances.iter().map(|peers| peers.len()).sum::<usize>() / 2
+}
+
+#[test]
+fn line_of_seven_phones_pays_from_end_to_end() {
+    let mut network = create_line(7);
+    network.run_before_storm();
+    let payment = network.pay_invoice(0, 6, 100);
+    assert_eq!(payment.result, Some(Ok(vec![1, 2, 3, 4, 5, 6])));
+    assert_eq!(payment.discovery_message_count, 0);
+}
+
+#[test]
+fn line_of_seven_phones_learns_its_path_over_the_radio() {
+    let mut network = create_line(7);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.pay_invoice(0, 6, 100).result, Some(Ok(vec![1, 2, 3, 4, 5, 6])));
+}
+
+#[test]
+fn queries_find_a_path_before_any_gossip() {
+    let mut network = create_line(5);
+    assert_eq!(network.pay_invoice(0, 4, 100).result, Some(Ok(vec![1, 2, 3, 4])));
+}
+
+#[test]
+fn path_beyond_the_hop_limit_is_no_route() {
+    let mut network = create_line(8);
+    network.run_before_storm();
+    let payment = network.pay_invoice(0, 7, 100);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoRoute)), 0));
+}
+
+#[test]
+fn large_town_routes_from_tables_and_holds_a_tenth_of_its_channels() {
+    let mut network = create_town(150, 3000);
+    network.run_before_storm();
+    let (paid_share, unaided_share) = measure_success_shares(&mut network);
+    assert!(paid_share >= 0.99 && unaided_share >= 0.97, "{paid_share}, {unaided_share}");
+    assert!((201..=count_channels(&network) / 10).contains(&network.max_known_channel_count));
+}
+
+#[test]
+fn town_without_kiosks_holds_at_most_200_channels() {
+    let mut network = create_town(0, 600);
+    network.run_before_storm();
+    let (paid_share, _) = measure_success_shares(&mut network);
+    assert!(paid_share >= 0.99, "{paid_share}");
+    assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
+}
+
+#[test]
+fn towns_learn_their_routes_over_the_radio_in_five_minutes() {
+    for kiosk_count in [0, 1, 30] {
+        let mut network = create_town(kiosk_count, 600);
+        network.run_for(Duration::from_secs(300));
+        let (paid_share, _) = measure_success_shares(&mut network);
+        assert!(paid_share >= 0.98, "{paid_share} with {kiosk_count} kiosks");
+    }
+}
+
+#[test]
+fn fragmented_town_routes_without_any_message() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    network.mesh.is_fragmented = true;
+    let (paid_share, _) = measure_success_shares(&mut network);
+    assert!(paid_share >= 0.98, "{paid_share}");
+}
+
+#[test]
+fn rebooted_payer_pays_at_once_and_refills_its_table() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    network.reboot_node(500);
+    assert!(matches!(network.pay_invoice(500, 300, 10).result, Some(Ok(_))));
+    network.run_for(Duration::from_secs(60));
+    let payment = network.pay_invoice(500, 400, 10);
+    assert!(matches!(payment.result, Some(Ok(_))));
+    assert_eq!(payment.discovery_message_count, 0);
+}
+
+#[test]
+fn payee_without_hints_is_asked_once_and_then_cached() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    let mut run_payment = || network.run_payment([500, 555], &[], 10, Duration::from_secs(600));
+    let (first, second) = (run_payment(), run_payment());
+    assert!(matches!((first.result, second.result), (Some(Ok(_)), Some(Ok(_)))));
+    assert!((2..=4).contains(&first.discovery_message_count));
+    assert_eq!(second.discovery_message_count, 0);
+}
+
+#[test]
+fn opened_and_closed_channels_spread() {
+    let mut network = create_line(6);
+    network.run_before_storm();
+    network.set_channel([1, 4], [BALANCE_CENTS; 2]);
+    network.run_before_storm();
+    assert_eq!(network.pay_invoice(0, 5, 100).result, Some(Ok(vec![1, 4, 5])));
+    network.close_channel([1, 4]);
+    network.run_before_storm();
+    let payment = network.pay_invoice(0, 5, 100);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(vec![1, 2, 3, 4, 5])), 1));
+}
+
+#[test]
+fn radio_delays_from_neighbours_change_the_route() {
+    let pairs = [[5, 0], [0, 1], [1, 3], [0, 2], [2, 3], [3, 4], [4, 6]];
+    for (slow_relay, expected_relay) in [(1, 2), (2, 1)] {
+        let mut network = create_network(5, &pairs, RouterOptions::default());
+        network.run_before_storm();
+        network.mesh.neighbours.insert(5, vec![0]);
+        network.mesh.delays.insert([0, slow_relay], Duration::from_millis(600));
+        network.run_for(Duration::from_secs(400));
+        assert_eq!(
+            network.pay_invoice(5, 6, 100).result,
+            Some(Ok(vec![0, expected_relay, 3, 4, 6]))
+        );
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the router through its public interface.
+
+mod attempts;
+mod discovery;
+mod network;
+mod parsers;
+mod towns;

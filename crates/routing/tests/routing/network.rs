@@ -1,0 +1,342 @@
+//! Routers joined by an ideal mesh, with channels that move balances when a lock gets through.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_routing::{
+    ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, Router, RouterConfig,
+    RouterOptions, SearchId,
+};
+
+pub const MAX_HOP_COUNT: u8 = 6;
+const MESSAGE_DELAY: Duration = Duration::from_millis(100);
+
+pub fn get_address(node: usize) -> Address {
+    // Reversing the bits keeps the order of addresses unrelated to the order of nodes.
+    let [a, b, c, d] = (node as u32).reverse_bits().to_be_bytes();
+    Address([a, b, c, d, 0, 0])
+}
+
+fn get_node(Address([a, b, c, d, ..]): Address) -> usize {
+    u32::from_be_bytes([a, b, c, d]).reverse_bits() as usize
+}
+
+/// The conditions that the mesh reports.
+#[derive(Default)]
+pub struct Mesh {
+    pub kinds: Vec<NodeKind>,
+    pub has_internet: bool,
+    /// Routing messages are lost, while locks are still carried.
+    pub is_fragmented: bool,
+    /// Their peers know that these nodes are unreachable.
+    pub flat_nodes: BTreeSet<usize>,
+    /// These nodes swallow what they get.
+    pub silent_nodes: BTreeSet<usize>,
+    pub neighbours: BTreeMap<usize, Vec<usize>>,
+    /// The delay between two nodes, the lower first, if it is not `MESSAGE_DELAY`.
+    pub delays: BTreeMap<[usize; 2], Duration>,
+}
+
+struct NodeRadio<'a>(&'a Mesh, usize);
+
+impl Radio for NodeRadio<'_> {
+    fn estimate_path(&self, destination: Address) -> PathEstimate {
+        let (mesh, source, target) = (self.0, self.1, get_node(destination));
+        let latency = mesh.delays.get(&[source.min(target), source.max(target)]);
+        match mesh.has_internet {
+            _ if mesh.is_fragmented || mesh.flat_nodes.contains(&target) => {
+                PathEstimate::Unreachable
+            }
+            true => PathEstimate::Internet,
+            false => {
+                PathEstimate::Live { latency: *latency.unwrap_or(&MESSAGE_DELAY), hop_count: 5 }
+            }
+        }
+    }
+
+    fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
+        let neighbours = self.0.neighbours.get(&self.1).into_iter().flatten();
+        neighbours.map(|&node| (get_address(node), self.0.kinds[node])).collect()
+    }
+}
+
+enum Event {
+    Timeout,
+    Message(usize, Vec<u8>),
+    AttemptEnded(SearchId, Vec<Address>, Option<(usize, FailureCause)>),
+}
+
+/// The course of one payment.
+#[derive(Debug, Default)]
+pub struct Payment {
+    amount_cents: u64,
+    started_at: Instant,
+    /// The accepted route from the first hop to the payee, or why there is none.
+    pub result: Option<Result<Vec<usize>, GiveUpReason>>,
+    pub duration: Duration,
+    pub attempt_count: usize,
+    pub discovery_message_count: usize,
+}
+
+pub struct Network {
+    pub mesh: Mesh,
+    pub routers: Vec<Router>,
+    pub balances: Vec<BTreeMap<usize, u64>>,
+    pub now: Instant,
+    pub upkeep_byte_count: usize,
+    pub max_known_channel_count: usize,
+    options: RouterOptions,
+    events: BTreeMap<(Instant, u64), (usize, Event)>,
+    event_count: u64,
+    timers: Vec<Option<Instant>>,
+    payment: Payment,
+    search: SearchId,
+}
+
+impl Network {
+    /// `channels` holds both ends and the balance of each.
+    pub fn new(
+        kinds: Vec<NodeKind>,
+        channels: &[([usize; 2], [u64; 2])],
+        options: RouterOptions,
+    ) -> Self {
+        let mut network = Self {
+            routers: Vec::new(),
+            balances: vec![BTreeMap::new(); kinds.len()],
+            timers: vec![None; kinds.len()],
+            mesh: Mesh { kinds, ..Mesh::default() },
+            now: Instant(0),
+            upkeep_byte_count: 0,
+            max_known_channel_count: 0,
+            options,
+            events: BTreeMap::new(),
+            event_count: 0,
+            payment: Payment::default(),
+            search: SearchId(0),
+        };
+        network.routers =
+            (0..network.timers.len()).map(|node| network.create_router(node)).collect();
+        for &(ends, balances) in channels {
+            network.set_channel(ends, balances);
+        }
+        network
+    }
+
+    fn create_router(&self, node: usize) -> Router {
+        let config = RouterConfig {
+            address: get_address(node),
+            kind: self.mesh.kinds[node],
+            max_hop_count: MAX_HOP_COUNT,
+            options: self.options.clone(),
+        };
+        let mut seed = [0; 32];
+        seed[..6].copy_from_slice(&config.address.0);
+        Router::new(config, seed, self.now)
+    }
+
+    pub fn set_channel(&mut self, [first, second]: [usize; 2], balances: [u64; 2]) {
+        self.balances[first].insert(second, balances[0]);
+        self.balances[second].insert(first, balances[1]);
+        self.report_channel(first, second);
+        self.report_channel(second, first);
+    }
+
+    pub fn close_channel(&mut self, [first, second]: [usize; 2]) {
+        for (node, peer) in [(first, second), (second, first)] {
+            self.balances[node].remove(&peer);
+            self.routers[node].remove_channel(self.now, get_address(peer));
+            self.drain_outputs(node);
+        }
+    }
+
+    fn report_channel(&mut self, node: usize, peer: usize) {
+        let channel = ChannelInfo {
+            peer: get_address(peer),
+            peer_kind: self.mesh.kinds[peer],
+            outbound_cents: self.balances[node][&peer],
+            inbound_cents: self.balances[peer][&node],
+            is_usable: true,
+        };
+        self.routers[node].update_channel(self.now, channel);
+        self.drain_outputs(node);
+    }
+
+    pub fn reboot_node(&mut self, node: usize) {
+        self.routers[node] = self.create_router(node);
+        for peer in self.balances[node].clone().into_keys() {
+            self.report_channel(node, peer);
+            self.routers[peer].handle_peer_restarted(self.now, get_address(node));
+            self.drain_outputs(peer);
+        }
+    }
+
+    /// Runs for one minute with the internet up.
+    pub fn run_before_storm(&mut self) {
+        self.mesh.has_internet = true;
+        self.run_for(Duration::from_secs(60));
+        self.mesh.has_internet = false;
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.events.first_key_value().is_some_and(|(&(time, _), _)| time <= end) {
+            self.handle_next_event();
+        }
+        self.now = end;
+    }
+
+    pub fn get_hints(&self, node: usize, amount_cents: Option<u64>) -> Vec<u8> {
+        self.routers[node].get_hints(self.now, 160, amount_cents, &NodeRadio(&self.mesh, node))
+    }
+
+    /// Pays an invoice with a timeout of 30 s.
+    pub fn pay_invoice(&mut self, payer: usize, payee: usize, amount_cents: u64) -> Payment {
+        let hints = self.get_hints(payee, Some(amount_cents));
+        self.run_payment([payer, payee], &hints, amount_cents, Duration::from_secs(30))
+    }
+
+    pub fn run_payment(
+        &mut self,
+        [payer, payee]: [usize; 2],
+        hints: &[u8],
+        amount_cents: u64,
+        timeout: Duration,
+    ) -> Payment {
+        self.search.0 += 1;
+        self.payment = Payment { amount_cents, started_at: self.now, ..Payment::default() };
+        let (now, radio) = (self.now, NodeRadio(&self.mesh, payer));
+        let payee = get_address(payee);
+        self.routers[payer].start_search(
+            now,
+            self.search,
+            payee,
+            hints,
+            amount_cents,
+            now + timeout,
+            &radio,
+        );
+        self.drain_outputs(payer);
+        while self.payment.result.is_none() {
+            self.handle_next_event();
+            assert!(self.now <= now + timeout, "the search outlived its timeout of {timeout:?}");
+        }
+        self.payment.duration = self.now - self.payment.started_at;
+        self.search.0 += 1;
+        std::mem::take(&mut self.payment)
+    }
+
+    /// The fewest hops from `source` to each node.
+    pub fn compute_hop_counts(&self, source: usize) -> BTreeMap<usize, usize> {
+        let mut hop_counts = BTreeMap::from([(source, 0)]);
+        let mut queue = VecDeque::from([(source, 0)]);
+        while let Some((node, hop_count)) = queue.pop_front() {
+            for &peer in self.balances[node].keys() {
+                hop_counts.entry(peer).or_insert_with(|| {
+                    queue.push_back((peer, hop_count + 1));
+                    hop_count + 1
+                });
+            }
+        }
+        hop_counts
+    }
+
+    fn schedule_event(&mut self, time: Instant, node: usize, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), (node, event));
+    }
+
+    fn handle_next_event(&mut self) {
+        let ((now, _), (node, event)) = self.events.pop_first().expect("a router has a timer");
+        self.now = now;
+        let (router, radio) = (&mut self.routers[node], NodeRadio(&self.mesh, node));
+        match event {
+            Event::Timeout if self.timers[node] == Some(now) => {
+                self.timers[node] = None;
+                router.handle_timeout(now, &radio);
+                assert!(router.get_next_deadline().is_none_or(|deadline| deadline > now));
+            }
+            Event::Message(source, payload) => {
+                router.handle_message(now, get_address(source), &payload, &radio).unwrap();
+            }
+            Event::AttemptEnded(search, route, Some((index, cause))) => {
+                router.handle_attempt_failed(now, search, &route, index, cause, &radio);
+            }
+            Event::AttemptEnded(search, route, None) if search == self.search => {
+                router.finish_search(now, search, Some(&route));
+                self.settle_route(node, route.into_iter().map(get_node).collect());
+            }
+            Event::Timeout | Event::AttemptEnded(..) => return,
+        }
+        self.drain_outputs(node);
+    }
+
+    fn settle_route(&mut self, payer: usize, route: Vec<usize>) {
+        let amount_cents = self.payment.amount_cents;
+        for (&from, &to) in std::iter::once(&payer).chain(&route).zip(&route) {
+            let balances =
+                [self.balances[from][&to] - amount_cents, self.balances[to][&from] + amount_cents];
+            self.set_channel([from, to], balances);
+        }
+        self.payment.result = Some(Ok(route));
+    }
+
+    fn is_deaf(&self, node: usize) -> bool {
+        self.mesh.flat_nodes.contains(&node) || self.mesh.silent_nodes.contains(&node)
+    }
+
+    fn drain_outputs(&mut self, node: usize) {
+        while let Some(output) = self.routers[node].poll_output() {
+            match output {
+                Output::Send { destination, is_upkeep, payload } => {
+                    self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
+                    self.payment.discovery_message_count += usize::from(!is_upkeep);
+                    let target = get_node(destination);
+                    if !self.mesh.is_fragmented && !self.is_deaf(node) && !self.is_deaf(target) {
+                        self.schedule_event(
+                            self.now + MESSAGE_DELAY,
+                            target,
+                            Event::Message(node, payload),
+                        );
+                    }
+                }
+                Output::Attempt { search, route } => self.send_lock(node, search, route),
+                Output::GiveUp { reason, .. } => self.payment.result = Some(Err(reason)),
+            }
+        }
+        let router = &self.routers[node];
+        self.max_known_channel_count =
+            self.max_known_channel_count.max(router.get_known_channel_count());
+        if let Some(deadline) =
+            router.get_next_deadline().filter(|&at| self.timers[node] != Some(at))
+        {
+            self.timers[node] = Some(deadline);
+            self.schedule_event(deadline, node, Event::Timeout);
+        }
+    }
+
+    fn send_lock(&mut self, payer: usize, search: SearchId, route: Vec<Address>) {
+        assert!((1..=MAX_HOP_COUNT.into()).contains(&route.len()), "route {route:?}");
+        self.payment.attempt_count += 1;
+        let (mut from, mut failure) = (payer, None);
+        for (index, to) in route.iter().copied().map(get_node).enumerate() {
+            let cause = match self.balances[from].get(&to) {
+                None => Some(FailureCause::UnknownPeer),
+                Some(&cents) if cents < self.payment.amount_cents => {
+                    Some(FailureCause::NoLiquidity)
+                }
+                _ if self.mesh.flat_nodes.contains(&to) => Some(FailureCause::PeerUnreachable),
+                _ if self.mesh.silent_nodes.contains(&to) => return,
+                _ => None,
+            };
+            failure = cause.map(|cause| (index, cause));
+            if failure.is_some() {
+                break;
+            }
+            from = to;
+        }
+        let flight_count = failure.map_or(route.len() + 1, |(index, _)| 2 * index);
+        let time = self.now + MESSAGE_DELAY * flight_count as u32;
+        self.schedule_event(time, payer, Event::AttemptEnded(search, route, failure));
+    }
+}

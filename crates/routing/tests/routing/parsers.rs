@@ -1,0 +1,166 @@
+//! Damaged messages and hints never panic a router or lift its limits.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_routing::{
+    ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, Output, PathEstimate, Radio, Router, RouterConfig,
+    RouterOptions, SearchId,
+};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+
+use crate::network::get_address;
+
+const NOW: Instant = Instant(20_000_000);
+const DEADLINE: Instant = Instant(50_000_000);
+
+struct FixedRadio(PathEstimate);
+
+impl Radio for FixedRadio {
+    fn estimate_path(&self, _: Address) -> PathEstimate {
+        self.0
+    }
+}
+
+const RADIO: FixedRadio = FixedRadio(PathEstimate::Internet);
+
+/// Node `node` of a line, with a search for `node + 3` that has no route.
+fn create_router(node: usize, options: RouterOptions) -> Router {
+    let config = RouterConfig {
+        address: get_address(node),
+        kind: NodeKind::Kiosk,
+        max_hop_count: 6,
+        options,
+    };
+    let mut router = Router::new(config, [0; 32], Instant(0));
+    for peer in [node - 1, node + 1].map(get_address) {
+        let channel = ChannelInfo {
+            peer,
+            peer_kind: NodeKind::Kiosk,
+            outbound_cents: 500,
+            inbound_cents: 500,
+            is_usable: true,
+        };
+        router.update_channel(Instant(0), channel);
+    }
+    router.handle_timeout(NOW, &RADIO);
+    router.start_search(NOW, SearchId(1), get_address(node + 3), &[], 100, DEADLINE, &RADIO);
+    router
+}
+
+fn take_payloads(router: &mut Router) -> Vec<Vec<u8>> {
+    std::iter::from_fn(|| router.poll_output())
+        .filter_map(|output| match output {
+            Output::Send { payload, .. } => Some(payload),
+            _ => None,
+        })
+        .collect()
+}
+
+/// What node 1 sends to node 2 in each mode, and what node 2 sends in response.
+fn collect_valid_messages() -> Vec<Vec<u8>> {
+    let mut messages = Vec::new();
+    for (probe_first, flood_search) in [(true, false), (false, true)] {
+        let options = RouterOptions { probe_first, flood_search, ..RouterOptions::default() };
+        let [mut first, mut second] = [1, 2].map(|node| create_router(node, options.clone()));
+        let hints = second.get_hints(NOW, 160, None, &RADIO);
+        first.start_search(NOW, SearchId(2), get_address(3), &hints, 100, DEADLINE, &RADIO);
+        for payload in take_payloads(&mut first) {
+            second.handle_message(NOW, get_address(1), &payload, &RADIO).unwrap();
+            messages.push(payload);
+        }
+        messages.extend(take_payloads(&mut second));
+    }
+    messages
+}
+
+fn apply_edits(mut bytes: Vec<u8>, edits: &[(Index, u8)]) -> Vec<u8> {
+    for (index, value) in edits {
+        *index.get_mut(&mut bytes) = *value;
+    }
+    bytes
+}
+
+fn create_edits() -> impl Strategy<Value = Vec<(Index, u8)>> {
+    prop::collection::vec((any::<Index>(), prop_oneof![0..4u8, any::<u8>()]), 0..4)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn rejected_bytes_change_nothing(body in prop::collection::vec(any::<u8>(), 0..300)) {
+        let mut router = create_router(2, RouterOptions::default());
+        take_payloads(&mut router);
+        let payload = [&[1], body.as_slice()].concat();
+        if router.handle_message(NOW, get_address(1), &payload, &RADIO).is_err() {
+            prop_assert_eq!(router.poll_output(), None);
+            prop_assert_eq!(router.get_known_channel_count(), 0);
+        }
+    }
+
+    #[test]
+    fn search_ends_after_damaged_messages(
+        damages in prop::collection::vec((any::<Index>(), create_edits()), 1..12),
+        flood_search in any::<bool>(),
+    ) {
+        let messages = collect_valid_messages();
+        let mut router = create_router(2, RouterOptions { flood_search, ..RouterOptions::default() });
+        for (index, edits) in damages {
+            let payload = apply_edits(index.get(&messages).clone(), &edits);
+            let _ = router.handle_message(NOW, get_address(1), &payload, &RADIO);
+        }
+        router.handle_timeout(DEADLINE, &RADIO);
+        let mut outputs = std::iter::from_fn(|| router.poll_output());
+        let has_given_up = outputs.any(|output| matches!(output, Output::GiveUp { .. }));
+        prop_assert!(has_given_up);
+    }
+
+    #[test]
+    fn damaged_hints_yield_only_routes_to_the_payee(edits in create_edits(), amount in any::<u64>(), shift in 0..64u32) {
+        let hints = create_router(4, RouterOptions::default()).get_hints(NOW, 160, None, &RADIO);
+        let mut router = create_router(2, RouterOptions::default());
+        let (hints, payee) = (apply_edits(hints, &edits), get_address(4));
+        router.start_search(NOW, SearchId(2), payee, &hints, amount >> shift, DEADLINE, &RADIO);
+        while let Some(output) = router.poll_output() {
+            if let Output::Attempt { route, .. } = output {
+                prop_assert!(route.len() <= 6 && route.last() == Some(&payee));
+            }
+        }
+    }
+
+    #[test]
+    fn hints_fit_their_limit(max_byte_count in 0..100usize) {
+        let hints = create_router(2, RouterOptions::default()).get_hints(NOW, max_byte_count, None, &RADIO);
+        prop_assert!(hints.len() <= max_byte_count);
+        prop_assert!(max_byte_count < 40 || !hints.is_empty());
+    }
+}
+
+#[test]
+fn errors_name_the_version_and_the_size() {
+    let mut router = create_router(2, RouterOptions::default());
+    let mut handle_payload =
+        |payload: &[u8]| router.handle_message(NOW, get_address(1), payload, &RADIO);
+    assert_eq!(handle_payload(&[9, 0]), Err(DecodeError::UnknownVersion(9)));
+    let size = MAX_MESSAGE_BYTES + 1;
+    assert_eq!(handle_payload(&vec![1; size]), Err(DecodeError::TooLong(size)));
+}
+
+#[test]
+fn repeated_requests_are_rate_limited() {
+    for payload in collect_valid_messages() {
+        let mut router = create_router(2, RouterOptions::default());
+        for index in 0..2000 {
+            let now = NOW + Duration::from_micros(index);
+            router.handle_message(now, get_address(1), &payload, &RADIO).unwrap();
+        }
+        assert!(take_payloads(&mut router).len() < 500, "payload {payload:?}");
+    }
+}
