@@ -1,0 +1,254 @@
+//! An asynchronous client of the HTTP API.
+
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Bytes, Incoming};
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use meshpay_protocol::{ChannelId, InvoiceId, PaymentId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+use crate::model::{
+    Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
+    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Wait,
+    get_variant_name,
+};
+use crate::{Home, HomeError};
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Why a call has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The home directory cannot be read. The request was not sent.
+    #[error(transparent)]
+    Home(#[from] HomeError),
+    /// No node is listening. The request was not sent.
+    #[error("no node is running for {0}: start it with `meshpay node`")]
+    NotRunning(String),
+    /// The connection ended before the answer. The request may have taken effect.
+    #[error("the connection to the node was lost: {0}")]
+    Disconnected(String),
+    /// The node answered with an error.
+    #[error(transparent)]
+    Api(#[from] ErrorBody),
+    /// The answer is not one of this API.
+    #[error("the node's answer is invalid: {0}")]
+    InvalidResponse(String),
+}
+
+impl ClientError {
+    /// Whether the node is down or restarting, so that a repeat of the request may succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::NotRunning(_)
+                | Self::Disconnected(_)
+                | Self::Api(ErrorBody { code: ErrorCode::Unavailable, .. })
+        )
+    }
+}
+
+impl From<hyper::Error> for ClientError {
+    fn from(error: hyper::Error) -> Self {
+        Self::Disconnected(error.to_string())
+    }
+}
+
+fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(bytes).map_err(|error| ClientError::InvalidResponse(error.to_string()))
+}
+
+/// Calls the node of one home directory. Each call looks the node up and opens its own connection,
+/// so a client outlives restarts of the node. A call to a frozen node waits until it resumes.
+#[derive(Clone, Debug)]
+pub struct Client {
+    home: Home,
+}
+
+impl Client {
+    /// Creates a client without accessing the home directory.
+    pub fn from_home(home: &Home) -> Self {
+        Self { home: home.clone() }
+    }
+
+    /// Returns the node's identity, funds and counters.
+    pub async fn get_info(&self) -> Result<Info, ClientError> {
+        self.get("/v1/info").await
+    }
+
+    /// Creates an invoice.
+    pub async fn create_invoice(&self, request: &InvoiceRequest) -> Result<Invoice, ClientError> {
+        self.post("/v1/invoices", request).await
+    }
+
+    /// Returns an invoice once it is paid or expired, or after `timeout`, which may be zero.
+    pub async fn wait_for_invoice(
+        &self,
+        id: InvoiceId,
+        timeout: Duration,
+    ) -> Result<Invoice, ClientError> {
+        self.get(&format!("/v1/invoices/{id}?wait=final&timeout_ms={}", timeout.as_millis())).await
+    }
+
+    /// Sends one request to pay.
+    pub async fn pay(&self, request: &PayRequest) -> Result<Payment, ClientError> {
+        self.post("/v1/payments", request).await
+    }
+
+    /// Pays, and repeats the request until its deadline while the node restarts (S8). The result
+    /// is [`ClientError::NotRunning`] only if no request was sent.
+    pub async fn pay_with_repeats(&self, mut request: PayRequest) -> Result<Payment, ClientError> {
+        let (start, timeout) = (Instant::now(), request.get_timeout());
+        let mut error = match self.pay(&request).await {
+            Err(error @ ClientError::NotRunning(_)) => return Err(error),
+            Err(error) if error.is_transient() => error,
+            result => return result,
+        };
+        request.is_repeat = true;
+        while start.elapsed() < timeout {
+            tokio::time::sleep(REPEAT_INTERVAL).await;
+            request.timeout_ms = Some(timeout.saturating_sub(start.elapsed()).as_millis() as u64);
+            match self.pay(&request).await {
+                Err(ClientError::NotRunning(_)) => {}
+                Err(repeat_error) if repeat_error.is_transient() => error = repeat_error,
+                result => return result,
+            }
+        }
+        Err(error)
+    }
+
+    /// Returns a payment once `wait` is met, or after `timeout`.
+    pub async fn wait_for_payment(
+        &self,
+        id: PaymentId,
+        wait: Wait,
+        timeout: Duration,
+    ) -> Result<Payment, ClientError> {
+        let (wait, timeout_ms) = (get_variant_name(wait), timeout.as_millis());
+        self.get(&format!("/v1/payments/{id}?wait={wait}&timeout_ms={timeout_ms}")).await
+    }
+
+    /// Returns the payments that are not final.
+    pub async fn list_active_payments(&self) -> Result<Vec<Payment>, ClientError> {
+        self.get("/v1/payments").await
+    }
+
+    /// Returns the newest `limit` entries with a sequence below `before`.
+    pub async fn list_history(
+        &self,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<HistoryPage, ClientError> {
+        let before = before.map(|sequence| format!("&before={sequence}")).unwrap_or_default();
+        self.get(&format!("/v1/history?limit={limit}{before}")).await
+    }
+
+    /// Returns all channels, closed ones too.
+    pub async fn list_channels(&self) -> Result<Vec<Channel>, ClientError> {
+        self.get("/v1/channels").await
+    }
+
+    /// Agrees to a channel at the ledger.
+    pub async fn open_channel(
+        &self,
+        request: &OpenChannelRequest,
+    ) -> Result<OpenChannelResponse, ClientError> {
+        self.post("/v1/channels", request).await
+    }
+
+    /// Starts a cooperative close, or with `force` a unilateral one.
+    pub async fn close_channel(&self, id: ChannelId, force: bool) -> Result<Channel, ClientError> {
+        self.post(&format!("/v1/channels/{id}/close"), &CloseChannelRequest { force }).await
+    }
+
+    /// Makes the node visit the ledger now.
+    pub async fn visit_ledger(&self) -> Result<Info, ClientError> {
+        self.post("/v1/ledger/visit", &()).await
+    }
+
+    /// Subscribes to every event from the return of this call on.
+    pub async fn subscribe_events(&self) -> Result<EventStream, ClientError> {
+        let body = self.send_request(Method::GET, "/v1/events", Vec::new()).await?;
+        Ok(EventStream { body, buffer: Vec::new() })
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        read_json(self.send_request(Method::GET, path, Vec::new()).await?).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let body = serde_json::to_vec(body).expect("a request has only string keys");
+        read_json(self.send_request(Method::POST, path, body).await?).await
+    }
+
+    async fn connect(&self) -> Result<TcpStream, ClientError> {
+        let not_running =
+            || ClientError::NotRunning(self.home.get_directory().display().to_string());
+        // After a crash the address is stale, and the token must not go to its port's next owner.
+        let address = self.home.find_api_address()?.ok_or_else(not_running)?;
+        TcpStream::connect(address).await.map_err(|_| not_running())
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Incoming, ClientError> {
+        let request = Request::builder()
+            .method(method)
+            .uri(path)
+            .header(header::HOST, "localhost")
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.home.read_token()?))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::new(Bytes::from(body)))
+            .expect("the path and the token are visible ASCII");
+        let stream = TokioIo::new(self.connect().await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        tokio::spawn(connection);
+        let response = sender.send_request(request).await?;
+        if response.status().is_success() {
+            return Ok(response.into_body());
+        }
+        Err(ClientError::Api(read_json(response.into_body()).await?))
+    }
+}
+
+async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T, ClientError> {
+    decode_json(&body.collect().await?.to_bytes())
+}
+
+/// A subscription to a node's events.
+#[derive(Debug)]
+pub struct EventStream {
+    body: Incoming,
+    buffer: Vec<u8>,
+}
+
+impl EventStream {
+    /// Returns the next event. After an error the subscription is over, and events may have been
+    /// missed. Cancel-safe.
+    pub async fn receive_event(&mut self) -> Result<Event, ClientError> {
+        loop {
+            while let Some(index) = self.buffer.iter().position(|&byte| byte == b'\n') {
+                let line: Vec<u8> = self.buffer.drain(..=index).collect();
+                if let Some(data) = line.strip_prefix(b"data:") {
+                    return decode_json(data);
+                }
+            }
+            let frame = self.body.frame().await;
+            let frame =
+                frame.ok_or(ClientError::Disconnected("the event stream ended".into()))??;
+            self.buffer.extend(frame.into_data().unwrap_or_default());
+        }
+    }
+}

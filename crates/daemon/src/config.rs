@@ -1,0 +1,230 @@
+//! `config.toml`. `docs/node.md` describes every key.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use meshpay_base::NodeKind;
+use meshpay_protocol::FeePolicy;
+use meshpay_protocol::limits::MAX_HOP_COUNT;
+use serde::{Deserialize, Serialize};
+
+const CONFIG_VERSION: u32 = 1;
+
+/// The most entries of [`Config::neighbors`].
+pub const MAX_NEIGHBOR_COUNT: usize = 64;
+
+/// The settings of one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The format of this file.
+    pub version: u32,
+    /// The node's role in the mesh.
+    pub kind: NodeKind,
+    /// The loopback address of the HTTP API. Port 0 selects a free port.
+    pub api_listen: SocketAddr,
+    /// The UDP address that the neighbours send to.
+    pub udp_listen: Option<SocketAddr>,
+    /// The `udp_listen` addresses of the nodes that this node links to.
+    pub neighbors: Vec<SocketAddr>,
+    /// The address of the ledger.
+    pub ledger: Option<SocketAddr>,
+    /// The most channel hops in a route.
+    pub max_hop_count: usize,
+    /// A file to which the node appends its protocol events, relative to the home directory.
+    pub history_log: Option<PathBuf>,
+    /// What the node keeps of each payment that it relays.
+    pub fees: FeePolicy,
+    /// What the HTTP API admits.
+    pub api_limits: ApiLimits,
+    /// Takes all links from the link emulator.
+    pub emulator: Option<EmulatorConfig>,
+    /// The log on standard error.
+    pub log: LogConfig,
+}
+
+/// What the HTTP API admits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiLimits {
+    /// Connections at one time. Keep it below the process's limit of open files.
+    pub max_connection_count: NonZeroU32,
+    /// Authenticated requests per second, and the largest burst.
+    pub max_requests_per_s: NonZeroU32,
+}
+
+impl Default for ApiLimits {
+    fn default() -> Self {
+        Self {
+            max_connection_count: const { NonZeroU32::new(512).unwrap() },
+            max_requests_per_s: const { NonZeroU32::new(2000).unwrap() },
+        }
+    }
+}
+
+/// Where the link emulator is, and which of its nodes this one is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmulatorConfig {
+    /// The emulator's UDP address.
+    pub address: SocketAddr,
+    /// The node's id in the emulator's scenario.
+    pub node_id: u32,
+}
+
+/// The log on standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    /// The least severe level that is written.
+    pub level: LogLevel,
+    /// The format of a line.
+    pub format: LogFormat,
+}
+
+/// The severity of a log line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    /// The node cannot work.
+    Error,
+    /// The operator should look.
+    Warn,
+    /// Starts, stops, payments and channels.
+    #[default]
+    Info,
+    /// Also links and protocol events.
+    Debug,
+}
+
+/// The format of a log line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// A message followed by `key=value` fields.
+    #[default]
+    Text,
+    /// One JSON object.
+    Json,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            version: CONFIG_VERSION,
+            kind: NodeKind::Phone,
+            api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            udp_listen: None,
+            neighbors: Vec::new(),
+            ledger: None,
+            max_hop_count: 6,
+            history_log: None,
+            fees: FeePolicy::default(),
+            api_limits: ApiLimits::default(),
+            emulator: None,
+            log: LogConfig::default(),
+        }
+    }
+}
+
+/// Why a configuration is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The text is not TOML, or has an unknown key or a value of the wrong type.
+    #[error("{0}")]
+    Syntax(toml::de::Error),
+    /// A key has a value outside its range.
+    #[error("{key} = {value}: {requirement}")]
+    Value { key: &'static str, value: String, requirement: &'static str },
+}
+
+fn require(
+    is_valid: bool,
+    key: &'static str,
+    value: impl ToString,
+    requirement: &'static str,
+) -> Result<(), ConfigError> {
+    is_valid.then_some(()).ok_or_else(|| ConfigError::Value {
+        key,
+        value: value.to_string(),
+        requirement,
+    })
+}
+
+impl Config {
+    /// Checks the ranges of the values and their combination.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let Self { version, api_listen, max_hop_count, fees, .. } = *self;
+        require(version == CONFIG_VERSION, "version", version, "this build reads version 1")?;
+        let is_loopback = api_listen.ip().is_loopback();
+        require(is_loopback, "api_listen", api_listen, "expected a loopback address")?;
+        let is_in_range = (1..=MAX_HOP_COUNT).contains(&max_hop_count);
+        require(is_in_range, "max_hop_count", max_hop_count, "expected 1 to 12")?;
+        let is_in_range = fees.rate_ppm <= 1_000_000;
+        require(is_in_range, "fees.rate_ppm", fees.rate_ppm, "expected at most 1000000")?;
+        self.validate_links()
+    }
+
+    fn validate_links(&self) -> Result<(), ConfigError> {
+        let count = self.neighbors.len();
+        let entries = format!("[{count} entries]");
+        require(count <= MAX_NEIGHBOR_COUNT, "neighbors", &entries, "expected at most 64")?;
+        let Some(listen) = self.udp_listen else {
+            return require(count == 0, "neighbors", &entries, "requires udp_listen");
+        };
+        require(self.emulator.is_none(), "udp_listen", listen, "conflicts with [emulator]")?;
+        for (index, neighbor) in self.neighbors.iter().enumerate() {
+            let check = |is_valid, text| require(is_valid, "neighbors[]", neighbor, text);
+            check(*neighbor != listen, "is this node's own udp_listen")?;
+            check(!self.neighbors[..index].contains(neighbor), "is listed twice")?;
+            check(neighbor.is_ipv4() == listen.is_ipv4(), "differs from udp_listen in IP version")?;
+            let is_specific = !neighbor.ip().is_unspecified() && neighbor.port() != 0;
+            check(is_specific, "expected the neighbour's own IP address and port")?;
+        }
+        Ok(())
+    }
+}
+
+impl FromStr for Config {
+    type Err = ConfigError;
+
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        let config: Self = toml::from_str(text).map_err(ConfigError::Syntax)?;
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_name_the_key_or_the_line() {
+        let udp = "udp_listen = '127.0.0.1:7000'\n";
+        for (text, expected) in [
+            ("version = 2".to_owned(), "version = 2"),
+            ("\nneighbours = []".to_owned(), "line 2"),
+            ("api_listen = '0.0.0.0:80'".to_owned(), "loopback"),
+            ("max_hop_count = 0".to_owned(), "max_hop_count = 0"),
+            ("fees.rate_ppm = 1000001".to_owned(), "fees.rate_ppm"),
+            ("neighbors = ['127.0.0.1:7001']".to_owned(), "requires udp_listen"),
+            (format!("{udp}neighbors = ['127.0.0.1:7000']"), "own udp_listen"),
+            (format!("{udp}neighbors = ['127.0.0.1:1', '127.0.0.1:1']"), "twice"),
+            (format!("{udp}neighbors = ['[::1]:1']"), "IP version"),
+            (format!("{udp}emulator = {{ address = '127.0.0.1:1', node_id = 0 }}"), "conflicts"),
+        ] {
+            let error = text.parse::<Config>().unwrap_err().to_string();
+            assert!(error.contains(expected), "{text:?} gave {error:?}");
+        }
+    }
+
+    #[test]
+    fn empty_file_and_written_default_are_the_default() {
+        assert_eq!("".parse::<Config>().unwrap(), Config::default());
+        let text = toml::to_string(&Config::default()).unwrap();
+        assert_eq!(text.parse::<Config>().unwrap(), Config::default());
+    }
+}

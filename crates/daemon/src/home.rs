@@ -1,0 +1,398 @@
+//! The files of one wallet. The identity key, the channel list and the API token are outside the
+//! data directory, so that they survive its loss (S7).
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use bip39::Mnemonic;
+use meshpay_protocol::ledger::ChannelList;
+use zeroize::Zeroizing;
+
+use crate::Config;
+
+const KEY_FILE: &str = "identity.key";
+const TOKEN_FILE: &str = "api.token";
+const API_ADDRESS_FILE: &str = "api.address";
+const CLOCK_OFFSET_FILE: &str = "clock.offset";
+const KEY_PREFIX: &str = "meshpay-key-v1 ";
+
+/// The largest file that is read from a home directory.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+/// How long to wait for the lock of a process that is exiting, or of a client that probes it.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The secret from which a node derives all of its keys.
+pub type Seed = Zeroizing<[u8; 32]>;
+
+/// Why a home directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum HomeError {
+    /// The directory has no identity key.
+    #[error("{} holds no wallet: run `meshpay init`, or pass --home", .0.display())]
+    NotInitialized(PathBuf),
+    /// The directory has an identity key, which is never overwritten.
+    #[error("{} already holds a wallet: pass another --home", .0.display())]
+    AlreadyInitialized(PathBuf),
+    /// Another process has locked the directory.
+    #[error("{} is in use by another meshpay process", .0.display())]
+    InUse(PathBuf),
+    /// Other users can access a secret file.
+    #[error("{0} has mode {1:03o}, so other users can access it: run `chmod 600 {0}`")]
+    NotPrivate(String, u32),
+    /// A file has invalid content.
+    #[error("{}: {cause}", path.display())]
+    Invalid { path: PathBuf, cause: String },
+    /// The file system refused an operation.
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+impl HomeError {
+    pub(crate) fn wrap_io(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
+        move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn wrap_invalid<E: ToString>(path: &Path) -> impl FnOnce(E) -> Self + '_ {
+        move |cause| Self::Invalid { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// The directory of one wallet.
+#[derive(Clone, Debug)]
+pub struct Home {
+    directory: PathBuf,
+}
+
+/// Exclusive use of a directory, until the value is dropped or the process ends.
+#[derive(Debug)]
+pub struct DirectoryLock {
+    _directory: File,
+}
+
+impl Home {
+    /// Names a home directory without accessing it.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into() }
+    }
+
+    /// Returns the home directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the directory of the store.
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Returns the path of the store's file.
+    pub fn get_store_path(&self) -> PathBuf {
+        self.get_data_directory().join("store.redb")
+    }
+
+    /// Returns the path of the channel list.
+    pub fn get_channel_list_path(&self) -> PathBuf {
+        self.directory.join("channels.bin")
+    }
+
+    /// Returns the path of the configuration file.
+    pub fn get_config_path(&self) -> PathBuf {
+        self.directory.join("config.toml")
+    }
+
+    /// Returns the path of the file that a node writes once its API is ready.
+    pub fn get_api_address_path(&self) -> PathBuf {
+        self.directory.join(API_ADDRESS_FILE)
+    }
+
+    /// Returns whether the home has an identity key.
+    pub fn is_initialized(&self) -> bool {
+        self.directory.join(KEY_FILE).exists()
+    }
+
+    /// Creates the directory with a configuration, a random API token and the identity key.
+    pub fn initialize(&self, seed: &[u8; 32], config: &Config) -> Result<(), HomeError> {
+        self.restore(seed, config, &ChannelList::default())
+    }
+
+    /// Like [`initialize`](Self::initialize), with the channels that the key already has. The key
+    /// is written last, so an interrupted call leaves no wallet and can be repeated.
+    pub fn restore(
+        &self,
+        seed: &[u8; 32],
+        config: &Config,
+        channel_list: &ChannelList,
+    ) -> Result<(), HomeError> {
+        config.validate().map_err(HomeError::wrap_invalid(&self.get_config_path()))?;
+        create_private_directory(&self.directory)?;
+        let _lock = lock_directory(&self.directory)?;
+        if self.is_initialized() {
+            return Err(HomeError::AlreadyInitialized(self.directory.clone()));
+        }
+        self.write_config(config)?;
+        self.write_channel_list(channel_list)?;
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        write_durably(&self.directory.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
+        let key = Zeroizing::new(format!("{KEY_PREFIX}{}\n", *Zeroizing::new(hex::encode(seed))));
+        write_durably(&self.directory.join(KEY_FILE), key.as_bytes())
+    }
+
+    /// Replaces the channel list, durably.
+    pub fn write_channel_list(&self, channel_list: &ChannelList) -> Result<(), HomeError> {
+        write_durably(&self.get_channel_list_path(), &channel_list.encode())
+    }
+
+    /// Reads the identity key.
+    pub fn read_seed(&self) -> Result<Seed, HomeError> {
+        let path = self.directory.join(KEY_FILE);
+        let text = self.read_secret(&path)?;
+        let mut seed = Seed::default();
+        text.strip_prefix(KEY_PREFIX)
+            .and_then(|digits| hex::decode_to_slice(digits.trim_end(), &mut *seed).ok())
+            .ok_or("not a version 1 key file; `meshpay restore` rebuilds a wallet from its phrase")
+            .map_err(HomeError::wrap_invalid(&path))?;
+        Ok(seed)
+    }
+
+    /// Reads the bearer token of the API.
+    pub fn read_token(&self) -> Result<String, HomeError> {
+        let path = self.directory.join(TOKEN_FILE);
+        let token = self.read_secret(&path)?.trim().to_owned();
+        if token.len() < 32 || !token.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            let cause = "expected a token of at least 32 ASCII letters and digits";
+            return Err(HomeError::wrap_invalid(&path)(cause));
+        }
+        Ok(token)
+    }
+
+    fn read_secret(&self, path: &Path) -> Result<Zeroizing<String>, HomeError> {
+        self.require_initialized()?;
+        let mode = fs::metadata(path).map_err(HomeError::wrap_io(path))?.permissions().mode();
+        if mode & 0o077 != 0 {
+            return Err(HomeError::NotPrivate(path.display().to_string(), mode & 0o777));
+        }
+        read_text(path).map(Zeroizing::new)
+    }
+
+    pub(crate) fn require_initialized(&self) -> Result<(), HomeError> {
+        let path = self.directory.join(KEY_FILE);
+        let exists = path.try_exists().map_err(HomeError::wrap_io(&path))?;
+        exists.then_some(()).ok_or_else(|| HomeError::NotInitialized(self.directory.clone()))
+    }
+
+    /// Reads and validates the configuration.
+    pub fn read_config(&self) -> Result<Config, HomeError> {
+        self.require_initialized()?;
+        let path = self.get_config_path();
+        read_text(&path)?.parse().map_err(HomeError::wrap_invalid(&path))
+    }
+
+    /// Replaces the configuration. A running node reads it at its next start.
+    pub fn write_config(&self, config: &Config) -> Result<(), HomeError> {
+        let path = self.get_config_path();
+        let text = toml::to_string(config).map_err(HomeError::wrap_invalid(&path))?;
+        write_durably(&path, format!("# Reference: docs/node.md of meshpay.\n{text}").as_bytes())
+    }
+
+    /// Returns the API address of the running node, if there is one and it is ready.
+    pub fn find_api_address(&self) -> Result<Option<SocketAddr>, HomeError> {
+        if self.is_in_use() { self.read_api_address() } else { Ok(None) }
+    }
+
+    pub(crate) fn read_api_address(&self) -> Result<Option<SocketAddr>, HomeError> {
+        read_optional_value(&self.get_api_address_path())
+    }
+
+    pub(crate) fn write_api_address(&self, address: SocketAddr) -> Result<(), HomeError> {
+        replace_file(&self.get_api_address_path(), format!("{address}\n").as_bytes(), false)
+    }
+
+    fn is_in_use(&self) -> bool {
+        File::open(&self.directory)
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Sets the seconds that the node adds to the system's wall clock. The node reads the value at
+    /// its start and on SIGHUP.
+    pub fn write_clock_offset(&self, offset_s: i64) -> Result<(), HomeError> {
+        replace_file(
+            &self.directory.join(CLOCK_OFFSET_FILE),
+            format!("{offset_s}\n").as_bytes(),
+            false,
+        )
+    }
+
+    pub(crate) fn read_clock_offset(&self) -> Result<i64, HomeError> {
+        Ok(read_optional_value(&self.directory.join(CLOCK_OFFSET_FILE))?.unwrap_or(0))
+    }
+}
+
+/// Returns the 24 words that encode `seed` (BIP 39, English).
+pub fn encode_recovery_phrase(seed: &[u8; 32]) -> Zeroizing<String> {
+    let mnemonic = Mnemonic::from_entropy(seed).expect("32 bytes are valid BIP 39 entropy");
+    Zeroizing::new(mnemonic.to_string())
+}
+
+/// Why a text is not a recovery phrase. No variant holds a word of the phrase.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PhraseError {
+    /// The phrase does not have 24 words.
+    #[error("the recovery phrase has {0} words, expected 24")]
+    WordCount(usize),
+    /// The word at this position, counted from 1, is not in the word list.
+    #[error("word {0} of the recovery phrase is not in the BIP 39 English word list")]
+    UnknownWord(usize),
+    /// The checksum does not match.
+    #[error("the checksum of the recovery phrase does not match: a word is wrong or out of order")]
+    Checksum,
+}
+
+/// The inverse of [`encode_recovery_phrase`]. Case and white space are ignored.
+pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
+    let word_count = phrase.split_whitespace().count();
+    if word_count != 24 {
+        return Err(PhraseError::WordCount(word_count));
+    }
+    let phrase = Zeroizing::new(phrase.to_lowercase());
+    let mnemonic =
+        Mnemonic::parse_in_normalized(bip39::Language::English, &phrase).map_err(|error| {
+            match error {
+                bip39::Error::UnknownWord(index) => PhraseError::UnknownWord(index + 1),
+                _ => PhraseError::Checksum,
+            }
+        })?;
+    let mut seed = Seed::default();
+    seed.copy_from_slice(&Zeroizing::new(mnemonic.to_entropy()));
+    Ok(seed)
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(HomeError::wrap_io(path))
+}
+
+/// Locks the directory itself, which needs no free space and leaves no stale file.
+pub(crate) fn lock_directory(path: &Path) -> Result<DirectoryLock, HomeError> {
+    let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
+    let start = Instant::now();
+    loop {
+        match directory.try_lock() {
+            Ok(()) => return Ok(DirectoryLock { _directory: directory }),
+            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(LOCK_TIMEOUT / 100);
+            }
+            Err(TryLockError::WouldBlock) => return Err(HomeError::InUse(path.to_owned())),
+            Err(TryLockError::Error(cause)) => return Err(HomeError::wrap_io(path)(cause)),
+        }
+    }
+}
+
+/// Reads a channel list: a home's own, or a copy of it.
+pub fn read_channel_list(path: &Path) -> Result<ChannelList, HomeError> {
+    ChannelList::decode(&read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
+}
+
+fn read_bytes(path: &Path) -> Result<Vec<u8>, HomeError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(HomeError::wrap_io(path))?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(HomeError::wrap_invalid(path)(format!("exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
+fn read_text(path: &Path) -> Result<String, HomeError> {
+    String::from_utf8(read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
+}
+
+fn read_optional_value<T: FromStr<Err: ToString>>(path: &Path) -> Result<Option<T>, HomeError> {
+    match read_text(path) {
+        Ok(text) => text.trim().parse().map(Some).map_err(HomeError::wrap_invalid(path)),
+        Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Replaces `path` atomically with a file of mode 600, and syncs it and its directory.
+pub(crate) fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
+    replace_file(path, content, true)
+}
+
+fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
+    let temporary_path = path.with_added_extension("tmp");
+    let result = create_private_file(&temporary_path).and_then(|mut file| {
+        file.write_all(content)?;
+        if is_durable {
+            file.sync_all()?;
+        }
+        fs::rename(&temporary_path, path)?;
+        if is_durable { sync_parent_directory(path) } else { Ok(()) }
+    });
+    result.map_err(HomeError::wrap_io(path))
+}
+
+/// Creates or truncates a file of mode 600.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn secrets_are_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = Home::new(directory.path().join("wallet"));
+        home.initialize(&[1; 32], &Config::default()).unwrap();
+        let error = home.initialize(&[2; 32], &Config::default()).unwrap_err();
+        assert!(matches!(error, HomeError::AlreadyInitialized(_)));
+        assert_eq!(*home.read_seed().unwrap(), [1; 32]);
+        for (name, expected_mode) in [(".", 0o700), (KEY_FILE, 0o600), (TOKEN_FILE, 0o600)] {
+            let mode = fs::metadata(home.directory.join(name)).unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, expected_mode, "{name}");
+        }
+        fs::set_permissions(home.directory.join(KEY_FILE), fs::Permissions::from_mode(0o644))
+            .unwrap();
+        assert!(matches!(home.read_seed(), Err(HomeError::NotPrivate(_, 0o644))));
+    }
+
+    #[test]
+    fn phrase_errors_name_the_cause() {
+        let phrase = encode_recovery_phrase(&std::array::from_fn(|index| index as u8));
+        let mut words: Vec<&str> = phrase.split(' ').collect();
+        assert_eq!(decode_recovery_phrase(&words[1..].join(" ")), Err(PhraseError::WordCount(23)));
+        words.swap(0, 1);
+        assert_eq!(decode_recovery_phrase(&words.join(" ")), Err(PhraseError::Checksum));
+        words[4] = "meshpay";
+        assert_eq!(decode_recovery_phrase(&words.join(" ")), Err(PhraseError::UnknownWord(5)));
+    }
+
+    proptest! {
+        #![proptest_config(crate::get_proptest_config())]
+
+        #[test]
+        fn phrase_round_trips_in_any_case_and_spacing(seed: [u8; 32]) {
+            let phrase = encode_recovery_phrase(&seed).to_uppercase().replace(' ', " \r\n");
+            prop_assert_eq!(*decode_recovery_phrase(&phrase).unwrap(), seed);
+        }
+
+        #[test]
+        fn unknown_words_are_rejected(phrase in r"([^\sa-zA-Z\u{212a}]{1,9} ){24}") {
+            prop_assert_eq!(decode_recovery_phrase(&phrase), Err(PhraseError::UnknownWord(1)));
+        }
+    }
+}

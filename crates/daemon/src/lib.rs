@@ -1,0 +1,32 @@
+//! One meshpay node as a process: its home directory, store, links, HTTP API and wallet page, and
+//! a client of that API.
+
+mod client;
+#[allow(dead_code)]
+mod clock;
+mod config;
+#[allow(dead_code)]
+mod history_log;
+#[allow(dead_code)]
+mod home;
+#[allow(dead_code, unused_imports)]
+pub mod link;
+#[allow(dead_code)]
+pub mod model;
+mod store;
+
+pub use client::{Client, ClientError, EventStream};
+pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
+pub use history_log::HistoryLine;
+pub use home::{
+    Home, HomeError, PhraseError, Seed, decode_recovery_phrase, encode_recovery_phrase,
+    read_channel_list,
+};
+pub use store::{DatabaseError, RedbStore};
+
+/// A fixed seed, and the case count of `PROPTEST_CASES`.
+#[cfg(test)]
+fn get_proptest_config() -> proptest::test_runner::Config {
+    let rng_seed = proptest::test_runner::RngSeed::Fixed(1);
+    proptest::test_runner::Config { rng_seed, failure_persistence: None, ..Default::default() }
+}

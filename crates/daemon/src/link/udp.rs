@@ -1,0 +1,90 @@
+//! A link driver over one UDP socket.
+
+use std::io;
+use std::net::SocketAddr;
+
+use meshpay_base::{Instant, LinkId};
+use tokio::net::UdpSocket;
+
+use super::{LinkDriver, LinkEvent};
+use crate::clock::Clock;
+
+/// The most datagrams read per wake-up, so that a flood cannot starve timers and clients.
+const MAX_BATCH_DATAGRAM_COUNT: usize = 32;
+
+/// An I/O-free protocol that builds links from datagrams.
+pub(crate) trait DatagramProtocol {
+    /// The size of the receive buffer.
+    const MAX_DATAGRAM_BYTES: usize;
+
+    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]);
+    fn handle_timeout(&mut self, now: Instant);
+    fn get_next_deadline(&self) -> Option<Instant>;
+    fn poll_event(&mut self) -> Option<LinkEvent>;
+    fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize);
+    fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)>;
+    /// Starts a new session and discards all links without an event.
+    fn restart_session(&mut self, now: Instant, session: u64);
+}
+
+pub(crate) struct UdpDriver<P> {
+    socket: UdpSocket,
+    protocol: P,
+    clock: Clock,
+    buffer: Vec<u8>,
+}
+
+impl<P: DatagramProtocol> UdpDriver<P> {
+    pub async fn bind(address: SocketAddr, clock: Clock, protocol: P) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address).await?;
+        // `try_send_to` fails until the runtime has seen the socket writable.
+        socket.writable().await?;
+        Ok(Self { socket, protocol, clock, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
+    }
+
+    fn receive_batch(&mut self) {
+        let now = self.clock.get_instant();
+        for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
+            match self.socket.try_recv_from(&mut self.buffer) {
+                Ok((length, source)) => {
+                    self.protocol.handle_datagram(now, source, &self.buffer[..length]);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(cause) => tracing::debug!(%cause, "cannot receive a datagram"),
+            }
+        }
+        self.protocol.handle_timeout(now);
+    }
+}
+
+impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
+    async fn wait_for_activity(&mut self) {
+        tokio::select! {
+            _ = self.socket.readable() => {}
+            () = self.clock.sleep_until(self.protocol.get_next_deadline()) => {}
+        }
+        self.receive_batch();
+    }
+
+    fn poll_event(&mut self) -> Option<LinkEvent> {
+        self.protocol.poll_event()
+    }
+
+    fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize) {
+        self.protocol.send_frame(link, bytes, payment_byte_count);
+    }
+
+    fn flush(&mut self) {
+        let now = self.clock.get_instant();
+        while let Some((destination, datagram)) = self.protocol.poll_datagram(now) {
+            // A failed send is a lost datagram, which the layers above retransmit.
+            if let Err(cause) = self.socket.try_send_to(&datagram, destination) {
+                tracing::debug!(%cause, %destination, "cannot send a datagram");
+            }
+        }
+    }
+
+    fn reset_links(&mut self) {
+        self.protocol.restart_session(self.clock.get_instant(), rand::random());
+    }
+}

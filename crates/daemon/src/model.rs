@@ -1,0 +1,33 @@
+//! The JSON bodies of the HTTP API. They are a stable format of their own, converted from the
+//! node's types. Amounts are cents, and times are seconds since the Unix epoch.
+
+mod channel;
+mod history;
+mod node;
+mod payment;
+
+pub use channel::{
+    Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
+    OpenChannelResponse,
+};
+pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
+pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
+pub use payment::{
+    Failure, Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt,
+    Target, TextRequest, Wait, WaitQuery,
+};
+
+/// Formats cents as units with two decimals, such as `-2.50`.
+pub fn format_amount(cents: impl Into<i128>) -> String {
+    let cents = cents.into();
+    let sign = if cents < 0 { "-" } else { "" };
+    format!("{sign}{}.{:02}", cents.unsigned_abs() / 100, cents.unsigned_abs() % 100)
+}
+
+/// Returns the name that a fieldless enum variant has in JSON.
+pub fn get_variant_name(variant: impl serde::Serialize) -> String {
+    serde_json::to_value(variant)
+        .ok()
+        .and_then(|it| it.as_str().map(str::to_owned))
+        .unwrap_or_default()
+}

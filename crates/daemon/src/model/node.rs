@@ -1,0 +1,198 @@
+//! The node's state, its events and its errors.
+
+use meshpay_base::{Address, NodeKind, Timestamp};
+use meshpay_node::api;
+use meshpay_protocol::NodeKey;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Payment, Receipt};
+
+/// How far the clock may be behind the last ledger-signed time before the node warns of it.
+const CLOCK_TOLERANCE_S: u64 = 300;
+
+/// A node's identity, funds and counters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Info {
+    /// The static address (`mpa1...`), which others pay and open channels to.
+    pub address: String,
+    /// The short address, which names the node in paths and histories.
+    #[schema(value_type = String)]
+    pub short_address: Address,
+    /// The public key, which also names the ledger account.
+    #[schema(value_type = String)]
+    pub key: NodeKey,
+    /// `phone` or `kiosk`.
+    #[schema(value_type = String)]
+    pub kind: NodeKind,
+    /// The node's wall clock.
+    pub time: u64,
+    /// The time of the last ledger visit by the ledger's clock; 0 before the first.
+    pub ledger_time: u64,
+    pub balance: Balance,
+    /// What the owner should know or fix, for display.
+    pub warnings: Vec<String>,
+    pub statistics: Statistics,
+}
+
+/// A node's funds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    /// The node's balances in channels that are not closed, without open locks.
+    pub balance_cents: u64,
+    /// The open locks that the node offered.
+    pub locked_cents: u64,
+    /// The largest amount that one usable channel can send.
+    pub max_sendable_cents: u64,
+    /// The largest amount that one usable channel can receive.
+    pub max_receivable_cents: u64,
+    /// The ledger account's balance at the last ledger visit.
+    pub account_cents: u64,
+}
+
+/// Gauges, and counters since the node's boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Statistics {
+    pub link_count: usize,
+    pub channel_count: usize,
+    /// Channels that are not closed and not resumed, wait for a countersignature, or hold a lock.
+    pub busy_channel_count: usize,
+    pub open_lock_count: usize,
+    pub active_payment_count: usize,
+    /// Channels of other nodes that the router holds.
+    pub known_channel_count: usize,
+    pub mesh_state_bytes: usize,
+    pub routing_state_bytes: usize,
+    /// Channel updates and payer-payee messages that this node originated.
+    pub payment_message_count: u64,
+    pub payment_message_bytes: u64,
+    /// Messages that did not decrypt, decode or verify, or exceeded a rate limit.
+    pub rejected_message_count: u64,
+    pub commit_count: u64,
+}
+
+impl Info {
+    pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
+        let counters = info.statistics;
+        let mut warnings = Vec::new();
+        let lag_s = (info.ledger_time - time).as_secs();
+        if lag_s > CLOCK_TOLERANCE_S {
+            warnings.push(format!(
+                "This device's clock is at least {} minutes slow, so payments may fail. Set the \
+                 date and time.",
+                lag_s / 60
+            ));
+        }
+        if counters.link_count == 0 {
+            warnings.push("No other device is in range, so payments cannot travel.".into());
+        }
+        Self {
+            address: info.contact,
+            short_address: info.address,
+            key: info.key,
+            kind: info.kind,
+            time: time.0,
+            ledger_time: info.ledger_time.0,
+            balance: Balance {
+                balance_cents: info.balance.0,
+                locked_cents: info.locked.0,
+                max_sendable_cents: info.max_sendable.0,
+                max_receivable_cents: info.max_receivable.0,
+                account_cents: info.account_balance.0,
+            },
+            warnings,
+            statistics: Statistics {
+                link_count: counters.link_count,
+                channel_count: counters.channel_count,
+                busy_channel_count: counters.busy_channel_count,
+                open_lock_count: counters.open_lock_count,
+                active_payment_count: counters.active_payment_count,
+                known_channel_count: counters.known_channel_count,
+                mesh_state_bytes: counters.mesh_state_bytes,
+                routing_state_bytes: counters.routing_state_bytes,
+                payment_message_count: counters.payment_message_count,
+                payment_message_bytes: counters.payment_message_bytes,
+                rejected_message_count: counters.rejected_message_count,
+                commit_count: counters.commit_count,
+            },
+        }
+    }
+}
+
+/// The `data` of one server-sent event. The change that it reports is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Event {
+    /// A payment of this node has a new status.
+    Payment { payment: Payment },
+    /// A payment to this node is paid.
+    Received { receipt: Receipt },
+}
+
+impl From<&api::WalletEvent> for Event {
+    fn from(event: &api::WalletEvent) -> Self {
+        match event {
+            api::WalletEvent::Payment(payment) => Self::Payment { payment: (&**payment).into() },
+            api::WalletEvent::Received(receipt) => Self::Received { receipt: (&**receipt).into() },
+        }
+    }
+}
+
+/// The class of an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// 400: the request is malformed, or a value is out of range.
+    InvalidRequest,
+    /// 401: the bearer token is missing or wrong.
+    Unauthorized,
+    /// 404: no such route, payment, invoice or channel.
+    NotFound,
+    /// 405: the route does not take this method.
+    MethodNotAllowed,
+    /// 409: the request contradicts the node's or the ledger's state.
+    Conflict,
+    /// 413: the body exceeds the size limit.
+    TooLarge,
+    /// 429: a limit of rate, connections, payments or invoices is reached.
+    LimitReached,
+    /// 502: the ledger did not answer.
+    LedgerUnreachable,
+    /// 503: the node has stopped, for example because its disk is full. The request may or may not
+    /// have taken effect.
+    Unavailable,
+}
+
+/// The body of every response with an error status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ErrorBody {
+    pub code: ErrorCode,
+    /// The cause, for display.
+    pub message: String,
+}
+
+impl ErrorBody {
+    pub(crate) fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+impl From<api::ApiError> for ErrorBody {
+    fn from(error: api::ApiError) -> Self {
+        use api::ApiError::*;
+        use meshpay_protocol::Refusal::*;
+        let code = match &error {
+            UnknownPayment(_) | UnknownInvoice(_) | Refused(UnknownChannel(_)) => {
+                ErrorCode::NotFound
+            }
+            LedgerRejected(_) | Refused(PaymentIdConflict(_) | ChannelExists(_)) => {
+                ErrorCode::Conflict
+            }
+            Refused(LimitReached { .. }) => ErrorCode::LimitReached,
+            LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,
+            _ => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error)
+    }
+}

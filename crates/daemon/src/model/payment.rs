@@ -1,0 +1,376 @@
+//! Payments, invoices and receipts.
+
+use std::time::Duration;
+
+use meshpay_base::Address;
+use meshpay_node::api;
+use meshpay_protocol::{
+    self as protocol, Amount, FailureReason, InvoiceId, NodeKey, PaymentId, text,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The status at which a request is answered, unless its timeout comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    /// Any.
+    None,
+    /// `committed`, `saved` or `failed`.
+    Decided,
+    /// `saved` or `failed`; for an invoice, `paid` or `expired`.
+    Final,
+}
+
+impl From<Wait> for api::Wait {
+    fn from(wait: Wait) -> Self {
+        match wait {
+            Wait::None => Self::None,
+            Wait::Decided => Self::Decided,
+            Wait::Final => Self::Final,
+        }
+    }
+}
+
+/// Makes a read wait for a status.
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// The status to wait for; `none` by default.
+    #[param(inline)]
+    pub wait: Option<Wait>,
+    /// The longest wait; 30,000 by default and at most one day.
+    pub timeout_ms: Option<u64>,
+}
+
+/// A request to pay. Repeating it with the same `id` never pays twice.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PayRequest {
+    /// 32 random hexadecimal digits, chosen by the client.
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    pub id: PaymentId,
+    /// An invoice (`mpi1...`) or an address (`mpa1...`).
+    pub target: String,
+    /// Required for an address. For an invoice it must be absent or equal the invoice's.
+    pub amount_cents: Option<u64>,
+    /// The most to add for relays; by default 5% of the amount, and at least 50.
+    pub max_fee_cents: Option<u64>,
+    /// From now to the deadline; 30,000 by default. In a repeat it only bounds the wait.
+    pub timeout_ms: Option<u64>,
+    /// For the payer's own history; the invoice's memo by default.
+    pub memo: Option<String>,
+    /// Must be true if an earlier request with this `id` may have reached the node.
+    #[serde(default)]
+    pub is_repeat: bool,
+    /// The status at which to answer; `decided` by default.
+    pub wait: Option<Wait>,
+}
+
+impl PayRequest {
+    /// The default of every `timeout_ms`.
+    pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
+
+    /// A first request with every default.
+    pub fn new(id: PaymentId, target: impl Into<String>) -> Self {
+        Self {
+            id,
+            target: target.into(),
+            amount_cents: None,
+            max_fee_cents: None,
+            timeout_ms: None,
+            memo: None,
+            is_repeat: false,
+            wait: None,
+        }
+    }
+
+    /// Returns `timeout_ms` or its default.
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.unwrap_or(Self::DEFAULT_TIMEOUT_MS))
+    }
+}
+
+impl From<PayRequest> for api::PayRequest {
+    fn from(request: PayRequest) -> Self {
+        Self {
+            timeout: request.get_timeout(),
+            id: request.id,
+            target: request.target,
+            amount: request.amount_cents.map(Amount),
+            max_fee: request.max_fee_cents.map(Amount),
+            memo: request.memo,
+            is_repeat: request.is_repeat,
+            wait: request.wait.unwrap_or(Wait::Decided).into(),
+        }
+    }
+}
+
+/// The stage of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentStatus {
+    /// The node is looking for a route.
+    Pending,
+    /// The node restarted before it decided, and waits for the payee to say how the payment ended.
+    Recovering,
+    /// The payment will be paid; the node waits for the receipt.
+    Committed,
+    /// Final: the node holds the payee's receipt.
+    Saved,
+    /// Final: nothing is paid.
+    Failed,
+}
+
+/// A payment at its payer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Payment {
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    pub status: PaymentStatus,
+    /// The payee's short address.
+    #[schema(value_type = String)]
+    pub payee: Address,
+    /// What the payee receives.
+    pub amount_cents: u64,
+    /// What the payer adds for relays. Null until committed, and after the loss of the store.
+    pub fee_cents: Option<u64>,
+    pub memo: String,
+    pub created_at: u64,
+    pub deadline: u64,
+    /// The short addresses from the first hop to the payee. Empty while `fee_cents` is null.
+    #[schema(value_type = Vec<String>)]
+    pub path: Vec<Address>,
+    /// The receipt (`mpr1...`) of a saved payment.
+    pub receipt: Option<String>,
+    /// Why a failed payment failed.
+    pub failure: Option<Failure>,
+}
+
+impl From<&protocol::Payment> for Payment {
+    fn from(payment: &protocol::Payment) -> Self {
+        use protocol::PaymentStatus as Source;
+        let (status, path, receipt, failure) = match &payment.status {
+            Source::Pending => (PaymentStatus::Pending, None, None, None),
+            Source::Recovering => (PaymentStatus::Recovering, None, None, None),
+            Source::Committed { path, .. } => (PaymentStatus::Committed, Some(path), None, None),
+            Source::Saved { receipt, path } => {
+                (PaymentStatus::Saved, path.as_ref(), Some(receipt.to_string()), None)
+            }
+            Source::Failed(reason) => (PaymentStatus::Failed, None, None, Some((*reason).into())),
+        };
+        Self {
+            id: payment.order.id,
+            status,
+            payee: payment.order.payee.to_address(),
+            amount_cents: payment.order.amount.0,
+            fee_cents: path.map(|path| path.fee.0),
+            memo: payment.order.memo.clone(),
+            created_at: payment.created_at.0,
+            deadline: payment.deadline.0,
+            path: path.map(|path| path.nodes.clone()).unwrap_or_default(),
+            receipt,
+            failure,
+        }
+    }
+}
+
+/// Why a payment failed, and what the payer can do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    /// A stable name, such as `no_route`.
+    pub reason: String,
+    /// The cause, for display.
+    pub message: String,
+    /// What to do, for display.
+    pub remedy: String,
+}
+
+impl From<FailureReason> for Failure {
+    fn from(reason: FailureReason) -> Self {
+        let (message, remedy) = match reason {
+            FailureReason::NoRoute => (
+                "No reachable path of channels leads to the payee.",
+                "Move closer to a kiosk or to the payee, then pay again.",
+            ),
+            FailureReason::NoLiquidity => (
+                "No path to the payee has enough funds for this amount.",
+                "Check how much you can send, and pay in smaller parts.",
+            ),
+            FailureReason::Timeout => (
+                "The payee did not answer before the deadline.",
+                "Check that the payee's device is on, then pay again with a longer timeout.",
+            ),
+            FailureReason::Refused => {
+                ("The payee refused the payment.", "Ask the payee for a new invoice.")
+            }
+            FailureReason::InvalidInvoice => (
+                "The invoice has expired, or the payee's device has restarted since creating it.",
+                "Ask the payee for a new invoice.",
+            ),
+            FailureReason::InvoiceTaken => (
+                "Another payment has paid this invoice, or is paying it.",
+                "Check your history and ask the payee before you pay again.",
+            ),
+            FailureReason::FeeTooHigh => (
+                "Every path costs more than the maximum fee.",
+                "Pay again with a higher maximum fee.",
+            ),
+            FailureReason::Clock => (
+                "This device's clock disagrees with that of a relay, the payee or the ledger.",
+                "Check the date and time on this device and on the payee's, then pay again.",
+            ),
+            FailureReason::Interrupted => (
+                "This device restarted during the payment, and the payee confirmed it was not paid.",
+                "Pay again.",
+            ),
+        };
+        Self { reason: reason.as_str().into(), message: message.into(), remedy: remedy.into() }
+    }
+}
+
+/// A request to create an invoice.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceRequest {
+    pub amount_cents: u64,
+    /// At most 64 bytes of UTF-8, shown to the payer.
+    #[serde(default)]
+    pub memo: String,
+    /// From now to the expiry; 600 by default and at most one day.
+    pub lifetime_s: Option<u64>,
+}
+
+impl From<InvoiceRequest> for api::Request {
+    fn from(request: InvoiceRequest) -> Self {
+        let lifetime = Duration::from_secs(request.lifetime_s.unwrap_or(600));
+        Self::CreateInvoice { amount: Amount(request.amount_cents), memo: request.memo, lifetime }
+    }
+}
+
+/// The stage of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum InvoiceStatus {
+    /// It can be paid.
+    Open,
+    /// A payment has arrived and waits for the last hop's countersignature.
+    Settling,
+    /// Final.
+    Paid,
+    /// It takes no new payment. One that was accepted earlier can still pay it.
+    Expired,
+}
+
+/// An invoice at its payee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Invoice {
+    #[schema(value_type = String)]
+    pub id: InvoiceId,
+    pub status: InvoiceStatus,
+    pub amount_cents: u64,
+    pub memo: String,
+    pub created_at: u64,
+    pub expires_at: u64,
+    /// What the payer scans (`mpi1...`), while the invoice is open.
+    pub text: Option<String>,
+    /// The receipt of a paid invoice.
+    pub receipt: Option<Receipt>,
+}
+
+impl From<api::InvoiceView> for Invoice {
+    fn from(view: api::InvoiceView) -> Self {
+        let (status, receipt) = match view.status {
+            protocol::InvoiceStatus::Open => (InvoiceStatus::Open, None),
+            protocol::InvoiceStatus::Settling => (InvoiceStatus::Settling, None),
+            protocol::InvoiceStatus::Paid(receipt) => {
+                (InvoiceStatus::Paid, Some((&*receipt).into()))
+            }
+            protocol::InvoiceStatus::Expired => (InvoiceStatus::Expired, None),
+        };
+        Self {
+            id: view.record.id,
+            status,
+            amount_cents: view.record.amount.0,
+            memo: view.record.memo,
+            created_at: view.record.created_at.0,
+            expires_at: view.record.expires_at.0,
+            text: view.text,
+            receipt,
+        }
+    }
+}
+
+/// A payee's signed statement that it was paid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The payer's public key.
+    #[schema(value_type = String)]
+    pub payer_key: NodeKey,
+    /// The payee's public key.
+    #[schema(value_type = String)]
+    pub payee_key: NodeKey,
+    #[schema(value_type = String)]
+    pub payment_id: PaymentId,
+    /// Null in a payment to an address.
+    #[schema(value_type = Option<String>)]
+    pub invoice_id: Option<InvoiceId>,
+    pub amount_cents: u64,
+    /// The payment's deadline.
+    pub deadline: u64,
+    /// The whole receipt (`mpr1...`).
+    pub text: String,
+}
+
+impl From<&protocol::Receipt> for Receipt {
+    fn from(receipt: &protocol::Receipt) -> Self {
+        let terms = &receipt.terms;
+        Self {
+            payer_key: terms.payer,
+            payee_key: terms.payee,
+            payment_id: terms.payment_id,
+            invoice_id: terms.invoice_id,
+            amount_cents: terms.amount.0,
+            deadline: terms.deadline.0,
+            text: receipt.to_string(),
+        }
+    }
+}
+
+/// An invoice, an address or a receipt.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TextRequest {
+    /// At most 400 characters.
+    pub text: String,
+}
+
+/// The content of an invoice or an address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Target {
+    /// The payee's short address.
+    #[schema(value_type = String)]
+    pub payee: Address,
+    /// Null for an address.
+    pub amount_cents: Option<u64>,
+    /// Null for an address.
+    pub memo: Option<String>,
+    /// By the payee's clock. Null for an address.
+    pub expires_at: Option<u64>,
+}
+
+impl From<text::Target> for Target {
+    fn from(target: text::Target) -> Self {
+        let (key, invoice) = match target {
+            text::Target::Invoice(invoice) => (invoice.payee.key, Some(invoice)),
+            text::Target::Address(contact) => (contact.key, None),
+        };
+        Self {
+            payee: key.to_address(),
+            amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
+            expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),
+            memo: invoice.map(|invoice| invoice.memo),
+        }
+    }
+}

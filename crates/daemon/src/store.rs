@@ -1,0 +1,154 @@
+//! The node's key-value store, in redb.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::path::Path;
+
+use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
+use redb::backends::FileBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+
+use crate::home::{create_private_file, sync_parent_directory};
+
+/// The layout of the tables. The records in them carry versions of their own.
+pub const STORE_VERSION: u64 = 1;
+
+const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
+const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
+const VERSION_KEY: &str = "version";
+/// The node keeps its live state in memory, and the kernel caches the file.
+const CACHE_BYTES: usize = 64 << 10;
+
+/// Why the store cannot be opened or written.
+#[derive(Debug, thiserror::Error)]
+pub enum DatabaseError {
+    /// The file is not what the node wrote. It is left in place.
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    /// The file was written by a release with another layout.
+    #[error("the store has format version {0}; this release reads version {STORE_VERSION}")]
+    UnsupportedVersion(u64),
+    /// The device failed or is full. The store must be opened again.
+    #[error("{0}")]
+    Device(String),
+}
+
+impl<E: Into<redb::Error>> From<E> for DatabaseError {
+    fn from(error: E) -> Self {
+        use io::ErrorKind::{InvalidData, UnexpectedEof};
+        match error.into() {
+            redb::Error::Corrupted(cause) => Self::Corrupt(cause),
+            redb::Error::Io(cause) if matches!(cause.kind(), InvalidData | UnexpectedEof) => {
+                Self::Corrupt(cause.to_string())
+            }
+            redb::Error::Io(cause) => Self::Device(cause.to_string()),
+            error @ (redb::Error::UpgradeRequired(_) | redb::Error::TableTypeMismatch(_)) => {
+                Self::Corrupt(error.to_string())
+            }
+            error => Self::Device(error.to_string()),
+        }
+    }
+}
+
+/// A [`Store`] whose commits are atomic and durable. One thread may commit while another reads.
+#[derive(Debug)]
+pub struct RedbStore {
+    database: Database,
+}
+
+impl RedbStore {
+    /// Opens the store at `path`, or creates it if there is no such file.
+    pub fn open_file(path: &Path) -> Result<Self, DatabaseError> {
+        if !path.try_exists()? {
+            // The file gets its name only when it is complete, so any defect in it is corruption.
+            let temporary_path = path.with_added_extension("tmp");
+            let store =
+                Self::open_backend(FileBackend::new(create_private_file(&temporary_path)?))?;
+            fs::rename(&temporary_path, path)?;
+            sync_parent_directory(path)?;
+            return Ok(store);
+        }
+        let file = OpenOptions::new().read(true).write(true).open(path)?;
+        if file.metadata()?.len() == 0 {
+            return Err(DatabaseError::Corrupt("the file is empty".into()));
+        }
+        Self::open_backend(FileBackend::new(file))
+    }
+
+    /// Opens the store in `backend`, or creates it if `backend` is empty. Verifies every checksum,
+    /// and then commits once: that proves the device writable, and syncs a commit that is visible
+    /// although its own sync failed or was interrupted.
+    pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(backend)?;
+        let store = Self { database };
+        store.run_transaction(|transaction| {
+            transaction.open_table(RECORDS)?;
+            match transaction.open_table(METADATA)?.insert(VERSION_KEY, STORE_VERSION)? {
+                Some(old) if old.value() != STORE_VERSION => {
+                    Err(DatabaseError::UnsupportedVersion(old.value()))
+                }
+                _ => Ok(()),
+            }
+        })?;
+        Ok(store)
+    }
+
+    /// Applies the records of `batch` atomically and syncs them. The caller saves the channel list.
+    pub fn commit(&self, batch: &WriteBatch) -> Result<(), DatabaseError> {
+        self.run_transaction(|transaction| {
+            let mut table = transaction.open_table(RECORDS)?;
+            for (key, value) in &batch.records {
+                match value {
+                    Some(value) => table.insert(key.as_slice(), value.as_slice())?,
+                    None => table.remove(key.as_slice())?,
+                };
+            }
+            Ok(())
+        })
+    }
+
+    fn run_transaction(
+        &self,
+        write: impl FnOnce(&redb::WriteTransaction) -> Result<(), DatabaseError>,
+    ) -> Result<(), DatabaseError> {
+        let mut transaction = self.database.begin_write()?;
+        // With one phase, redb takes a damaged last commit for a torn one and rolls it back.
+        transaction.set_two_phase_commit(true);
+        write(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    fn read_records<T>(
+        &self,
+        read: impl FnOnce(redb::ReadOnlyTable<&[u8], &[u8]>) -> Result<T, DatabaseError>,
+    ) -> Result<T, StoreError> {
+        let open_and_read = || read(self.database.begin_read()?.open_table(RECORDS)?);
+        open_and_read().map_err(|error| StoreError::Read(error.to_string()))
+    }
+}
+
+impl Store for RedbStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.read_records(|table| Ok(table.get(key)?.map(|value| value.value().to_vec())))
+    }
+
+    fn scan_backward(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> Result<Vec<Entry>, StoreError> {
+        self.read_records(|table| {
+            let entries = table.range(start..end)?.rev().take(limit);
+            entries
+                .map(|entry| {
+                    let (key, value) = entry?;
+                    Ok((key.value().to_vec(), value.value().to_vec()))
+                })
+                .collect()
+        })
+    }
+}
