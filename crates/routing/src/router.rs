@@ -256,7 +256,7 @@ impl Router {
         update(&mut search, &mut self.shared);
         let table = &self.shared.table;
         let used_count =
-            table.count_foreign_edges() + Cache::MAX_EDGE_COUNT + self.count_overlay_edges();
+            table.get_foreign_edge_count() + Cache::MAX_EDGE_COUNT + self.count_overlay_edges();
         let free_count = table.get_channel_limit().saturating_sub(used_count);
         match search.advance(&mut self.shared, now, free_count, radio) {
             Ok(()) => drop(self.searches.insert(id, search)),
@@ -271,7 +271,7 @@ impl Router {
     /// An upper bound of the number of other nodes' channels that this router holds: a channel
     /// counts once for the table, the cache and each search that has it.
     pub fn get_known_channel_count(&self) -> usize {
-        self.shared.table.count_foreign_edges()
+        self.shared.table.get_foreign_edge_count()
             + self.shared.cache.get_edge_count()
             + self.count_overlay_edges()
     }

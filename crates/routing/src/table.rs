@@ -32,6 +32,8 @@ pub struct Table {
     /// Own channels that `graph` does not reflect yet, because they were just opened or closed.
     unpublished_peers: Vec<(Address, NodeKind)>,
     graph: Graph,
+    /// The edges of `graph` that are not this node's own.
+    foreign_edge_count: usize,
     /// A lower bound of the number of channels in the town.
     town_channel_count: usize,
     /// The part of the limit that is held outside the table.
@@ -48,6 +50,7 @@ impl Table {
             own_channels: BTreeMap::new(),
             unpublished_peers: Vec::new(),
             graph: Graph::default(),
+            foreign_edge_count: 0,
             town_channel_count: 0,
             reserved_count: SEARCH_RESERVE_COUNT,
         }
@@ -66,8 +69,8 @@ impl Table {
         (self.town_channel_count / 10).clamp(MIN_CHANNEL_LIMIT, self.max_channel_limit)
     }
 
-    pub fn count_foreign_edges(&self) -> usize {
-        self.graph.count_foreign_edges(self.address)
+    pub fn get_foreign_edge_count(&self) -> usize {
+        self.foreign_edge_count
     }
 
     /// Keeps imports from growing the table into `edge_count` edges of the limit.
@@ -192,6 +195,7 @@ impl Table {
                 Some(root) => select_table(&self.graph, root, edge_count, self.max_hop_count, now),
                 None => Graph::default(),
             };
+            self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
         }
         self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
     }

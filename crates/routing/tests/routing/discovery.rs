@@ -149,3 +149,11 @@ fn radio_delays_from_neighbours_change_the_route() {
         );
     }
 }
+
+#[test]
+fn concurrent_searches_stay_within_the_channel_limit() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    (100..400).for_each(|payee| network.start_idle_search(500, payee));
+    assert!((170..=200).contains(&network.max_known_channel_count));
+}

@@ -226,6 +226,23 @@ impl Network {
         std::mem::take(&mut self.payment)
     }
 
+    /// Starts a search that nothing drives to its end.
+    pub fn start_idle_search(&mut self, payer: usize, payee: usize) {
+        self.search.0 += 1;
+        let (hints, radio) = (self.get_hints(payee, None), NodeRadio(&self.mesh, payer));
+        let (now, deadline) = (self.now, self.now + Duration::from_secs(600));
+        self.routers[payer].start_search(
+            now,
+            self.search,
+            get_address(payee),
+            &hints,
+            1,
+            deadline,
+            &radio,
+        );
+        self.drain_outputs(payer);
+    }
+
     /// The fewest hops from `source` to each node.
     pub fn compute_hop_counts(&self, source: usize) -> BTreeMap<usize, usize> {
         let mut hop_counts = BTreeMap::from([(source, 0)]);
