@@ -165,7 +165,7 @@ pub enum PaymentStatus {
     Failed,
 }
 
-/// The kinds of `faults.csv`.
+/// The kinds of `faults.csv`, and the partition of a cluster that spans machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
@@ -179,4 +179,6 @@ pub enum FaultKind {
     EmptyDisk,
     /// The wall clock is offset.
     ClockSkew,
+    /// The node runs, but its machine cannot reach the emulator, so its contacts do not count.
+    Partition,
 }

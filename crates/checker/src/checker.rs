@@ -1,0 +1,390 @@
+//! Validates records and files them in a [`Run`].
+
+use std::collections::HashMap;
+
+use meshpay_base::Address;
+use meshpay_history::{
+    ChannelName, Entry, FaultKind, Fingerprint, Header, LockChange, NodeEvent, NodeId, OpenLock,
+    PaymentName, Record, StateCause, Time,
+};
+
+use crate::run::{Node, append_interval, sort_pair};
+use crate::states::{self, State};
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Answer, Attempt, Channel, Lock, Outcome, Request, Rule, Run, Verdict, View, rules};
+
+/// The most nodes in a history.
+pub const MAX_NODE_COUNT: u32 = 1_000_000;
+
+/// Why a record cannot be part of the history.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidRecord {
+    /// The first record is not a header, or a later one is.
+    #[error("a history has one header, as its first record")]
+    MisplacedHeader,
+    /// The header's `node_count` is above [`MAX_NODE_COUNT`].
+    #[error("node_count is {0}; expected at most {MAX_NODE_COUNT}")]
+    TooManyNodes(u32),
+    /// The record is earlier than the one before it.
+    #[error("time_s is {time}, before the previous record at {previous}")]
+    OutOfOrder { time: Time, previous: Time },
+    /// A node id is not below the header's `node_count`.
+    #[error("node {0} is not below node_count")]
+    UnknownNode(NodeId),
+    /// No identity record has this address.
+    #[error("address {0} has no identity record")]
+    UnknownAddress(Address),
+    /// No channel record joins these nodes.
+    #[error("nodes {0} and {1} have no channel record")]
+    UnknownChannel(NodeId, NodeId),
+    /// A channel record repeats a pair, or joins a node to itself.
+    #[error("the channel between nodes {0} and {1} is a duplicate or a loop")]
+    InvalidChannel(NodeId, NodeId),
+}
+
+type Result<T = ()> = std::result::Result<T, InvalidRecord>;
+
+/// Takes the records of one history in order, and judges them.
+pub struct Checker {
+    run: Run,
+    findings: Findings,
+    time: Time,
+    node_ids: HashMap<Address, NodeId>,
+    channel_names: HashMap<ChannelName, usize>,
+    attempt_indices: HashMap<(NodeId, PaymentName, Fingerprint), usize>,
+}
+
+impl Checker {
+    /// Starts a history with its header.
+    pub fn new(header: Header) -> Result<Self> {
+        if header.node_count > MAX_NODE_COUNT {
+            return Err(InvalidRecord::TooManyNodes(header.node_count));
+        }
+        let run = Run {
+            nodes: vec![Node::default(); header.node_count as usize],
+            header,
+            channels: Vec::new(),
+            payments: Default::default(),
+            attempts: Vec::new(),
+            locks: Vec::new(),
+            drain_time: None,
+            channel_indices: HashMap::new(),
+            locks_by_hash: HashMap::new(),
+            attempts_by_hash: HashMap::new(),
+            contacts: HashMap::new(),
+        };
+        Ok(Self {
+            run,
+            findings: Findings::default(),
+            time: Time(i64::MIN),
+            node_ids: HashMap::new(),
+            channel_names: HashMap::new(),
+            attempt_indices: HashMap::new(),
+        })
+    }
+
+    /// Takes the next record.
+    pub fn push(&mut self, record: &Record) -> Result {
+        let time = record.time;
+        if time < self.time {
+            return Err(InvalidRecord::OutOfOrder { time, previous: self.time });
+        }
+        self.time = time;
+        match record.entry {
+            Entry::Header(_) => return Err(InvalidRecord::MisplacedHeader),
+            Entry::Channel { node_a, node_b, balance_a, balance_b } => {
+                self.add_channel([node_a, node_b], [balance_a, balance_b])?;
+            }
+            Entry::Identity { node, address, public_key, is_dishonest } => {
+                let identity = self.get_node_mut(node)?;
+                (identity.public_key, identity.is_dishonest) = (Some(public_key), is_dishonest);
+                self.node_ids.insert(address, node);
+            }
+            Entry::Request { index, payment: name, payer, payee, amount, deadline, .. } => {
+                self.get_node_mut(payer.max(payee))?;
+                let request = Request { time, name, payer, payee, amount, deadline };
+                self.run.payments.entry(index).or_default().request.get_or_insert(request);
+            }
+            Entry::Reply { index, status, ref reason, fee, ref receipt } => {
+                let (reason, receipt) = (reason.clone(), receipt.clone());
+                let answer = Answer { time, status, reason, fee, receipt };
+                self.run.payments.entry(index).or_default().answers.push(answer);
+            }
+            Entry::Paid { index, amount } => {
+                self.run.payments.entry(index).or_default().paid.get_or_insert((time, amount));
+            }
+            Entry::Node { node, ref event } => self.handle_node_event(node, event)?,
+            Entry::Contact { node_a, node_b, end } => {
+                self.get_node_mut(node_a.max(node_b))?;
+                let contacts = self.run.contacts.entry(sort_pair(node_a, node_b)).or_default();
+                append_interval(contacts, time, end.unwrap_or(Time::MAX).max(time));
+            }
+            Entry::Fault { node, kind, duration_s, .. } => {
+                self.handle_fault(node, kind, duration_s)?;
+            }
+            Entry::Restart { node } => {
+                let outage = self.get_node_mut(node)?.outages.last_mut();
+                if let Some((_, end)) = outage.filter(|(_, end)| *end == Time::MAX) {
+                    *end = time;
+                }
+            }
+            Entry::Sample { node, .. } => self.get_node_mut(node).map(drop)?,
+            Entry::Drain => self.run.drain_time = self.run.drain_time.or(Some(time)),
+            Entry::FinalView { node, peer, own_balance, peer_balance, open_lock_count } => {
+                let (channel, side) = self.get_channel_mut(node, peer)?;
+                let balances = order_by_side(side, own_balance, peer_balance);
+                channel.final_views[side] = Some(View { balances, open_lock_count });
+            }
+            Entry::Payout { node_a, node_b, payout_a, payout_b } => {
+                let (channel, side) = self.get_channel_mut(node_a, node_b)?;
+                channel.payouts = Some(order_by_side(side, payout_a, payout_b));
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the history. Returns the verdict, and the run that it is based on.
+    pub fn finish(mut self) -> (Verdict, Run) {
+        let run = &mut self.run;
+        let payment_indices: HashMap<_, _> = (run.payments.iter())
+            .filter_map(|(&index, payment)| payment.request.map(|r| ((r.payer, r.name), index)))
+            .collect();
+        for (attempt_index, attempt) in run.attempts.iter_mut().enumerate() {
+            attempt.payment_index = payment_indices.get(&(attempt.payer, attempt.name)).copied();
+            if let Some(index) = attempt.payment_index {
+                run.payments.entry(index).or_default().attempts.push(attempt_index);
+            }
+        }
+        let verdict = rules::judge_run(run, &self.channel_names, self.findings, self.time);
+        (verdict, self.run)
+    }
+
+    fn get_node_mut(&mut self, node: NodeId) -> Result<&mut Node> {
+        self.run.nodes.get_mut(node as usize).ok_or(InvalidRecord::UnknownNode(node))
+    }
+
+    fn get_node_id(&self, address: Address) -> Result<NodeId> {
+        self.node_ids.get(&address).copied().ok_or(InvalidRecord::UnknownAddress(address))
+    }
+
+    fn get_channel_index(&self, node: NodeId, peer: NodeId) -> Result<usize> {
+        let index = self.run.channel_indices.get(&sort_pair(node, peer));
+        index.copied().ok_or(InvalidRecord::UnknownChannel(node, peer))
+    }
+
+    fn get_channel_mut(&mut self, node: NodeId, peer: NodeId) -> Result<(&mut Channel, usize)> {
+        let index = self.get_channel_index(node, peer)?;
+        let side = self.run.channels[index].get_side(node);
+        Ok((&mut self.run.channels[index], side))
+    }
+
+    fn add_channel(&mut self, nodes: [NodeId; 2], opening_balances: [u64; 2]) -> Result {
+        let [node_a, node_b] = nodes;
+        self.get_node_mut(node_a.max(node_b))?;
+        if node_a == node_b || self.get_channel_index(node_a, node_b).is_ok() {
+            return Err(InvalidRecord::InvalidChannel(node_a, node_b));
+        }
+        let index = self.run.channels.len();
+        self.run.channel_indices.insert(sort_pair(node_a, node_b), index);
+        for node in nodes {
+            self.get_node_mut(node)?.channel_indices.push(index);
+        }
+        self.run.channels.push(Channel {
+            nodes,
+            opening_balances,
+            final_views: [None; 2],
+            payouts: None,
+            ends: Default::default(),
+            lock_indices: Vec::new(),
+            exclusion: None,
+        });
+        Ok(())
+    }
+
+    fn handle_fault(&mut self, node_id: NodeId, kind: FaultKind, duration_s: f64) -> Result {
+        let time = self.time;
+        let end = time.add_us((duration_s * 1e6) as u64);
+        let node = self.get_node_mut(node_id)?;
+        match kind {
+            FaultKind::ClockSkew => {}
+            FaultKind::Pause => append_interval(&mut node.pauses, time, end),
+            FaultKind::Partition => append_interval(&mut node.partitions, time, end),
+            FaultKind::Reboot | FaultKind::StaleDisk | FaultKind::EmptyDisk => {
+                append_interval(&mut node.outages, time, Time::MAX);
+                let is_disk_lost = kind != FaultKind::Reboot;
+                node.disk_loss_times.extend(is_disk_lost.then_some(time));
+                states::handle_power_loss(&mut self.run, node_id, time, is_disk_lost);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_node_event(&mut self, node: NodeId, event: &NodeEvent) -> Result {
+        let time = self.time;
+        let is_dishonest = self.get_node_mut(node)?.is_dishonest;
+        match *event {
+            NodeEvent::State { .. } | NodeEvent::Lock { .. } if is_dishonest => {}
+            NodeEvent::State { .. } | NodeEvent::Lock { .. } => {
+                self.handle_channel_event(node, event)?;
+            }
+            NodeEvent::Attempt { payment, hash, ref route, fee } => {
+                // A dishonest router may name a node that does not exist.
+                let route =
+                    route.iter().filter_map(|hop| self.node_ids.get(hop)).copied().collect();
+                let attempt = self.get_attempt_mut(node, payment, hash);
+                (attempt.route, attempt.fee) = (route, fee);
+            }
+            NodeEvent::AttemptFailed { payment, hash, hop_index, ref cause } => {
+                let failure = (time, hop_index, cause.clone());
+                self.get_attempt_mut(node, payment, hash).failure.get_or_insert(failure);
+            }
+            NodeEvent::Committed { payment, hash } => {
+                self.get_attempt_mut(node, payment, hash).commit_time.get_or_insert(time);
+            }
+            NodeEvent::Accepted { payer, payment, hash } => {
+                if let Ok(payer) = self.get_node_id(payer) {
+                    self.get_attempt_mut(payer, payment, hash).accept_time.get_or_insert(time);
+                }
+            }
+            NodeEvent::SecretReceived { payer, payment, hash } => {
+                if let Ok(payer) = self.get_node_id(payer) {
+                    self.get_attempt_mut(payer, payment, hash).secret_time.get_or_insert(time);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_channel_event(&mut self, node: NodeId, event: &NodeEvent) -> Result {
+        let (NodeEvent::State { channel, peer, .. } | NodeEvent::Lock { channel, peer, .. }) =
+            event
+        else {
+            return Ok(());
+        };
+        let channel_index = self.get_channel_index(node, self.get_node_id(*peer)?)?;
+        self.channel_names.insert(*channel, channel_index);
+        match *event {
+            NodeEvent::State {
+                cause,
+                version,
+                state_hash,
+                own_balance,
+                peer_balance,
+                ref open_locks,
+                pending_list,
+                ..
+            } => {
+                let side = self.run.channels[channel_index].get_side(node);
+                let state = State {
+                    version,
+                    hash: state_hash,
+                    balances: order_by_side(side, own_balance, peer_balance),
+                    locked_cents: open_locks.iter().map(|lock| u128::from(lock.amount)).sum(),
+                    pending_list,
+                };
+                let report = states::Report { time: self.time, channel_index, side, cause, state };
+                states::handle_state(&mut self.run, &mut self.findings, &report);
+                if cause != StateCause::Loaded {
+                    let indices = open_locks
+                        .iter()
+                        .map(|lock| self.get_lock_index(channel_index, node, lock));
+                    let indices = indices.collect();
+                    states::handle_open_locks(&mut self.run, &mut self.findings, &report, indices);
+                }
+            }
+            NodeEvent::Lock {
+                outgoing, index, hash, amount, reference, change, ref cause, ..
+            } => {
+                let lock = OpenLock { outgoing, index, hash, amount };
+                let lock_index = self.get_lock_index(channel_index, node, &lock);
+                let lock = &mut self.run.locks[lock_index];
+                lock.reference = lock.reference.or(reference);
+                lock.release_cause = lock.release_cause.take().or_else(|| cause.clone());
+                match change {
+                    LockChange::Settled => self.resolve_lock(lock_index, node, Outcome::Settled),
+                    LockChange::Released => self.resolve_lock(lock_index, node, Outcome::Released),
+                    LockChange::Signed | LockChange::Added | LockChange::Recovered => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn resolve_lock(&mut self, lock_index: usize, node: NodeId, outcome: Outcome) {
+        let lock = &mut self.run.locks[lock_index];
+        let end = &mut lock.ends[usize::from(lock.receiver == node)];
+        if let Some((earlier_time, earlier)) = end.resolution.replace((self.time, outcome)) {
+            let is_disk_lost = self.run.nodes[node as usize].find_disk_loss(earlier_time).is_some();
+            let context = Context { subject: Subject::Lock(lock_index), time: self.time };
+            let is_met = earlier == outcome || is_disk_lost;
+            self.findings.check_rule(Rule::AtomicOutcome, context, is_met, || {
+                format!("node {node} changed {} from {earlier:?} to {outcome:?}", lock.describe())
+            });
+        }
+    }
+
+    /// Finds or adds the lock that `node` describes as `lock`.
+    fn get_lock_index(&mut self, channel_index: usize, node: NodeId, lock: &OpenLock) -> usize {
+        let Run { channels, locks, locks_by_hash, .. } = &mut self.run;
+        let channel = &mut channels[channel_index];
+        let peer = channel.nodes[1 - channel.get_side(node)];
+        let [offerer, receiver] = order_by_side(usize::from(!lock.outgoing), node, peer);
+        let indices = locks_by_hash.entry(lock.hash).or_default();
+        let is_same = |other: &Lock| {
+            (other.offerer, other.receiver, other.index, other.amount)
+                == (offerer, receiver, lock.index, lock.amount)
+        };
+        if let Some(&index) = indices.iter().rev().find(|&&index| is_same(&locks[index])) {
+            return index;
+        }
+        indices.push(locks.len());
+        channel.lock_indices.push(locks.len());
+        locks.push(Lock {
+            offerer,
+            receiver,
+            index: lock.index,
+            hash: lock.hash,
+            amount: lock.amount,
+            sign_time: self.time,
+            ends: Default::default(),
+            outcome: Outcome::Void,
+            release_cause: None,
+            channel_index,
+            reference: None,
+        });
+        locks.len() - 1
+    }
+
+    fn get_attempt_mut(
+        &mut self,
+        payer: NodeId,
+        name: PaymentName,
+        hash: Fingerprint,
+    ) -> &mut Attempt {
+        let Run { attempts, attempts_by_hash, .. } = &mut self.run;
+        let index = *self.attempt_indices.entry((payer, name, hash)).or_insert_with(|| {
+            attempts_by_hash.entry(hash).or_insert(attempts.len());
+            attempts.push(Attempt {
+                payer,
+                hash,
+                payment_index: None,
+                start_time: self.time,
+                route: Vec::new(),
+                fee: 0,
+                failure: None,
+                accept_time: None,
+                commit_time: None,
+                secret_time: None,
+                name,
+            });
+            attempts.len() - 1
+        });
+        &mut attempts[index]
+    }
+}
+
+/// Returns a pair with `own` at index `side`.
+fn order_by_side<T>(side: usize, own: T, other: T) -> [T; 2] {
+    if side == 0 { [own, other] } else { [other, own] }
+}

@@ -1,0 +1,19 @@
+//! Judges a history against the five promises. It shares no logic with the protocol: it rebuilds
+//! payments, locks and channels from the records alone. `docs/results.md` defines each rule.
+//!
+//! Time is `O(n log n)` in the number of records. Memory is linear in the number of payments,
+//! locks and channel versions.
+
+mod checker;
+mod exchange;
+mod guarantee;
+mod receipt;
+mod rules;
+mod run;
+mod states;
+mod verdict;
+
+pub use checker::{Checker, InvalidRecord, MAX_NODE_COUNT};
+pub use rules::lock_bound::{OverdueAttempt, list_overdue_attempts};
+pub use run::{Answer, Attempt, Channel, Lock, LockEnd, Outcome, Payment, Request, Run, View};
+pub use verdict::{Finding, LockFigures, PromiseVerdict, Rule, Verdict};

@@ -1,0 +1,71 @@
+//! Verifies a receipt from its documented text form, without the protocol crate.
+
+use bech32::Bech32m;
+use bech32::primitives::decode::CheckedHrpstring;
+use ed25519_dalek::{Signature, VerifyingKey};
+use meshpay_history::{PaymentName, PublicKey};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Request, Run};
+
+const TEXT_PREFIX: &str = "mpr";
+const TEXT_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Terms {
+    payer: PublicKey,
+    payee: PublicKey,
+    payment: PaymentName,
+    invoice: Option<[u8; 8]>,
+    hash: [u8; 20],
+    amount: u64,
+    deadline: u64,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    version: u8,
+    terms: Terms,
+    signature: [[u8; 32]; 2],
+}
+
+fn compute_digest(domain: &str, value: &impl Serialize) -> Result<[u8; 32], String> {
+    let bytes = postcard::to_vec(value).map_err(|error| error.to_string())?;
+    let hasher = Sha256::new().chain_update(format!("meshpay/1/{domain}\0"));
+    Ok(hasher.chain_update(bytes).finalize().into())
+}
+
+fn decode_receipt(text: &str) -> Result<Receipt, String> {
+    let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| error.to_string())?;
+    let bytes: Vec<u8> = checked.byte_iter().collect();
+    let receipt: Receipt = postcard::from_bytes_exact(&bytes).map_err(|error| error.to_string())?;
+    if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != TEXT_VERSION {
+        return Err(format!("expected prefix {TEXT_PREFIX} and version {TEXT_VERSION}"));
+    }
+    Ok(receipt)
+}
+
+/// Checks that `text` is the payee's signature of the terms of `request`. The error says why not.
+pub(crate) fn verify_receipt(
+    run: &Run,
+    request: &Request,
+    text: Option<&str>,
+) -> Result<(), String> {
+    let text = text.ok_or("the saved answer has no receipt")?;
+    let Receipt { terms, signature: [r_bytes, s_bytes], .. } =
+        decode_receipt(text).map_err(|cause| format!("the receipt does not decode: {cause}"))?;
+    let matches = [
+        ("payer", Some(terms.payer) == run.get_node(request.payer).public_key),
+        ("payee", Some(terms.payee) == run.get_node(request.payee).public_key),
+        ("payment id", terms.payment == request.name),
+        ("amount", terms.amount == request.amount),
+    ];
+    if let Some((field, _)) = matches.iter().find(|(_, is_equal)| !is_equal) {
+        return Err(format!("the receipt's {field} differs from the request's"));
+    }
+    let digest = compute_digest("receipt", &(terms.hash, compute_digest("terms", &terms)?))?;
+    VerifyingKey::from_bytes(&terms.payee.0)
+        .and_then(|key| key.verify_strict(&digest, &Signature::from_components(r_bytes, s_bytes)))
+        .map_err(|_| format!("the receipt's signature is not that of payee {}", request.payee))
+}

@@ -1,0 +1,109 @@
+//! Agreement of the two ends, after each exchange and after the drain.
+
+use meshpay_history::Time;
+
+use super::locks::compute_balance;
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Channel, Outcome, Rule, Run, states};
+
+/// Applies the channel rules that need the whole history.
+pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: Time) {
+    for (index, channel) in run.channels.iter_mut().enumerate() {
+        for side in 0..2 {
+            states::report_lead(channel, index, side, findings);
+        }
+    }
+    for (index, channel) in run.channels.iter().enumerate() {
+        let context = Context { subject: Subject::Channel(index), time: end_time };
+        let name = || format!("the channel of nodes {} and {}", channel.nodes[0], channel.nodes[1]);
+        let honest_end_count = channel.nodes.iter().filter(|&&node| run.is_honest(node)).count();
+        if run.drain_time.is_some() && honest_end_count > 0 {
+            let total = channel.payouts.map(|payouts| payouts.map(u128::from).iter().sum::<u128>());
+            findings.check_rule(
+                Rule::ConstantTotal,
+                context,
+                total == Some(channel.get_total()),
+                || {
+                    let paid = total.map_or("nothing".to_owned(), |total| format!("{total} cents"));
+                    format!(
+                        "the ledger paid {paid} for {}; expected {}",
+                        name(),
+                        channel.get_total()
+                    )
+                },
+            );
+        }
+        if honest_end_count == 2 {
+            check_exchanges(run, channel, findings, context);
+        }
+        if run.drain_time.is_some() && honest_end_count == 2 {
+            let difference = find_final_difference(run, channel);
+            findings.check_rule(Rule::FinalAgreement, context, difference.is_none(), || {
+                format!("{}: {}", name(), difference.unwrap_or_default())
+            });
+        }
+    }
+}
+
+/// Checks that each direct exchange completes the version that was pending at its start.
+fn check_exchanges(run: &Run, channel: &Channel, findings: &mut Findings, context: Context) {
+    let tolerance_us = run.header.time_tolerance_us;
+    let mut last_end = Time(i64::MIN);
+    let mut changes: Vec<Time> =
+        channel.ends.iter().flat_map(|end| &end.versions).map(|change| change.time).collect();
+    changes.sort_unstable();
+    // One window per change at most: without a change, a later exchange has nothing to complete.
+    for change_time in changes {
+        if change_time < last_end.subtract_us(run.header.exchange_us) {
+            continue;
+        }
+        let end = run.find_direct_exchange(channel.nodes, change_time.add_us(tolerance_us));
+        if end > context.time {
+            return;
+        }
+        if std::mem::replace(&mut last_end, end) == end {
+            continue;
+        }
+        let start = end.subtract_us(run.header.exchange_us);
+        let version = channel.get_signed_version(start);
+        let is_met = channel.find_agreement_time(version, start) <= end.add_us(tolerance_us);
+        findings.check_rule(
+            Rule::ExchangeAgreement,
+            Context { time: end, ..context },
+            is_met,
+            || {
+                let [node_a, node_b] = channel.nodes;
+                format!(
+                    "nodes {node_a} and {node_b} had a direct link from {start}, but did not both \
+                 reach version {version}"
+                )
+            },
+        );
+    }
+}
+
+/// Describes the first way in which the final records of an honest channel disagree.
+fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
+    let [Some(view), Some(peer_view)] = channel.final_views else {
+        return Some("an end has no final view".to_owned());
+    };
+    if view != peer_view {
+        return Some(format!("the final views differ: {view:?} and {peer_view:?}"));
+    }
+    let expected = [0, 1].map(|side| compute_balance(channel, &run.locks, side));
+    if view.balances.map(i128::from) != expected {
+        let balances = view.balances;
+        return Some(format!("the balances are {balances:?}; its locks add up to {expected:?}"));
+    }
+    let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
+    let open_count = locks.filter(|lock| lock.outcome == Outcome::Open).count();
+    if view.open_lock_count as usize != open_count {
+        let count = view.open_lock_count;
+        return Some(format!("the views have {count} open locks; its states have {open_count}"));
+    }
+    // The total is constant, so without open locks this makes each payout equal to its balance.
+    let payouts = channel.payouts?;
+    (0..2)
+        .any(|side| payouts[side] < view.balances[side])
+        .then(|| format!("the payouts are {payouts:?}; the balances are {:?}", view.balances))
+}

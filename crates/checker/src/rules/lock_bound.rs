@@ -1,0 +1,162 @@
+//! The lock bound, in path order and in any order.
+//!
+//! The path-order bound is checked hop by hop: a lock is due one exchange after its receiver was
+//! able to resolve it. If every hop meets that, the whole path meets the bound.
+
+use meshpay_history::{NodeId, Time};
+
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Attempt, Lock, LockFigures, Outcome, Request, Rule, Run};
+
+/// An attempt with locks that were open after the deadline.
+pub struct OverdueAttempt {
+    /// The payment's deadline.
+    pub deadline: Time,
+    /// The ends of each channel on which the attempt has a lock.
+    pub channels: Vec<[NodeId; 2]>,
+    /// When each of the overdue locks had closed at both ends.
+    pub close_times: Vec<Time>,
+}
+
+impl OverdueAttempt {
+    /// Counts the locks that were still open after every channel had had a contact.
+    /// `contact_ends` gives, per channel, the end of its first contact after the deadline.
+    pub fn count_any_order_misses(&self, contact_ends: impl Iterator<Item = Time>) -> usize {
+        let due_time = contact_ends.max().unwrap_or(self.deadline);
+        self.close_times.iter().filter(|&&time| time > due_time || time == Time::MAX).count()
+    }
+}
+
+/// Returns the request of `lock`, if the bound applies to the lock.
+fn find_judged_request<'a>(run: &'a Run, lock: &Lock) -> Option<&'a Request> {
+    let request = run.find_request(lock)?;
+    (run.is_hash_honest(lock.hash) && run.is_honest(request.payee)).then_some(request)
+}
+
+/// Lists the attempts whose locks the bound applies to and that outlasted their deadline.
+pub fn list_overdue_attempts(run: &Run) -> Vec<OverdueAttempt> {
+    let build = |attempt: &Attempt| {
+        let locks = run.iter_locks(attempt.hash);
+        let deadline = find_judged_request(run, locks.clone().next()?)?.deadline;
+        let close_times: Vec<_> =
+            locks.clone().map(Lock::get_close_time).filter(|&time| time > deadline).collect();
+        let channels = locks.map(Lock::get_nodes);
+        (!close_times.is_empty()).then(|| OverdueAttempt {
+            deadline,
+            channels: channels.collect(),
+            close_times,
+        })
+    };
+    run.attempts.iter().filter_map(build).collect()
+}
+
+/// Checks the path-order bound, and measures the any-order bound over direct links.
+pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigures {
+    let mut figures = LockFigures::default();
+    for (index, lock) in run.locks.iter().enumerate() {
+        let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
+        let close_time = lock.get_close_time();
+        let is_left_open = close_time == Time::MAX && run.drain_time.is_some();
+        let describe_open_lock = || format!("{} is open after the drain", lock.describe());
+        let (Some(request), Some(attempt)) =
+            (find_judged_request(run, lock), run.find_attempt(lock))
+        else {
+            figures.exempt_count += 1;
+            if run.is_hash_honest(lock.hash) {
+                findings.check_rule(Rule::LockBound, context, !is_left_open, describe_open_lock);
+            }
+            continue;
+        };
+        figures.judged_count += 1;
+        let is_overdue = close_time > request.deadline;
+        let hop = Hop { run, request, attempt, lock };
+        let due_time = if is_overdue { hop.find_due_time() } else { request.deadline };
+        let is_late = close_time > due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
+        let is_met = !is_left_open && (!is_late || close_time == Time::MAX);
+        findings.check_rule(Rule::LockBound, context, is_met, || match is_left_open {
+            true => describe_open_lock(),
+            false => {
+                format!("{} closed at {close_time}; it was due at {due_time}", lock.describe())
+            }
+        });
+        figures.open_past_deadline_count += usize::from(is_overdue);
+        figures.path_order_met_count += usize::from(is_met);
+    }
+    let miss_counts = list_overdue_attempts(run).into_iter().map(|attempt| {
+        let channels = attempt.channels.iter();
+        attempt.count_any_order_misses(
+            channels.map(|&nodes| run.find_direct_exchange(nodes, attempt.deadline)),
+        )
+    });
+    figures.any_order_direct_met_count = figures.judged_count.saturating_sub(miss_counts.sum());
+    figures
+}
+
+/// A lock with the payment that it belongs to.
+struct Hop<'a> {
+    run: &'a Run,
+    request: &'a Request,
+    attempt: &'a Attempt,
+    lock: &'a Lock,
+}
+
+impl Hop<'_> {
+    /// Returns the node whose word the receiver needs: the payer for the payee, and the route's
+    /// next node for a relay.
+    fn find_counterpart(&self) -> Option<NodeId> {
+        if self.lock.receiver == self.request.payee {
+            return Some(self.request.payer);
+        }
+        self.attempt.route.iter().skip_while(|&&node| node != self.lock.receiver).nth(1).copied()
+    }
+
+    /// Returns when the lock must have closed at both ends, or [`Time::MAX`].
+    fn find_due_time(&self) -> Time {
+        let Self { run, request, lock, .. } = *self;
+        // Delivering the lock is itself an exchange, which the exchange agreement rule checks.
+        let (Some(arrival_time), Some(counterpart)) =
+            (lock.ends[1].open_time, self.find_counterpart())
+        else {
+            return Time::MAX;
+        };
+        let mut start = request.deadline.max(arrival_time);
+        loop {
+            let ready_time = self.find_ready_time(counterpart, start);
+            let due_time = run.find_channel_exchange(lock.get_nodes(), ready_time);
+            // A power loss voids the exchanges in progress, so the count starts again after it.
+            let restart_time = [lock.offerer, lock.receiver, counterpart]
+                .into_iter()
+                .filter_map(|node| run.get_node(node).find_outage(start))
+                .filter(|&(outage_start, _)| outage_start <= due_time)
+                .map(|(_, outage_end)| outage_end)
+                .min();
+            match restart_time {
+                Some(restart_time) if due_time < Time::MAX => start = restart_time,
+                _ => return due_time,
+            }
+        }
+    }
+
+    /// Returns when, from `start` on, the receiver has what it needs to resolve the lock.
+    fn find_ready_time(&self, counterpart: NodeId, start: Time) -> Time {
+        let Self { run, request, attempt, lock } = *self;
+        let outage = run.get_node(lock.receiver).find_outage(lock.sign_time);
+        let has_restarted = outage.is_some_and(|(outage_start, _)| outage_start <= start);
+        let counterpart_pair = [lock.receiver, counterpart];
+        if lock.receiver == request.payee {
+            if has_restarted {
+                let resume_time = run.find_channel_exchange(lock.get_nodes(), start);
+                return run.find_direct_exchange(counterpart_pair, resume_time);
+            }
+            let secret_time = attempt.secret_time.map_or(Time::MAX, |time| time.max(start));
+            return secret_time.min(run.find_direct_exchange(counterpart_pair, start));
+        }
+        let outgoing = run.iter_locks(lock.hash).filter(|other| other.offerer == lock.receiver);
+        let close_times = outgoing
+            .filter(|other| other.outcome != Outcome::Void)
+            .map(|other| other.ends[0].close_time.unwrap_or(other.get_close_time()));
+        let resume_time =
+            if has_restarted { run.find_channel_exchange(counterpart_pair, start) } else { start };
+        close_times.fold(resume_time, Time::max)
+    }
+}

@@ -1,0 +1,153 @@
+//! Each lock's outcome, and what relays gain or lose by them.
+
+use std::collections::{BTreeMap, HashMap};
+
+use meshpay_history::{ChannelName, Time};
+
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Channel, Lock, Outcome, Rule, Run};
+
+/// The most locks of one channel whose outcome is inferred from its final balance.
+const MAX_INFERRED_LOCK_COUNT: usize = 12;
+
+/// Sets each lock's `outcome`.
+pub(super) fn decide_outcomes(run: &mut Run, findings: &mut Findings) {
+    for channel_index in 0..run.channels.len() {
+        let mut unreported_indices = Vec::new();
+        for position in 0..run.channels[channel_index].lock_indices.len() {
+            let index = run.channels[channel_index].lock_indices[position];
+            match decide_outcome(run, index, findings) {
+                Some(outcome) => run.locks[index].outcome = outcome,
+                None => unreported_indices.push(index),
+            }
+        }
+        infer_outcomes(&run.channels[channel_index], &mut run.locks, &unreported_indices);
+    }
+}
+
+/// Returns a lock's outcome, or `None` if it left both states and no lasting report says how.
+fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Outcome> {
+    let lock = &run.locks[index];
+    let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
+    let nodes = lock.get_nodes().map(|node| run.get_node(node));
+    // A resolution that the peer had not yet received is undone by the loss of the disk.
+    let [at_offerer, at_receiver] = [0, 1].map(|side| {
+        let (time, outcome) = lock.ends[side].resolution?;
+        Some((nodes[side].find_disk_loss(time).is_none(), time, outcome))
+    });
+    if let (Some((true, _, offered)), Some((true, _, received))) = (at_offerer, at_receiver) {
+        findings.check_rule(Rule::AtomicOutcome, context, offered == received, || {
+            format!(
+                "{} is {offered:?} at its offerer and {received:?} at its receiver",
+                lock.describe()
+            )
+        });
+    }
+    let is_open = lock.get_close_time() == Time::MAX;
+    let reports = [at_offerer, at_receiver].into_iter().flatten();
+    match reports.max_by_key(|&(is_lasting, time, _)| (is_lasting, time)) {
+        Some((is_lasting, _, outcome)) if is_lasting || !is_open => return Some(outcome),
+        _ if is_open => return Some(Outcome::Open),
+        _ => {}
+    }
+    // Only a power loss can cost an end the report of a resolution.
+    let witness = (0..2).find(|&side| {
+        lock.ends[side].open_time.is_some_and(|time| nodes[side].find_outage(time).is_none())
+    });
+    findings.check_rule(Rule::NothingForgotten, context, witness.is_none(), || {
+        format!("{} left the channel without a resolution", lock.describe())
+    });
+    if lock.ends.iter().any(|end| end.open_time.is_some()) {
+        return None;
+    }
+    let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()
+        || !run.is_honest(lock.receiver)
+        || run.drain_time.is_none();
+    findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
+        format!("{} was signed, but entered neither end's state", lock.describe())
+    });
+    Some(Outcome::Void)
+}
+
+/// Chooses outcomes for `unreported_indices` that explain the final balance of `channel`. If none
+/// do, the final agreement rule reports the difference.
+fn infer_outcomes(channel: &Channel, locks: &mut [Lock], unreported_indices: &[usize]) {
+    let Some(view) = channel.final_views.iter().flatten().next() else { return };
+    if unreported_indices.is_empty() || unreported_indices.len() > MAX_INFERRED_LOCK_COUNT {
+        return;
+    }
+    let difference = i128::from(view.balances[0]) - compute_balance(channel, locks, 0);
+    let is_selected = |mask: u32, position: usize| mask >> position & 1 == 1;
+    let settled_mask = (0..1 << unreported_indices.len()).find(|&mask| {
+        let selected = unreported_indices.iter().enumerate().filter(|(p, _)| is_selected(mask, *p));
+        let changes = selected.map(|(_, &index)| get_settled_change(channel, &locks[index], 0));
+        changes.sum::<i128>() == difference
+    });
+    for (position, &index) in unreported_indices.iter().enumerate() {
+        let lock = &mut locks[index];
+        if settled_mask.is_some_and(|mask| is_selected(mask, position)) {
+            lock.outcome = Outcome::Settled;
+        } else if lock.ends[1].open_time.is_some() {
+            lock.outcome = Outcome::Released;
+        }
+    }
+}
+
+/// Returns what settling `lock` adds to the balance at `side`.
+fn get_settled_change(channel: &Channel, lock: &Lock, side: usize) -> i128 {
+    i128::from(lock.amount) * if lock.receiver == channel.nodes[side] { 1 } else { -1 }
+}
+
+/// Returns the balance at `side` that follows from the opening and the locks' outcomes.
+pub(super) fn compute_balance(channel: &Channel, locks: &[Lock], side: usize) -> i128 {
+    let changes = channel.lock_indices.iter().map(|&index| {
+        let change = get_settled_change(channel, &locks[index], side);
+        match locks[index].outcome {
+            Outcome::Settled => change,
+            Outcome::Open => change.min(0),
+            Outcome::Released | Outcome::Void => 0,
+        }
+    });
+    i128::from(channel.opening_balances[side]) + changes.sum::<i128>()
+}
+
+/// Checks that honest relays lose nothing, and that attempts among honest nodes are atomic.
+pub(super) fn check_relays(
+    run: &Run,
+    channel_names: &HashMap<ChannelName, usize>,
+    findings: &mut Findings,
+) {
+    let mut forwarded_cents = BTreeMap::<usize, u128>::new();
+    let settled = run.locks.iter().enumerate().filter(|(_, lock)| lock.outcome == Outcome::Settled);
+    for (index, lock) in settled {
+        let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
+        if run.is_hash_honest(lock.hash) {
+            let other = run.iter_locks(lock.hash).find(|other| other.outcome == Outcome::Released);
+            findings.check_rule(Rule::AtomicOutcome, context, other.is_none(), || {
+                let other = other.map(Lock::describe).unwrap_or_default();
+                format!("{} is settled, but {other} is released", lock.describe())
+            });
+        }
+        let Some((channel_name, lock_index)) =
+            lock.reference.filter(|_| run.is_honest(lock.offerer))
+        else {
+            continue;
+        };
+        let channel_index = channel_names.get(&channel_name).copied();
+        let upstream_index = run.locks_by_hash[&lock.hash].iter().copied().find(|&other| {
+            let other = &run.locks[other];
+            (Some(other.channel_index), other.index, other.receiver)
+                == (channel_index, lock_index, lock.offerer)
+                // The ledger decides an open lock, and the node balance rule checks the result.
+                && matches!(other.outcome, Outcome::Settled | Outcome::Open)
+        });
+        let is_covered = upstream_index.is_some_and(|upstream_index| {
+            let total = forwarded_cents.entry(upstream_index).or_default();
+            *total += u128::from(lock.amount);
+            *total <= u128::from(run.locks[upstream_index].amount)
+        });
+        findings.check_rule(Rule::RelayCovered, context, is_covered, || {
+            format!("{} is settled, but no settled incoming lock covers it", lock.describe())
+        });
+    }
+}

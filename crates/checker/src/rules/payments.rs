@@ -1,0 +1,207 @@
+//! What clients were told, against the deadline and against the locks.
+
+use meshpay_history::{PaymentStatus, Time};
+
+use crate::exchange::find_clear_window;
+use crate::run::find_interval;
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Answer, Attempt, Lock, Outcome, Payment, Request, Rule, Run, receipt};
+
+/// How long a payer and its client may take to boot, reconnect and answer after a power loss.
+const RECONNECT_US: u64 = 5_000_000;
+
+/// A requested payment under examination.
+struct Case<'a> {
+    run: &'a Run,
+    payment: &'a Payment,
+    request: &'a Request,
+    context: Context,
+}
+
+/// Applies the payment rules.
+pub(super) fn check_payments(run: &Run, findings: &mut Findings, end_time: Time) {
+    for (&index, payment) in &run.payments {
+        let subject = Subject::Payment(index);
+        let Some(request) = &payment.request else {
+            let is_met = payment.paid.is_none()
+                && payment.answers.iter().all(|answer| answer.status == PaymentStatus::Failed);
+            findings.check_rule(
+                Rule::SavedIsSettled,
+                Context { subject, time: end_time },
+                is_met,
+                || "it has no request, but did not fail".to_owned(),
+            );
+            continue;
+        };
+        let case = Case { run, payment, request, context: Context { subject, time: request.time } };
+        if run.is_honest(request.payee) {
+            case.check_payee_credit(findings);
+        }
+        if run.is_honest(request.payer) {
+            case.check_answer_time(findings, end_time);
+            case.check_status_order(findings);
+            case.check_payer_debit(findings);
+            payment.answers.iter().for_each(|answer| case.check_receipt(answer, findings));
+        }
+    }
+}
+
+/// Counts the payments whose newest answer at the deadline has `status`.
+pub(super) fn count_answers(run: &Run, status: PaymentStatus) -> usize {
+    let statuses = run.payments.values().filter_map(|payment| {
+        let due_time = get_answer_due_time(run, payment.request.as_ref()?);
+        payment.answers.iter().rfind(|answer| answer.time <= due_time).map(|answer| answer.status)
+    });
+    statuses.filter(|&other| other == status).count()
+}
+
+/// Returns when the answer is due: at the deadline if the payer runs then, or else once it does.
+fn get_answer_due_time(run: &Run, request: &Request) -> Time {
+    let tolerance_us = run.header.reply_tolerance_us;
+    let (earliest_start, duration_us) =
+        (request.deadline.subtract_us(RECONNECT_US), RECONNECT_US.saturating_add(tolerance_us));
+    let payer = run.get_node(request.payer);
+    find_clear_window(earliest_start, duration_us, |time| payer.find_stops(time))
+        .add_us(duration_us)
+}
+
+impl Case<'_> {
+    fn iter_attempts(&self) -> impl Iterator<Item = &Attempt> {
+        self.run.iter_attempts(self.payment)
+    }
+
+    fn iter_locks(&self) -> impl Iterator<Item = &Lock> {
+        self.iter_attempts().flat_map(|attempt| self.run.iter_locks(attempt.hash))
+    }
+
+    fn has_status(&self, status: PaymentStatus) -> bool {
+        self.payment.find_answer(status).is_some()
+    }
+
+    /// Returns whether the payee and every node on every attempt are honest.
+    fn is_honest(&self) -> bool {
+        self.run.is_honest(self.request.payee)
+            && self.iter_attempts().all(|attempt| self.run.is_hash_honest(attempt.hash))
+    }
+
+    fn check_answer_time(&self, findings: &mut Findings, end_time: Time) {
+        let Self { run, payment, request, context } = *self;
+        let due_time = get_answer_due_time(run, request);
+        let answer_time = payment.answers.first().map(|answer| answer.time);
+        findings.check_rule(
+            Rule::AnswerByDeadline,
+            context,
+            answer_time.unwrap_or(end_time) <= due_time,
+            || {
+                let answer = answer_time.map_or("never".to_owned(), |time| format!("at {time}"));
+                format!(
+                    "payer {} answered {answer}; the deadline was {}",
+                    request.payer, request.deadline
+                )
+            },
+        );
+        if let Some(answer) = payment.find_answer(PaymentStatus::Recovering) {
+            let earliest = request.time.subtract_us(run.header.time_tolerance_us.saturating_add(1));
+            let outage = run.get_node(request.payer).find_outage(earliest);
+            // A client that could not reach its payer repeats a request that the payer never saw.
+            let partition = find_interval(&run.get_node(request.payer).partitions, earliest);
+            let is_met = outage.into_iter().chain(partition).any(|(start, _)| start <= answer.time);
+            findings.check_rule(Rule::AnswerByDeadline, context, is_met, || {
+                format!("payer {} answered recovering without a power loss", request.payer)
+            });
+        }
+        if run.drain_time.is_some() && self.is_honest() {
+            let is_finished = payment.find_final_answer().is_some();
+            findings.check_rule(Rule::FinishedAfterDrain, context, is_finished, || {
+                let status = payment.answers.last().map(|answer| answer.status);
+                format!("its status at payer {} is {status:?} after the drain", request.payer)
+            });
+        }
+    }
+
+    fn check_status_order(&self, findings: &mut Findings) {
+        let Self { run, request, context, .. } = *self;
+        let is_failed = self.has_status(PaymentStatus::Failed);
+        findings.check_rule(
+            Rule::FinalStatus,
+            context,
+            !(is_failed && self.has_status(PaymentStatus::Saved)),
+            || "the payer answered both saved and failed".to_owned(),
+        );
+        if self.has_status(PaymentStatus::Committed) && self.is_honest() {
+            let is_disk_lost = run.get_node(request.payer).find_disk_loss(request.time).is_some();
+            findings.check_rule(Rule::FinalStatus, context, !is_failed || is_disk_lost, || {
+                "the payer answered both committed and failed, with its disk intact".to_owned()
+            });
+        }
+    }
+
+    fn check_receipt(&self, answer: &Answer, findings: &mut Findings) {
+        if answer.status != PaymentStatus::Saved {
+            return;
+        }
+        let result = receipt::verify_receipt(self.run, self.request, answer.receipt.as_deref());
+        findings.check_rule(Rule::ValidReceipt, self.context, result.is_ok(), || {
+            result.err().unwrap_or_default()
+        });
+    }
+
+    /// Checks the locks that the payer offered against what its client saw.
+    fn check_payer_debit(&self, findings: &mut Findings) {
+        let Self { run, payment, request, context } = *self;
+        let is_debit = |lock: &&Lock| {
+            (lock.offerer, lock.outcome, lock.reference) == (request.payer, Outcome::Settled, None)
+        };
+        let debits: Vec<_> = self.iter_locks().filter(is_debit).collect();
+        let max_count = usize::from(!self.has_status(PaymentStatus::Failed));
+        findings.check_rule(Rule::PaidAtMostOnce, context, debits.len() <= max_count, || {
+            let count = debits.len();
+            format!(
+                "{count} locks of payer {} are settled; expected at most {max_count}",
+                request.payer
+            )
+        });
+        let Some(answer) = payment.find_answer(PaymentStatus::Saved) else { return };
+        if let (Some(debit), Some(fee)) = (debits.first(), answer.fee) {
+            let expected = request.amount.saturating_add(fee);
+            findings.check_rule(Rule::PaidAtMostOnce, context, debit.amount == expected, || {
+                format!("the payer paid {} cents; its client saw {expected}", debit.amount)
+            });
+        }
+        let attempt = run.find_settled_attempt(payment);
+        if attempt.map_or(self.is_honest(), |attempt| run.is_hash_honest(attempt.hash)) {
+            let chain = attempt.map(|attempt| run.list_chain(attempt)).unwrap_or_default();
+            let is_met = chain.last().is_some_and(|lock| lock.receiver == request.payee)
+                && chain.iter().all(|lock| lock.outcome == Outcome::Settled);
+            findings.check_rule(Rule::SavedIsSettled, context, is_met, || {
+                let hops: Vec<_> = chain.iter().map(|lock| (lock.receiver, lock.outcome)).collect();
+                format!("it is saved, but its locks to payee {} are {hops:?}", request.payee)
+            });
+        }
+    }
+
+    /// Checks the locks that the payee received against what either client saw.
+    fn check_payee_credit(&self, findings: &mut Findings) {
+        let Self { run, payment, request, context } = *self;
+        let is_saved = self.has_status(PaymentStatus::Saved) && run.is_honest(request.payer);
+        // A dishonest payer may ask its node for another amount than its client recorded.
+        let amount = match payment.paid {
+            Some((_, amount)) if !run.is_honest(request.payer) => amount,
+            Some((_, amount)) => amount.max(request.amount),
+            None if is_saved => request.amount,
+            None => return,
+        };
+        let is_credited = self.iter_locks().any(|lock| {
+            let is_on_ledger = lock.outcome == Outcome::Open && !run.is_hash_honest(lock.hash);
+            (lock.outcome == Outcome::Settled || is_on_ledger)
+                && lock.receiver == request.payee
+                && lock.amount >= amount
+        });
+        findings.check_rule(Rule::SavedIsSettled, context, is_credited, || {
+            format!(
+                "it is shown as paid, but no lock of {amount} cents to payee {} is settled",
+                request.payee
+            )
+        });
+    }
+}

@@ -1,0 +1,340 @@
+//! A history, indexed by payment, lock and channel.
+
+use std::collections::{BTreeMap, HashMap};
+
+use meshpay_history::{
+    ChannelName, Fingerprint, Header, NodeId, PaymentName, PaymentStatus, PublicKey, Time,
+};
+
+use crate::states::EndState;
+
+/// Everything that the rules and the report need from a history.
+pub struct Run {
+    /// The history's first record.
+    pub header: Header,
+    /// In the order of their records.
+    pub channels: Vec<Channel>,
+    /// By index in the scenario.
+    pub payments: BTreeMap<u32, Payment>,
+    /// In order of first mention.
+    pub attempts: Vec<Attempt>,
+    /// In order of first mention.
+    pub locks: Vec<Lock>,
+    /// When the drain started.
+    pub drain_time: Option<Time>,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) channel_indices: HashMap<(NodeId, NodeId), usize>,
+    pub(crate) locks_by_hash: HashMap<Fingerprint, Vec<usize>>,
+    /// The first attempt with each hash. Only a dishonest payer repeats one.
+    pub(crate) attempts_by_hash: HashMap<Fingerprint, usize>,
+    /// Per pair, the disjoint direct contacts in time order.
+    pub(crate) contacts: HashMap<(NodeId, NodeId), Vec<(Time, Time)>>,
+}
+
+/// Orders two node ids, as a key for their pair.
+pub(crate) fn sort_pair(node_a: NodeId, node_b: NodeId) -> (NodeId, NodeId) {
+    (node_a.min(node_b), node_a.max(node_b))
+}
+
+impl Run {
+    /// Returns the channel between two nodes.
+    pub fn find_channel(&self, node_a: NodeId, node_b: NodeId) -> Option<&Channel> {
+        self.channel_indices.get(&sort_pair(node_a, node_b)).map(|&index| &self.channels[index])
+    }
+
+    /// Iterates over the attempts of `payment` in the order in which they started.
+    pub fn iter_attempts<'a>(&'a self, payment: &'a Payment) -> impl Iterator<Item = &'a Attempt> {
+        payment.attempts.iter().map(|&index| &self.attempts[index])
+    }
+
+    /// Iterates over the locks with `hash`.
+    pub fn iter_locks(&self, hash: Fingerprint) -> impl Iterator<Item = &Lock> + Clone {
+        self.locks_by_hash.get(&hash).into_iter().flatten().map(|&index| &self.locks[index])
+    }
+
+    /// Returns the attempt that `lock` belongs to.
+    pub fn find_attempt(&self, lock: &Lock) -> Option<&Attempt> {
+        self.attempts_by_hash.get(&lock.hash).map(|&index| &self.attempts[index])
+    }
+
+    /// Returns the request of the payment that `lock` belongs to.
+    pub fn find_request(&self, lock: &Lock) -> Option<&Request> {
+        self.payments.get(&self.find_attempt(lock)?.payment_index?)?.request.as_ref()
+    }
+
+    /// Returns the consecutive locks of `attempt`, from the payer as far as they were signed.
+    pub fn list_chain(&self, attempt: &Attempt) -> Vec<&Lock> {
+        let mut chain: Vec<&Lock> = Vec::new();
+        let mut node = attempt.payer;
+        while let Some(lock) = self
+            .iter_locks(attempt.hash)
+            .filter(|lock| lock.offerer == node)
+            .filter(|lock| chain.iter().all(|earlier| earlier.offerer != lock.offerer))
+            .min_by_key(|lock| (lock.outcome != Outcome::Settled, lock.outcome == Outcome::Void))
+        {
+            chain.push(lock);
+            node = lock.receiver;
+        }
+        chain
+    }
+
+    /// Returns the attempt of `payment` that has a settled lock.
+    pub fn find_settled_attempt<'a>(&'a self, payment: &'a Payment) -> Option<&'a Attempt> {
+        self.iter_attempts(payment).find(|attempt| {
+            self.iter_locks(attempt.hash).any(|lock| lock.outcome == Outcome::Settled)
+        })
+    }
+
+    pub(crate) fn get_node(&self, node: NodeId) -> &Node {
+        &self.nodes[node as usize]
+    }
+
+    pub(crate) fn is_honest(&self, node: NodeId) -> bool {
+        !self.get_node(node).is_dishonest
+    }
+
+    /// Returns whether every node that handles the locks with `hash` is honest.
+    pub(crate) fn is_hash_honest(&self, hash: Fingerprint) -> bool {
+        let attempt = self.attempts_by_hash.get(&hash).map(|&index| &self.attempts[index]);
+        let attempt_nodes = attempt.into_iter().flat_map(|a| a.route.iter().chain([&a.payer]));
+        let lock_nodes = self.iter_locks(hash).flat_map(|lock| [&lock.offerer, &lock.receiver]);
+        attempt_nodes.chain(lock_nodes).all(|&node| self.is_honest(node))
+    }
+}
+
+/// A node's identity and faults.
+#[derive(Clone, Default)]
+pub(crate) struct Node {
+    pub public_key: Option<PublicKey>,
+    pub is_dishonest: bool,
+    pub channel_indices: Vec<usize>,
+    /// From each power loss to its restart; disjoint and sorted.
+    pub outages: Vec<(Time, Time)>,
+    /// Disjoint and sorted.
+    pub pauses: Vec<(Time, Time)>,
+    /// Disjoint and sorted.
+    pub partitions: Vec<(Time, Time)>,
+    pub disk_loss_times: Vec<Time>,
+}
+
+impl Node {
+    /// Returns the first disk loss at or after `time`.
+    pub fn find_disk_loss(&self, time: Time) -> Option<Time> {
+        let index = self.disk_loss_times.partition_point(|&loss_time| loss_time < time);
+        self.disk_loss_times.get(index).copied()
+    }
+
+    /// Returns the first outage and the first pause that end after `time`.
+    pub fn find_stops(&self, time: Time) -> [Option<(Time, Time)>; 2] {
+        [self.find_outage(time), find_interval(&self.pauses, time)]
+    }
+
+    /// Returns the first outage that ends after `time`.
+    pub fn find_outage(&self, time: Time) -> Option<(Time, Time)> {
+        find_interval(&self.outages, time)
+    }
+}
+
+/// Returns the first of the sorted, disjoint `intervals` that ends after `time`.
+pub(crate) fn find_interval(intervals: &[(Time, Time)], time: Time) -> Option<(Time, Time)> {
+    intervals.get(intervals.partition_point(|&(_, end)| end <= time)).copied()
+}
+
+/// Appends `start..end`, which starts no earlier than any of `intervals`, and keeps them disjoint.
+pub(crate) fn append_interval(intervals: &mut Vec<(Time, Time)>, start: Time, end: Time) {
+    match intervals.last_mut() {
+        Some((_, last_end)) if start <= *last_end => *last_end = end.max(*last_end),
+        _ => intervals.push((start, end)),
+    }
+}
+
+/// A channel. Each array holds the value of `nodes[0]` and then that of `nodes[1]`.
+pub struct Channel {
+    /// The two ends.
+    pub nodes: [NodeId; 2],
+    /// The balances before the first payment.
+    pub opening_balances: [u64; 2],
+    /// Each end's view after the drain.
+    pub final_views: [Option<View>; 2],
+    /// What the ledger paid.
+    pub payouts: Option<[u64; 2]>,
+    pub(crate) ends: [EndState; 2],
+    pub(crate) lock_indices: Vec<usize>,
+    /// The fault that put the channel outside the guarantee.
+    pub(crate) exclusion: Option<String>,
+}
+
+impl Channel {
+    /// Returns the position of `node` in `nodes`.
+    pub fn get_side(&self, node: NodeId) -> usize {
+        usize::from(self.nodes[1] == node)
+    }
+
+    /// Returns the sum of the opening balances.
+    pub fn get_total(&self) -> u128 {
+        self.opening_balances.iter().map(|&balance| u128::from(balance)).sum()
+    }
+}
+
+/// One end's view of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct View {
+    /// In the order of [`Channel::nodes`].
+    pub balances: [u64; 2],
+    /// The locks that are neither settled nor released.
+    pub open_lock_count: u32,
+}
+
+/// A payment as its clients saw it.
+#[derive(Default)]
+pub struct Payment {
+    /// The first request. A payment that failed with `node_down` has none.
+    pub request: Option<Request>,
+    /// The payer's replies in time order.
+    pub answers: Vec<Answer>,
+    /// When the payee's client first saw it paid, and the amount.
+    pub paid: Option<(Time, u64)>,
+    /// Indices into [`Run::attempts`].
+    pub attempts: Vec<usize>,
+}
+
+impl Payment {
+    /// Returns the first answer with `status`.
+    pub fn find_answer(&self, status: PaymentStatus) -> Option<&Answer> {
+        self.answers.iter().find(|answer| answer.status == status)
+    }
+
+    /// Returns the first `committed`, `saved` or `failed` answer.
+    pub fn find_decision(&self) -> Option<&Answer> {
+        self.answers.iter().find(|answer| answer.status != PaymentStatus::Recovering)
+    }
+
+    /// Returns the first `saved` or `failed` answer.
+    pub fn find_final_answer(&self) -> Option<&Answer> {
+        self.answers
+            .iter()
+            .find(|answer| matches!(answer.status, PaymentStatus::Saved | PaymentStatus::Failed))
+    }
+}
+
+/// What the payer's client asked for.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// When it asked.
+    pub time: Time,
+    /// The payment id.
+    pub name: PaymentName,
+    /// The sender.
+    pub payer: NodeId,
+    /// The recipient.
+    pub payee: NodeId,
+    /// In cents.
+    pub amount: u64,
+    /// In true time.
+    pub deadline: Time,
+}
+
+/// A status that the payer's client saw.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// When it saw the status.
+    pub time: Time,
+    /// The status.
+    pub status: PaymentStatus,
+    /// Why the payment failed.
+    pub reason: Option<String>,
+    /// What the payer paid on top of the amount.
+    pub fee: Option<u64>,
+    pub(crate) receipt: Option<String>,
+}
+
+/// One try of a payment on one route.
+pub struct Attempt {
+    /// The sender.
+    pub payer: NodeId,
+    /// The hash of the attempt's locks.
+    pub hash: Fingerprint,
+    /// The payment's index, if a client requested it.
+    pub payment_index: Option<u32>,
+    /// When the attempt was first mentioned.
+    pub start_time: Time,
+    /// From the first hop to the payee. Empty if the payer's event is missing.
+    pub route: Vec<NodeId>,
+    /// The relays' fees in cents.
+    pub fee: u64,
+    /// When the payer learned of its failure, the failed hop's index, and the cause.
+    pub failure: Option<(Time, u8, String)>,
+    /// When the payee accepted it.
+    pub accept_time: Option<Time>,
+    /// When the payer committed it.
+    pub commit_time: Option<Time>,
+    /// When the payee received the secret.
+    pub secret_time: Option<Time>,
+    pub(crate) name: PaymentName,
+}
+
+/// What became of a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Paid to its receiver.
+    Settled,
+    /// Refunded to its offerer.
+    Released,
+    /// In an end's last state. The ledger decides.
+    Open,
+    /// Signed, but in no state that lasted.
+    Void,
+}
+
+/// A lock on one channel.
+pub struct Lock {
+    /// The node that pays if it settles.
+    pub offerer: NodeId,
+    /// The node that resolves it.
+    pub receiver: NodeId,
+    /// Its index among the offerer's locks on the channel.
+    pub index: u64,
+    /// The attempt's hash.
+    pub hash: Fingerprint,
+    /// In cents.
+    pub amount: u64,
+    /// When it was first mentioned, which is normally when the offerer signed it.
+    pub sign_time: Time,
+    /// What the offerer and then the receiver saw.
+    pub ends: [LockEnd; 2],
+    /// What became of it.
+    pub outcome: Outcome,
+    /// Why it was released.
+    pub release_cause: Option<String>,
+    pub(crate) channel_index: usize,
+    pub(crate) reference: Option<(ChannelName, u64)>,
+}
+
+impl Lock {
+    /// Returns when the lock had left both ends' states: [`Time::MAX`] if it never did, and
+    /// `sign_time` if it entered neither.
+    pub fn get_close_time(&self) -> Time {
+        let close_times = self.ends.iter().filter(|end| end.open_time.is_some());
+        close_times.map(|end| end.close_time.unwrap_or(Time::MAX)).max().unwrap_or(self.sign_time)
+    }
+
+    pub(crate) fn get_nodes(&self) -> [NodeId; 2] {
+        [self.offerer, self.receiver]
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        let Self { index, offerer, receiver, amount, hash, .. } = self;
+        format!("lock {index} from node {offerer} to node {receiver} ({amount} cents, hash {hash})")
+    }
+}
+
+/// A lock at one end of its channel.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LockEnd {
+    /// When it first entered the end's state.
+    pub open_time: Option<Time>,
+    /// When it last left the end's state.
+    pub close_time: Option<Time>,
+    /// The last resolution that the end reported.
+    pub(crate) resolution: Option<(Time, Outcome)>,
+}
