@@ -1,6 +1,7 @@
 //! The `meshpay` command.
 
 mod emulator;
+mod ledger;
 mod scenario;
 
 use std::process::ExitCode;
@@ -18,6 +19,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Emulator(emulator::Args),
+    Ledger(ledger::Args),
     /// Generate, import and measure scenarios
     Scenario(scenario::Args),
 }
@@ -25,6 +27,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Emulator(args) => emulator::run(args),
+        Command::Ledger(args) => ledger::run(args),
         Command::Scenario(args) => scenario::run(args),
     }
 }

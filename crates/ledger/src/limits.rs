@@ -1,5 +1,7 @@
 //! The limits of the ledger.
 
+use std::time::Duration;
+
 /// Actions of one visit that the ledger applies. It rejects the rest.
 pub const MAX_ACTION_COUNT: usize = 16_384;
 /// Unanswered proposals of one account. A further one withdraws the oldest.
@@ -12,3 +14,11 @@ pub const MAX_AGREEMENT_COUNT: usize = 4096;
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Bytes of one response. It covers an account with every channel and every lock slot in use.
 pub const MAX_RESPONSE_BYTES: usize = 320 << 20;
+/// Connections that the server handles at once. Further ones wait in the listen queue.
+pub const MAX_CONNECTION_COUNT: usize = 512;
+/// Request bytes that the server holds at once, over all connections.
+pub const MAX_BUFFERED_BYTES: usize = 8 * MAX_REQUEST_BYTES;
+/// The time to receive one request, and the time to send one response.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How far the system clock may be ahead of the stored time when the server starts.
+pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);

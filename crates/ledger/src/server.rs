@@ -1,0 +1,141 @@
+//! The ledger process: a TCP listener in front of one thread that applies and commits requests.
+
+mod connection;
+mod database;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::NodeKey;
+use meshpay_protocol::codec::DecodeError;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use self::worker::Worker;
+use crate::key_file::KeyFileError;
+use crate::limits::{MAX_BUFFERED_BYTES, MAX_CONNECTION_COUNT};
+
+/// Every node of a town may connect at once when the internet returns.
+const LISTEN_BACKLOG: u32 = 4096;
+/// The pause after a failed `accept`, which is usually a lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The settings of a [`Server`].
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// Holds the key and the database. It is created, with a new key, if it has neither.
+    pub data_directory: PathBuf,
+    /// Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// Whether the operator may advance the clock and make the ledger unreachable.
+    pub has_test_controls: bool,
+    /// Whether to start when the system clock is further ahead of the stored time than
+    /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
+    pub accepts_clock_jump: bool,
+}
+
+/// Why a server did not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// The key file cannot be read or created.
+    #[error(transparent)]
+    KeyFile(#[from] KeyFileError),
+    /// The database cannot be opened, read or written.
+    #[error("{}: {cause}", path.display())]
+    Database { path: PathBuf, cause: redb::Error },
+    /// A stored record does not decode.
+    #[error("{} holds an unreadable record: {cause}", path.display())]
+    CorruptRecord { path: PathBuf, cause: DecodeError },
+    /// The database was written under another key.
+    #[error("the database belongs to ledger key {stored}, but the key file holds {loaded}")]
+    ForeignDatabase { stored: NodeKey, loaded: NodeKey },
+    /// The stored amounts do not add up to the sum of all deposits.
+    #[error("the stored money does not add up: {0:?}")]
+    Unbalanced(crate::Audit),
+    /// The system clock is far ahead of the stored time.
+    #[error(
+        "the system clock ({} s) is {} days after the stored time ({} s), which would end disputes \
+         and expire claims; correct the clock or pass --accept-clock-jump",
+        system.0, (*system - *stored).as_secs() / 86_400, stored.0
+    )]
+    ClockJump { stored: Timestamp, system: Timestamp },
+    /// The socket cannot be bound.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+}
+
+/// A durable ledger that answers only after the state behind the answer is on disk.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    worker: Worker,
+}
+
+impl Server {
+    /// Loads the ledger, which blocks the calling thread, and binds the socket.
+    pub async fn bind(config: ServerConfig) -> Result<Self, ServerError> {
+        let worker = Worker::load(&config)?;
+        let address = config.listen_address;
+        let (listener, address) =
+            bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
+        Ok(Self { listener, address, worker })
+    }
+
+    /// The address of the socket.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The key that signs certificates and account views.
+    pub fn get_key(&self) -> NodeKey {
+        self.worker.get_key()
+    }
+
+    /// Serves until a commit fails or the future is dropped.
+    pub async fn run(self) -> Result<(), ServerError> {
+        self.run_until(std::future::pending()).await
+    }
+
+    /// Serves until a commit fails or `shutdown` completes. The database is closed on return.
+    pub async fn run_until(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+        // Each connection has at most one job in the queue.
+        let (jobs, queue) = std::sync::mpsc::channel();
+        let mut worker = tokio::task::spawn_blocking(move || self.worker.run(&queue));
+        let byte_budget = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
+        let mut connections = JoinSet::new();
+        tokio::pin!(shutdown);
+        let result = loop {
+            tokio::select! {
+                result = &mut worker => break result,
+                () = &mut shutdown => {
+                    connections.shutdown().await;
+                    drop(jobs);
+                    break worker.await;
+                }
+                Some(_) = connections.join_next() => {}
+                accepted = self.listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
+                    let Ok((stream, _)) = accepted else {
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                        continue;
+                    };
+                    connections.spawn(connection::serve(stream, jobs.clone(), byte_budget.clone()));
+                }
+            }
+        };
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let address = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, address))
+}

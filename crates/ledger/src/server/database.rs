@@ -1,0 +1,74 @@
+//! The ledger's records in redb.
+
+use std::path::{Path, PathBuf};
+
+use meshpay_protocol::codec::{DecodeError, decode_versioned, encode, encode_versioned};
+use redb::{ReadableTable, TableDefinition};
+
+use super::ServerError;
+use crate::{Record, RecordKey};
+
+const FILE_NAME: &str = "ledger.redb";
+const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
+/// The first byte of every stored value.
+const RECORD_VERSION: u8 = 1;
+/// The ledger keeps all records in memory, so the database reads them only once.
+const CACHE_BYTES: usize = 16 << 20;
+
+pub(super) struct Database {
+    path: PathBuf,
+    database: redb::Database,
+}
+
+impl Database {
+    pub fn exists(data_directory: &Path) -> bool {
+        data_directory.join(FILE_NAME).exists()
+    }
+
+    /// Opens or creates the database. It fails while another process has it open.
+    pub fn open(data_directory: &Path) -> Result<Self, ServerError> {
+        let path = data_directory.join(FILE_NAME);
+        let open = || -> Result<_, redb::Error> {
+            let database = redb::Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
+            std::fs::File::open(data_directory)?.sync_all()?;
+            Ok(database)
+        };
+        match open() {
+            Ok(database) => Ok(Self { path, database }),
+            Err(cause) => Err(ServerError::Database { path, cause }),
+        }
+    }
+
+    pub fn read_records(&self) -> Result<Vec<Record>, ServerError> {
+        let read = || -> Result<Vec<Result<Record, DecodeError>>, redb::Error> {
+            let transaction = self.database.begin_write()?;
+            let mut records = Vec::new();
+            for entry in transaction.open_table(RECORDS)?.iter()? {
+                records.push(decode_versioned(RECORD_VERSION, entry?.1.value()));
+            }
+            Ok(records)
+        };
+        let records = read().map_err(|cause| self.wrap_error(cause))?;
+        let records: Result<_, _> = records.into_iter().collect();
+        records.map_err(|cause| ServerError::CorruptRecord { path: self.path.clone(), cause })
+    }
+
+    /// Makes `changes` durable atomically.
+    pub fn commit(&self, changes: &[(RecordKey, Record)]) -> Result<(), ServerError> {
+        let commit = || -> Result<(), redb::Error> {
+            let mut transaction = self.database.begin_write()?;
+            transaction.set_two_phase_commit(true);
+            let mut table = transaction.open_table(RECORDS)?;
+            for (key, record) in changes {
+                table.insert(&encode(key)[..], &encode_versioned(RECORD_VERSION, record)[..])?;
+            }
+            drop(table);
+            Ok(transaction.commit()?)
+        };
+        commit().map_err(|cause| self.wrap_error(cause))
+    }
+
+    fn wrap_error(&self, cause: redb::Error) -> ServerError {
+        ServerError::Database { path: self.path.clone(), cause }
+    }
+}
