@@ -1,5 +1,6 @@
 //! The `meshpay` command.
 
+mod check;
 mod emulator;
 mod ledger;
 mod scenario;
@@ -18,6 +19,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Check(check::Args),
     Emulator(emulator::Args),
     Ledger(ledger::Args),
     /// Generate, import and measure scenarios
@@ -26,6 +28,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Check(args) => check::run(args),
         Command::Emulator(args) => emulator::run(args),
         Command::Ledger(args) => ledger::run(args),
         Command::Scenario(args) => scenario::run(args),

@@ -1,0 +1,165 @@
+//! On-time shares over time, and around a burst.
+
+use std::ops::Range;
+
+use meshpay_scenario::{Method, Payment, SECOND_US};
+use serde::Serialize;
+
+use super::statistics::{compute_ratio, compute_share, to_seconds};
+use super::{Analysis, GroupFigures};
+
+const MINUTE_US: u64 = 60 * SECOND_US;
+/// A series with more periods is left empty.
+const MAX_PERIOD_COUNT: u64 = 720;
+/// The time that routes get to form after a cold start.
+const WARM_UP_US: u64 = 5 * MINUTE_US;
+
+/// A burst is at least this many remote payments within `BURST_WINDOW_US`, and at least
+/// `MIN_BURST_RATE_FACTOR` times the rate of the rest of the storm.
+const MIN_BURST_COUNT: usize = 100;
+const MIN_BURST_RATE_FACTOR: f64 = 10.0;
+const BURST_WINDOW_US: u64 = 10 * SECOND_US;
+/// The time that a burst gets to finish.
+const BURST_LIMIT_US: u64 = 2 * MINUTE_US;
+
+/// The on-time share of the payments of one method and one period.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct OnTime {
+    /// The payments offered in the period.
+    pub offered_count: usize,
+    /// Their on-time share.
+    pub on_time: f64,
+    /// Their ceiling.
+    pub ceiling: f64,
+    /// `on_time / ceiling`.
+    pub on_time_of_ceiling: Option<f64>,
+    /// Their share that was committed by the deadline.
+    pub committed_by_deadline: f64,
+}
+
+impl OnTime {
+    fn new(analysis: &Analysis, method: Method, period: &Range<u64>) -> Self {
+        let is_selected =
+            |offer: &Payment| offer.method == method && period.contains(&offer.time_us);
+        let rows: Vec<_> = analysis.rows.iter().filter(|row| is_selected(row.offer)).collect();
+        let limits =
+            analysis.limits.bound.summarize(analysis.scenario, |_, offer| is_selected(offer));
+        let on_time = compute_share(rows.iter().filter(|row| row.is_on_time()).count(), rows.len());
+        let committed_count = rows.iter().filter(|row| row.is_committed_by_deadline()).count();
+        Self {
+            offered_count: rows.len(),
+            on_time,
+            ceiling: limits.ceiling.on_time,
+            on_time_of_ceiling: compute_ratio(on_time, limits.ceiling.on_time),
+            committed_by_deadline: compute_share(committed_count, rows.len()),
+        }
+    }
+}
+
+/// The payments offered from `start_s` until `end_s`.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Period {
+    /// The start of the period.
+    pub start_s: f64,
+    /// The end of the period.
+    pub end_s: f64,
+    /// Payments by invoice.
+    pub counter: OnTime,
+    /// Payments by address.
+    pub remote: OnTime,
+}
+
+impl Period {
+    fn new(analysis: &Analysis, period: Range<u64>) -> Self {
+        Self {
+            start_s: to_seconds(period.start),
+            end_s: to_seconds(period.end),
+            counter: OnTime::new(analysis, Method::Invoice, &period),
+            remote: OnTime::new(analysis, Method::Address, &period),
+        }
+    }
+}
+
+/// On-time shares by the time of the offer. A series of more than 720 periods is empty.
+#[derive(Clone, Debug, Serialize)]
+pub struct SeriesFigures {
+    /// From 5 minutes after the start to the end.
+    pub after_warm_up: Period,
+    /// Per minute.
+    pub minutes: Vec<Period>,
+    /// Per hour.
+    pub hours: Vec<Period>,
+    /// Per day.
+    pub days: Vec<Period>,
+}
+
+impl SeriesFigures {
+    pub(super) fn new(analysis: &Analysis) -> Self {
+        let duration_us = analysis.scenario.settings.duration_us;
+        let [minutes, hours, days] = [MINUTE_US, 60 * MINUTE_US, 1440 * MINUTE_US].map(|step_us| {
+            let count =
+                Some(duration_us.div_ceil(step_us)).filter(|&count| count <= MAX_PERIOD_COUNT);
+            let build = |index: u64| {
+                Period::new(analysis, index * step_us..duration_us.min((index + 1) * step_us))
+            };
+            (0..count.unwrap_or(0)).map(build).collect()
+        });
+        let after_warm_up = Period::new(analysis, WARM_UP_US.min(duration_us)..duration_us);
+        Self { after_warm_up, minutes, hours, days }
+    }
+}
+
+/// The busiest 10 s of remote payments, and the counter payments around them.
+#[derive(Clone, Debug, Serialize)]
+pub struct BurstFigures {
+    /// The time of the burst's first payment.
+    pub start_s: f64,
+    /// The burst's payments.
+    pub payments: GroupFigures,
+    /// `payments.shares.within_120_s / payments.ceiling.within_120_s`.
+    pub within_120_s_of_ceiling: Option<f64>,
+    /// The counter payments of the 5 minutes before the burst.
+    pub counter_before: OnTime,
+    /// Those of the 2 minutes from its start.
+    pub counter_during: OnTime,
+    /// Those of the 5 minutes that start a minute later.
+    pub counter_after: OnTime,
+}
+
+impl BurstFigures {
+    pub(super) fn find_burst(analysis: &Analysis) -> Option<Self> {
+        let remote =
+            analysis.scenario.payments.iter().filter(|offer| offer.method == Method::Address);
+        let mut times: Vec<u64> = remote.map(|offer| offer.time_us).collect();
+        times.sort_unstable();
+        let windows = times.iter().enumerate().map(|(index, &start_us)| {
+            (
+                times.partition_point(|&time_us| time_us <= start_us + BURST_WINDOW_US) - index,
+                start_us,
+            )
+        });
+        let (count, start_us) = windows.max()?;
+        let window_count = analysis.scenario.settings.duration_us as f64 / BURST_WINDOW_US as f64;
+        let usual_count = (times.len() - count) as f64 / window_count;
+        if count < MIN_BURST_COUNT || (count as f64) < MIN_BURST_RATE_FACTOR * usual_count {
+            return None;
+        }
+        let window = start_us..=start_us + BURST_WINDOW_US;
+        let payments = GroupFigures::new(analysis, |offer| {
+            offer.method == Method::Address && window.contains(&offer.time_us)
+        });
+        let (end_us, span_us) = (start_us + BURST_LIMIT_US, 5 * MINUTE_US);
+        let build = |period| OnTime::new(analysis, Method::Invoice, &period);
+        Some(Self {
+            start_s: to_seconds(start_us),
+            within_120_s_of_ceiling: compute_ratio(
+                payments.shares.within_120_s,
+                payments.ceiling.within_120_s,
+            ),
+            payments,
+            counter_before: build(start_us.saturating_sub(span_us)..start_us),
+            counter_during: build(start_us..end_us),
+            counter_after: build(end_us + MINUTE_US..end_us + MINUTE_US + span_us),
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! What a runner tells the recorder besides the records.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use meshpay_history::{FORMAT_VERSION, Header, Time, Traffic};
+use meshpay_scenario::{SECOND_US, Scenario};
+
+/// The time that an exchange may take besides its messages: for queues and retransmission timers.
+const EXCHANGE_SLACK_US: u64 = 10 * SECOND_US;
+/// The most messages in one exchange, which is after a boot.
+const EXCHANGE_MESSAGE_COUNT: f64 = 6.0;
+const EXCHANGE_MESSAGE_BYTES: f64 = 1500.0;
+/// A message is allowed so many tries that all are lost with at most this probability.
+const EXCHANGE_LOSS_PROBABILITY: f64 = 1e-9;
+
+/// How the history is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryFormat {
+    /// `history.jsonl`.
+    Plain,
+    /// `history.jsonl.gz`.
+    Compressed,
+    /// Not at all. The run is still checked.
+    Omitted,
+}
+
+/// The parameters of a run.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// What produces the records, such as `sim` or `cluster`.
+    pub runner: &'static str,
+    /// The seed of the run.
+    pub seed: u64,
+    /// How far a record's time may be from the true time of its event: 0 on a virtual clock.
+    pub time_tolerance_us: u64,
+    /// How the history is stored.
+    pub history_format: HistoryFormat,
+    /// False for another payment system, of which there are only client records. Its report has an
+    /// empty verdict, and it has no `final_channels.csv`.
+    pub is_checked: bool,
+    /// Where bounds that took over a second to compute are kept. By default
+    /// `$XDG_CACHE_HOME/meshpay` or `~/.cache/meshpay`.
+    pub cache_directory: Option<PathBuf>,
+}
+
+impl Default for RunOptions {
+    fn default() -> Self {
+        let cache_root = std::env::var_os("XDG_CACHE_HOME")
+            .map(PathBuf::from)
+            .or_else(|| Some(std::env::home_dir()?.join(".cache")));
+        Self {
+            runner: "sim",
+            seed: 0,
+            time_tolerance_us: 0,
+            history_format: HistoryFormat::Plain,
+            is_checked: true,
+            cache_directory: cache_root.map(|root| root.join("meshpay")),
+        }
+    }
+}
+
+impl RunOptions {
+    pub(crate) fn build_header(&self, scenario: &Scenario) -> Header {
+        let settings = &scenario.settings;
+        // The answer waits for the commit in flight and for its own. A real process also waits for
+        // the scheduler and for its client's connection.
+        let reply_tolerance_us = (settings.disk.fsync_us.saturating_mul(2))
+            .saturating_add(if self.time_tolerance_us == 0 { 0 } else { SECOND_US })
+            .saturating_add(self.time_tolerance_us);
+        Header {
+            version: FORMAT_VERSION,
+            scenario: settings.name.clone(),
+            runner: self.runner.to_owned(),
+            seed: self.seed,
+            node_count: u32::try_from(scenario.nodes.len()).unwrap_or(u32::MAX),
+            duration: Time::from_us(settings.duration_us),
+            time_tolerance_us: self.time_tolerance_us,
+            reply_tolerance_us,
+            exchange_us: compute_exchange_us(scenario),
+        }
+    }
+}
+
+/// Returns the shortest direct contact in which an exchange is sure to complete.
+fn compute_exchange_us(scenario: &Scenario) -> u64 {
+    let link = &scenario.settings.link;
+    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
+    let frame_count = (EXCHANGE_MESSAGE_BYTES / f64::from(link.mtu_bytes)).ceil();
+    let byte_count = EXCHANGE_MESSAGE_BYTES + frame_count * f64::from(link.frame_overhead_bytes);
+    let try_us = 8e6 * byte_count / rate_bps as f64 + 2.0 * link.latency_us as f64;
+    let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / link.loss_rate.ln()).abs().ceil().max(1.0);
+    let message_us = try_count * try_us + 2.0 * scenario.settings.disk.fsync_us as f64;
+    let total_us = (EXCHANGE_MESSAGE_COUNT * message_us) as u64;
+    total_us.min(meshpay_scenario::MAX_TIME_US) + link.setup_us + EXCHANGE_SLACK_US
+}
+
+/// What a runner measured outside the history.
+#[derive(Clone, Debug, Default)]
+pub struct RunMeasurements {
+    /// The radio traffic.
+    pub traffic: Traffic,
+    /// Figures that only this runner has. `report.json` holds them as `runner_figures`.
+    pub extra: BTreeMap<String, serde_json::Value>,
+}

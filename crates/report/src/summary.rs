@@ -1,0 +1,188 @@
+//! The readable summary of a report.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::{Distribution, GroupFigures, Report};
+
+/// Stands for a figure that is undefined or infinite.
+const MISSING: &str = "-";
+
+pub(crate) fn format_percent(share: impl Into<Option<f64>>) -> String {
+    share.into().map_or(MISSING.to_owned(), |share| format!("{:.2}%", share * 100.0))
+}
+
+pub(crate) fn format_number(value: impl Into<Option<f64>>, decimal_count: usize) -> String {
+    value.into().map_or(MISSING.to_owned(), |value| format!("{value:.decimal_count$}"))
+}
+
+fn format_times(times: &Distribution) -> String {
+    [times.p50, times.p99, times.max].map(|seconds| format_number(seconds, 2)).join(" / ")
+}
+
+/// A line of the payment table: its title, and how to format a column.
+pub(crate) type TableRow = (&'static str, fn(&GroupFigures) -> String);
+
+/// The payment table of the summary and of the HTML report.
+pub(crate) const TABLE_ROWS: [TableRow; 13] = [
+    ("Offered", |group| group.offered_count.to_string()),
+    ("On time", |group| format_percent(group.shares.on_time)),
+    ("Bound", |group| format_percent(group.bound.on_time)),
+    ("Liquidity replay", |group| format_percent(group.liquidity_replay)),
+    ("Ceiling", |group| format_percent(group.ceiling.on_time)),
+    ("On time, of the ceiling", |group| format_percent(group.on_time_of_ceiling)),
+    ("Within 15 s (bound)", |group| {
+        format!(
+            "{} ({})",
+            format_percent(group.shares.within_15_s),
+            format_percent(group.bound.within_15_s)
+        )
+    }),
+    ("Within 60 s (bound)", |group| {
+        format!(
+            "{} ({})",
+            format_percent(group.shares.within_60_s),
+            format_percent(group.bound.within_60_s)
+        )
+    }),
+    ("Committed by the deadline", |group| format_percent(group.committed_by_deadline)),
+    ("Answered within 15 s", |group| format_percent(group.decided_within_15_s)),
+    ("Answer, s: p50 / p99 / max", |group| format_times(&group.decision_time_s)),
+    ("Receipt, s: p50 / p99 / max", |group| format_times(&group.receipt_time_s)),
+    ("Roofline p50, s (ratio)", |group| {
+        let roofline = &group.roofline;
+        format!(
+            "{} ({})",
+            format_number(roofline.receipt_time_s.p50, 2),
+            format_number(roofline.median_ratio, 2)
+        )
+    }),
+];
+
+/// Joins `name count` pairs, largest count first.
+fn format_counts<'a, K: Display + 'a>(
+    counts: impl IntoIterator<Item = (&'a K, &'a usize)>,
+) -> String {
+    let mut counts: Vec<_> = counts.into_iter().collect();
+    counts.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+    let items: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
+    items.join(", ")
+}
+
+impl Report {
+    /// Returns the payment groups with their titles.
+    pub(crate) fn list_groups(&self) -> [(&'static str, &GroupFigures); 3] {
+        [
+            ("Counter", &self.payments.counter),
+            ("Remote", &self.payments.remote),
+            ("All", &self.payments.all),
+        ]
+    }
+
+    /// Returns the figures that are not per payment method, one titled line each.
+    pub(crate) fn list_lines(&self) -> Vec<(&'static str, String)> {
+        let Self { load, traffic, state, lock_bound, .. } = self;
+        let format_count = |value: Option<f64>| format_number(value, 0);
+        let mut lines = vec![
+            (
+                "Load",
+                format!(
+                    "at most {:.0} payments in flight and {} of the channel capacity locked",
+                    load.peak_in_flight_count,
+                    format_percent(load.peak_locked_share)
+                ),
+            ),
+            (
+                "Lock bound",
+                format!(
+                    "{} in path order; in any order {} over direct links and {} over the mesh",
+                    format_percent(lock_bound.path_order),
+                    format_percent(lock_bound.any_order_direct),
+                    format_percent(lock_bound.any_order_mesh)
+                ),
+            ),
+            (
+                "Overhead",
+                format!(
+                    "at most 5% of the link in {} of the 10 s windows (p99 {})",
+                    format_percent(traffic.windows_within_5_percent),
+                    format_percent(traffic.window_overhead_share.p99)
+                ),
+            ),
+            (
+                "Bytes",
+                format!(
+                    "{} an hour from the median phone, {} per channel hop, {} on the radio per saved payment",
+                    format_count(traffic.phone_bytes_per_hour.p50),
+                    format_count(traffic.payment_bytes_per_channel_hop),
+                    format_count(traffic.radio_bytes_per_saved_payment)
+                ),
+            ),
+        ];
+        lines.extend(state.max_known_channel_count.map(|known_count| {
+            let [phone, kiosk] = [state.phone_routing_state_bytes, state.kiosk_routing_state_bytes]
+                .map(|bytes| format_count(bytes.p50));
+            let limit = state.known_channel_limit;
+            (
+                "Routing state",
+                format!(
+                    "{phone} bytes in the median phone, {kiosk} in the median kiosk; at most \
+                 {known_count} known channels (limit {limit})"
+                ),
+            )
+        }));
+        lines.extend(self.burst.iter().map(|burst| {
+            let [before, during, after] = [burst.counter_before, burst.counter_during, burst.counter_after]
+                .map(|period| format_percent(period.on_time));
+            ("Burst", format!(
+                "{} of the ceiling of {} payments saved within 2 minutes; counter payments on time: \
+                 {before} before, {during} during, {after} after",
+                format_percent(burst.within_120_s_of_ceiling),
+                burst.payments.offered_count
+            ))
+        }));
+        lines
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { runner, seed, node_count, channel_count, duration_s, .. } = self;
+        writeln!(
+            formatter,
+            "{} ({runner}, seed {seed}): {node_count} nodes, {channel_count} channels, {duration_s} s\n",
+            self.scenario.escape_debug()
+        )?;
+        let groups = self.list_groups();
+        let titles = ("", groups.map(|(title, _)| title.to_owned()));
+        let rows =
+            TABLE_ROWS.map(|(title, format)| (title, groups.map(|(_, group)| format(group))));
+        for (title, [counter, remote, all]) in [titles].into_iter().chain(rows) {
+            writeln!(formatter, "{title:<28}{counter:>24}{remote:>26}{all:>26}")?;
+        }
+        for (title, group) in
+            groups.iter().take(2).filter(|(_, group)| !group.not_on_time_by_cause.is_empty())
+        {
+            writeln!(formatter, "\n{title} payments that were not on time, by cause (and stage):")?;
+            for (cause, count) in &group.not_on_time_by_cause {
+                let stages = group.not_on_time_by_stage.get(cause).map(format_counts);
+                let stages = stages.map(|stages| format!(" ({stages})")).unwrap_or_default();
+                writeln!(formatter, "{count:>8} {cause}{stages}")?;
+            }
+            if !group.failures_by_reason.is_empty() {
+                writeln!(
+                    formatter,
+                    "  Failed, by reason: {}",
+                    format_counts(&group.failures_by_reason)
+                )?;
+            }
+        }
+        for (title, line) in self.list_lines() {
+            write!(formatter, "\n{title}: {line}")?;
+        }
+        if self.verdict.promises.is_empty() {
+            Ok(())
+        } else {
+            write!(formatter, "\n\n{}", self.verdict)
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! `meshpay check`: judges a stored history.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use meshpay_report::{check_directory, format_timeline};
+
+/// Judges a run's history against each promise, and exits with 1 on a violation.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A result directory of `sim` or `cluster run`.
+    directory: PathBuf,
+    /// Print the timeline of the payment with this index instead of the verdict. Repeatable.
+    #[arg(long = "payment", value_name = "INDEX", conflicts_with = "json")]
+    payment_indices: Vec<u32>,
+    /// Print the verdict as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (verdict, run) = check_directory(&args.directory)?;
+    let mut stdout = std::io::stdout().lock();
+    for &index in &args.payment_indices {
+        let timeline = format_timeline(&run, index)
+            .with_context(|| format!("the history has no payment with index {index}"))?;
+        writeln!(stdout, "{timeline}")?;
+    }
+    if args.json {
+        writeln!(stdout, "{}", serde_json::to_string_pretty(&verdict)?)?;
+    } else if args.payment_indices.is_empty() {
+        writeln!(stdout, "{verdict}")?;
+    }
+    Ok(if verdict.has_violation() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
