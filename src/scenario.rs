@@ -157,12 +157,17 @@ fn measure_roofline(selection: &Selection, sample_count: usize) -> Result<Value>
         .collect();
     let step = selected.len().div_ceil(sample_count).max(1);
     let indices: Vec<_> = selected.into_iter().step_by(step).collect();
+    let times_us = indices.iter().map(|index| payments[*index].time_us);
+    let span_us = times_us.clone().max().unwrap_or(0) - times_us.min().unwrap_or(0);
+    let span_us_per_step = span_us as f64 / step as f64;
     let summarize_groups = |optima: Vec<Option<Optimum>>| {
         Value::from_iter(GROUPS.map(|(name, method)| {
             let rows = indices.iter().zip(&optima);
             let rows =
                 rows.filter(|(index, _)| selection.contains_payment(&payments[**index], method));
-            (name, summarize_optima(&rows.map(|(_, optimum)| *optimum).collect::<Vec<_>>()))
+            let samples: Vec<_> =
+                rows.map(|(index, optimum)| (&payments[*index], *optimum)).collect();
+            (name, summarize_optima(&samples, span_us_per_step))
         }))
     };
     Ok(json!({
@@ -171,9 +176,14 @@ fn measure_roofline(selection: &Selection, sample_count: usize) -> Result<Value>
     }))
 }
 
-/// Returns the figures of the payments that can finish by their deadline.
-fn summarize_optima(optima: &[Option<Optimum>]) -> Value {
-    let finished: Vec<_> = optima.iter().flatten().collect();
+/// Summarizes `samples`. Times and counts are of the payments that finish; the others are in
+/// flight until their deadline. `span_us_per_step` is the sampled time span divided by the number
+/// of payments that one sample stands for.
+fn summarize_optima(samples: &[(&Payment, Option<Optimum>)], span_us_per_step: f64) -> Value {
+    let finished: Vec<_> = samples.iter().filter_map(|(_, optimum)| optimum.as_ref()).collect();
+    let open_times_us = samples.iter().map(|(payment, optimum)| {
+        optimum.map_or(payment.timeout_us, |optimum| optimum.duration_us) as f64
+    });
     let compute_median = |get_value: fn(&Optimum) -> f64| {
         let mut values: Vec<_> = finished.iter().map(|optimum| get_value(optimum)).collect();
         values.sort_by(f64::total_cmp);
@@ -182,8 +192,9 @@ fn summarize_optima(optima: &[Option<Optimum>]) -> Value {
     let get_duration_s = |optimum: &Optimum| optimum.duration_us as f64 / SECOND_US as f64;
     let total_s: f64 = finished.iter().map(|optimum| get_duration_s(optimum)).sum();
     json!({
-        "sample_count": optima.len(),
+        "sample_count": samples.len(),
         "finished_count": finished.len(),
+        "mean_in_flight_count": (open_times_us.sum::<f64>() / span_us_per_step).round(),
         "median_s": compute_median(get_duration_s),
         "mean_s": total_s / finished.len() as f64,
         "median_channel_hop_count": compute_median(|optimum| optimum.hop_count.into()),

@@ -2,6 +2,7 @@
 //!
 //! The output is a function of the options alone. Nothing here depends on the router.
 
+mod calibration;
 mod channels;
 mod fading;
 mod faults;
@@ -51,6 +52,13 @@ impl Town {
 /// Generates the scenario that `options` describe.
 pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Error> {
     options.validate()?;
+    let seed = calibration::select_town_seed(options);
+    let mut scenario = build_scenario(&GeneratorOptions { seed, ..options.clone() });
+    scenario.settings.seed = options.seed;
+    Ok(scenario)
+}
+
+fn build_scenario(options: &GeneratorOptions) -> Scenario {
     let settings = build_settings(options);
     let town = Town::generate(options);
     let payments = payments::generate_payments(options, &town);
@@ -66,7 +74,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Error> 
         let stream = ContactStream::new(options, &layout, movement, settings.duration_us);
         Contacts::Stored(merge_contacts(stream.collect()))
     };
-    Ok(Scenario { settings, nodes, channels, contacts, payments, faults })
+    Scenario { settings, nodes, channels, contacts, payments, faults }
 }
 
 /// Iterates over the contacts of validated `options` until `end_us`, in order of start.

@@ -6,33 +6,44 @@ use rand::{Rng, RngExt};
 use super::layout::{Layout, Resident};
 use super::options::{GeneratorOptions, Stream};
 use crate::economy::ChannelSet;
-use crate::{Channel, NodeId};
+use crate::{Channel, NodeId, Position};
 
 /// Kiosks have `kiosk_count ^ KIOSK_DEGREE_EXPONENT` channels with other kiosks on average, which
 /// keeps two kiosks about three hops apart in a town of any size.
 const KIOSK_DEGREE_EXPONENT: f64 = 0.3;
 /// The share of the additional kiosk channels that end at a large vendor.
 const VENDOR_CHANNEL_SHARE: f64 = 0.15;
+/// A kiosk's first channel goes to one of this many nearest kiosks.
+const NEARBY_PARTNER_COUNT: usize = 30;
 /// One phone in this many has no kiosk channel.
 const PHONES_PER_UNBANKED_PHONE: NodeId = 4;
 /// A phone's kiosk is one of this many nearest to its home or workplace.
-const NEARBY_KIOSK_COUNT: usize = 3;
+const NEARBY_KIOSK_COUNT: usize = 8;
+/// The share of phones with a second kiosk channel, near the workplace. It falls in proportion
+/// in towns smaller than Port Halder, where these phones would join every two kiosks.
 const WORK_CHANNEL_SHARE: f64 = 0.5;
 const FRIEND_CHANNEL_SHARE: f64 = 0.2;
 
-const KIOSK_BALANCES_CENTS: [f64; 2] = [25_000.0, 25_000.0];
+const KIOSK_BALANCES_CENTS: [f64; 2] = [10_000.0, 10_000.0];
 /// What the other kiosk and the large vendor put in.
-const VENDOR_BALANCES_CENTS: [f64; 2] = [50_000.0, 25_000.0];
+const VENDOR_BALANCES_CENTS: [f64; 2] = [20_000.0, 10_000.0];
 /// What the phone and the kiosk put in.
-const CUSTOMER_BALANCES_CENTS: [f64; 2] = [6000.0, 6000.0];
-const FRIEND_BALANCES_CENTS: [f64; 2] = [4000.0, 4000.0];
+const CUSTOMER_BALANCES_CENTS: [f64; 2] = [2600.0, 2600.0];
+const FRIEND_BALANCES_CENTS: [f64; 2] = [1800.0, 1800.0];
 
 pub(super) fn generate_channels(options: &GeneratorOptions, layout: &Layout) -> Vec<Channel> {
     let rng = &mut options.create_rng(Stream::Channels);
-    let mut set = ChannelSet::new(options.funding_scale);
+    let mut set = ChannelSet::new(options.get_funding_factor());
     connect_kiosks(layout, &mut set, rng);
     for (phone, resident) in layout.get_phone_ids().zip(&layout.residents) {
-        connect_phone(layout, phone, resident, &mut set, rng);
+        let has_work_channel =
+            rng.random_bool(WORK_CHANNEL_SHARE * options.get_size_ratio().min(1.0));
+        let sites = &[resident.home, resident.workplace][..1 + usize::from(has_work_channel)];
+        if has_kiosk_channel(phone) {
+            connect_customer(layout, phone, sites, &mut set, rng);
+        } else {
+            connect_dependant(layout, phone, resident, &mut set, rng);
+        }
     }
     set.channels
 }
@@ -47,9 +58,14 @@ fn connect_kiosks(layout: &Layout, set: &mut ChannelSet, rng: &mut impl Rng) {
             KIOSK_BALANCES_CENTS
         }
     };
-    for (kiosk, position) in layout.kiosks.iter().enumerate() {
-        for peer in layout.find_nearest_kiosks(0..kiosk, *position, 1) {
-            set.add_channel([kiosk as NodeId, peer], get_balances_cents(peer), rng);
+    for (kiosk, position) in (0..).zip(&layout.kiosks) {
+        let peers = layout.find_nearest_kiosks(
+            kiosk as usize + 1..kiosk_count,
+            *position,
+            NEARBY_PARTNER_COUNT,
+        );
+        if let Some(&peer) = peers.choose(rng) {
+            set.add_channel([peer, kiosk], get_balances_cents(kiosk), rng);
         }
     }
     let channel_count = (kiosk_count as f64).powf(1.0 + KIOSK_DEGREE_EXPONENT) / 2.0;
@@ -69,28 +85,34 @@ fn has_kiosk_channel(phone: NodeId) -> bool {
     !phone.is_multiple_of(PHONES_PER_UNBANKED_PHONE)
 }
 
-fn connect_phone(
+/// Adds a channel to a kiosk near each of `sites`, and sometimes one to a friend.
+fn connect_customer(
+    layout: &Layout,
+    phone: NodeId,
+    sites: &[Position],
+    set: &mut ChannelSet,
+    rng: &mut impl Rng,
+) {
+    for site in sites {
+        let kiosks = layout.find_nearest_kiosks(0..layout.kiosks.len(), *site, NEARBY_KIOSK_COUNT);
+        if let Some(kiosk) = kiosks.choose(rng) {
+            set.add_channel([phone, *kiosk], CUSTOMER_BALANCES_CENTS, rng);
+        }
+    }
+    if rng.random_bool(FRIEND_CHANNEL_SHARE) {
+        let friend = rng.random_range(layout.get_phone_ids());
+        set.add_channel([phone, friend], FRIEND_BALANCES_CENTS, rng);
+    }
+}
+
+/// Adds channels to two phones that have a kiosk channel, one of them at home if possible.
+fn connect_dependant(
     layout: &Layout,
     phone: NodeId,
     resident: &Resident,
     set: &mut ChannelSet,
     rng: &mut impl Rng,
 ) {
-    if has_kiosk_channel(phone) {
-        let site_count = 1 + usize::from(rng.random_bool(WORK_CHANNEL_SHARE));
-        for site in [resident.home, resident.workplace].into_iter().take(site_count) {
-            let kiosks =
-                layout.find_nearest_kiosks(0..layout.kiosks.len(), site, NEARBY_KIOSK_COUNT);
-            if let Some(kiosk) = kiosks.choose(rng) {
-                set.add_channel([phone, *kiosk], CUSTOMER_BALANCES_CENTS, rng);
-            }
-        }
-        if rng.random_bool(FRIEND_CHANNEL_SHARE) {
-            let friend = rng.random_range(layout.get_phone_ids());
-            set.add_channel([phone, friend], FRIEND_BALANCES_CENTS, rng);
-        }
-        return;
-    }
     let relative = resident.household.clone().find(|id| has_kiosk_channel(*id));
     let friends = std::iter::repeat_with(|| rng.random_range(layout.get_phone_ids()));
     let peers: Vec<_> =

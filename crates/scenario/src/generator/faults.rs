@@ -12,7 +12,7 @@ use super::payments::draw_time_us;
 use crate::{Fault, FaultKind, NodeId, Payment, SECOND_US};
 
 /// The share of phones and small kiosks that are flat at any time. Large vendors have generators.
-const FLAT_SHARE: f64 = 0.02;
+const FLAT_SHARE: f64 = 0.03;
 const FLAT_DURATION_US: Range<u64> = 1200 * SECOND_US..14_400 * SECOND_US;
 const REBOOT_DURATION_US: Range<u64> = 10 * SECOND_US..60 * SECOND_US;
 const PAUSE_DURATION_US: Range<u64> = SECOND_US..30 * SECOND_US;
@@ -56,20 +56,22 @@ pub(super) fn generate_faults(
     faults
 }
 
-/// Draws long reboots of the nodes `ids`, including those that began before time 0.
+/// Draws long reboots that keep a constant number of the nodes `ids` flat: when one comes back,
+/// another goes flat. Independent draws would move the bound by two points between seeds.
 fn draw_flat_batteries(ids: Range<NodeId>, duration_us: u64, rng: &mut impl Rng) -> Vec<Fault> {
-    let lead_us = FLAT_DURATION_US.end;
-    let mean_duration_us = FLAT_DURATION_US.start.midpoint(FLAT_DURATION_US.end);
-    let span_us = lead_us + duration_us;
-    let count = FLAT_SHARE * ids.len() as f64 * span_us as f64 / mean_duration_us as f64;
-    let faults = (0..count.round() as usize).filter_map(|_| {
-        let (start_us, node) = (draw_time_us(0..span_us, rng), rng.random_range(ids.clone()));
-        let end_us = (start_us + draw_time_us(FLAT_DURATION_US, rng)).saturating_sub(lead_us);
-        let time_us = start_us.saturating_sub(lead_us);
-        let kind = FaultKind::Reboot;
-        (end_us > 0).then_some(Fault { time_us, node, kind, duration_us: end_us - time_us })
-    });
-    faults.collect()
+    let flat_count = (FLAT_SHARE * ids.len() as f64 + rng.random::<f64>()) as usize;
+    let mut faults = Vec::new();
+    for _ in 0..flat_count {
+        let mut time_us = 0;
+        while time_us < duration_us {
+            let shortest_us = if time_us == 0 { SECOND_US } else { FLAT_DURATION_US.start };
+            let duration_us = draw_time_us(shortest_us..FLAT_DURATION_US.end, rng);
+            let node = rng.random_range(ids.clone());
+            faults.push(Fault { time_us, node, kind: FaultKind::Reboot, duration_us });
+            time_us += duration_us;
+        }
+    }
+    faults
 }
 
 /// Returns a fault of `class` and the range of its duration.

@@ -14,9 +14,9 @@ pub(super) const MAX_HOP_COUNT: u8 = 6;
 /// The share of a resident's purchases that go to its large vendor.
 const VENDOR_SHARE: f64 = 0.6;
 /// A resident's vendor is one of this many nearest to home.
-const NEARBY_VENDOR_COUNT: usize = 2;
+const NEARBY_VENDOR_COUNT: usize = 3;
 /// A resident's shops are among this many kiosks nearest to home.
-const NEARBY_SHOP_COUNT: usize = 10;
+const NEARBY_SHOP_COUNT: usize = 20;
 const SHOP_COUNT: usize = 2;
 /// How many random nodes are tried as a relative or supplier.
 const PARTNER_CANDIDATE_COUNT: usize = 20;

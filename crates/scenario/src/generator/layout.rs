@@ -26,7 +26,7 @@ const ROOM_SPREAD_M: f64 = 4.0;
 const WORK_CANDIDATE_COUNT: f64 = 8.0;
 /// The districts of `islands`, and the empty land between them.
 const DISTRICT_SIZE_M: [f64; 2] = [500.0, 400.0];
-const DISTRICT_GAP_M: f64 = 200.0;
+const DISTRICT_GAP_M: f64 = 400.0;
 
 /// The owner of a phone.
 pub(super) struct Resident {

@@ -106,6 +106,7 @@ pub(super) enum Stream {
     Burst,
     Batteries,
     Faults,
+    TownSeeds,
 }
 
 impl GeneratorOptions {
@@ -158,6 +159,16 @@ impl GeneratorOptions {
 
     pub(super) fn get_payments_per_hour(&self) -> f64 {
         self.payments_per_hour.unwrap_or(REFERENCE_PAYMENTS_PER_HOUR * self.get_size_ratio())
+    }
+
+    /// Returns the balances relative to Port Halder's. The longer presets start with more.
+    pub(super) fn get_funding_factor(&self) -> f64 {
+        self.funding_scale
+            * match self.preset {
+                Preset::Islands => 1.5,
+                Preset::TenDays => 4.0,
+                _ => 1.0,
+            }
     }
 
     pub(super) fn create_rng(&self, stream: Stream) -> ChaCha8Rng {
