@@ -3,7 +3,9 @@
 mod check;
 mod emulator;
 mod ledger;
+mod node;
 mod scenario;
+mod wallet;
 
 use std::process::ExitCode;
 
@@ -14,11 +16,14 @@ use clap::{Parser, Subcommand};
 #[command(name = "meshpay", version)]
 struct Cli {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Command,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Wallet(wallet::Command),
+    Node(node::Args),
     Check(check::Args),
     Emulator(emulator::Args),
     Ledger(ledger::Args),
@@ -28,6 +33,8 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Wallet(command) => wallet::run(command),
+        Command::Node(args) => node::run(args),
         Command::Check(args) => check::run(args),
         Command::Emulator(args) => emulator::run(args),
         Command::Ledger(args) => ledger::run(args),
@@ -36,8 +43,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    let Some(command) = Cli::parse().command else { return ExitCode::from(2) };
-    run_command(command).unwrap_or_else(|error| {
+    run_command(Cli::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

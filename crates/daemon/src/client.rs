@@ -44,11 +44,18 @@ pub enum ClientError {
 impl ClientError {
     /// Whether the node is down or restarting, so that a repeat of the request may succeed.
     pub fn is_transient(&self) -> bool {
+        self.is_ambiguous()
+            || matches!(
+                self,
+                Self::NotRunning(_) | Self::Api(ErrorBody { code: ErrorCode::Unavailable, .. })
+            )
+    }
+
+    /// Whether the request may have taken effect.
+    pub fn is_ambiguous(&self) -> bool {
         matches!(
             self,
-            Self::NotRunning(_)
-                | Self::Disconnected(_)
-                | Self::Api(ErrorBody { code: ErrorCode::Unavailable, .. })
+            Self::Disconnected(_) | Self::Api(ErrorBody { code: ErrorCode::Interrupted, .. })
         )
     }
 }
@@ -64,16 +71,24 @@ fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ClientError> {
 }
 
 /// Calls the node of one home directory. Each call looks the node up and opens its own connection,
-/// so a client outlives restarts of the node. A call to a frozen node waits until it resumes.
+/// so a client outlives restarts of the node. By default a call has no timeout.
 #[derive(Clone, Debug)]
 pub struct Client {
     home: Home,
+    timeout: Duration,
 }
 
 impl Client {
     /// Creates a client without accessing the home directory.
     pub fn from_home(home: &Home) -> Self {
-        Self { home: home.clone() }
+        Self { home: home.clone(), timeout: Duration::MAX }
+    }
+
+    /// Makes a call fail with [`ClientError::Disconnected`] if its answer does not start within
+    /// `timeout`.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Returns the node's identity, funds and counters.
@@ -100,26 +115,24 @@ impl Client {
         self.post("/v1/payments", request).await
     }
 
-    /// Pays, and repeats the request until its deadline while the node restarts (S8). The result
-    /// is [`ClientError::NotRunning`] only if no request was sent.
+    /// Pays, and repeats the request until its deadline while the node restarts (S8). After an
+    /// error that is not [ambiguous](ClientError::is_ambiguous), this call has paid nothing.
     pub async fn pay_with_repeats(&self, mut request: PayRequest) -> Result<Payment, ClientError> {
         let (start, timeout) = (Instant::now(), request.get_timeout());
-        let mut error = match self.pay(&request).await {
-            Err(error @ ClientError::NotRunning(_)) => return Err(error),
-            Err(error) if error.is_transient() => error,
+        let first_error = match self.pay(&request).await {
+            Err(error) if error.is_ambiguous() => error,
             result => return result,
         };
         request.is_repeat = true;
         while start.elapsed() < timeout {
             tokio::time::sleep(REPEAT_INTERVAL).await;
             request.timeout_ms = Some(timeout.saturating_sub(start.elapsed()).as_millis() as u64);
-            match self.pay(&request).await {
-                Err(ClientError::NotRunning(_)) => {}
-                Err(repeat_error) if repeat_error.is_transient() => error = repeat_error,
-                result => return result,
+            // No error of a repeat says what became of the first request.
+            if let Ok(payment) = self.pay(&request).await {
+                return Ok(payment);
             }
         }
-        Err(error)
+        Err(first_error)
     }
 
     /// Returns a payment once `wait` is met, or after `timeout`.
@@ -215,7 +228,10 @@ impl Client {
         let stream = TokioIo::new(self.connect().await?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
         tokio::spawn(connection);
-        let response = sender.send_request(request).await?;
+        let response = tokio::time::timeout(self.timeout, sender.send_request(request)).await;
+        let timed_out =
+            |_| ClientError::Disconnected(format!("no answer within {:?}", self.timeout));
+        let response = response.map_err(timed_out)??;
         if response.status().is_success() {
             return Ok(response.into_body());
         }

@@ -1,21 +1,27 @@
 //! The operating system's clocks, in the node's units.
 
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use meshpay_base::{Instant, Now, Timestamp};
 
 /// A monotonic clock that starts at 0, and the wall clock with an offset.
-#[derive(Clone, Copy, Debug)]
-pub struct Clock {
+#[derive(Debug)]
+pub(crate) struct Clock {
     origin: tokio::time::Instant,
     /// Added to the system's wall clock.
-    pub offset_s: i64,
+    offset_s: AtomicI64,
 }
 
 impl Clock {
     /// Starts the monotonic clock.
-    pub fn start(offset_s: i64) -> Self {
-        Self { origin: tokio::time::Instant::now(), offset_s }
+    pub fn start() -> Self {
+        Self { origin: tokio::time::Instant::now(), offset_s: AtomicI64::new(0) }
+    }
+
+    /// Sets the seconds that are added to the system's wall clock.
+    pub fn set_offset(&self, offset_s: i64) {
+        self.offset_s.store(offset_s, Ordering::Relaxed);
     }
 
     /// Reads the monotonic clock.
@@ -25,7 +31,8 @@ impl Clock {
 
     /// Reads both clocks.
     pub fn get_now(&self) -> Now {
-        let wall = Timestamp(get_system_time().as_secs().saturating_add_signed(self.offset_s));
+        let offset_s = self.offset_s.load(Ordering::Relaxed);
+        let wall = Timestamp(get_system_time().as_secs().saturating_add_signed(offset_s));
         Now { monotonic: self.get_instant(), wall }
     }
 

@@ -201,15 +201,21 @@ impl Home {
 
     /// Returns the API address of the running node, if there is one and it is ready.
     pub fn find_api_address(&self) -> Result<Option<SocketAddr>, HomeError> {
-        if self.is_in_use() { self.read_api_address() } else { Ok(None) }
-    }
-
-    pub(crate) fn read_api_address(&self) -> Result<Option<SocketAddr>, HomeError> {
-        read_optional_value(&self.get_api_address_path())
+        if self.is_in_use() { read_optional_value(&self.get_api_address_path()) } else { Ok(None) }
     }
 
     pub(crate) fn write_api_address(&self, address: SocketAddr) -> Result<(), HomeError> {
         replace_file(&self.get_api_address_path(), format!("{address}\n").as_bytes(), false)
+    }
+
+    pub(crate) fn remove_api_address(&self) -> Result<(), HomeError> {
+        let path = self.get_api_address_path();
+        match fs::remove_file(&path) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                Err(HomeError::Io { path, cause })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn is_in_use(&self) -> bool {

@@ -1,18 +1,17 @@
 //! One meshpay node as a process: its home directory, store, links, HTTP API and wallet page, and
 //! a client of that API.
 
+mod api;
 mod client;
-#[allow(dead_code)]
 mod clock;
 mod config;
-#[allow(dead_code)]
 mod history_log;
-#[allow(dead_code)]
 mod home;
-#[allow(dead_code, unused_imports)]
 pub mod link;
-#[allow(dead_code)]
+mod metrics;
 pub mod model;
+pub mod qr;
+mod runtime;
 mod store;
 
 pub use client::{Client, ClientError, EventStream};
@@ -22,6 +21,7 @@ pub use home::{
     Home, HomeError, PhraseError, Seed, decode_recovery_phrase, encode_recovery_phrase,
     read_channel_list,
 };
+pub use runtime::{RunError, run_node, run_node_with_drivers};
 pub use store::{DatabaseError, RedbStore};
 
 /// A fixed seed, and the case count of `PROPTEST_CASES`.

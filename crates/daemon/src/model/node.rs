@@ -158,9 +158,10 @@ pub enum ErrorCode {
     LimitReached,
     /// 502: the ledger did not answer.
     LedgerUnreachable,
-    /// 503: the node has stopped, for example because its disk is full. The request may or may not
-    /// have taken effect.
+    /// 503: the node is stopped, for example because its disk is full. The request had no effect.
     Unavailable,
+    /// 503: the node stopped during the request, which may or may not have taken effect.
+    Interrupted,
 }
 
 /// The body of every response with an error status.

@@ -1,0 +1,98 @@
+// The fields of the API's JSON bodies that the page reads. /openapi.json has all of them.
+
+interface Info {
+  address: string;
+  short_address: string;
+  warnings: string[];
+  balance: {
+    balance_cents: number;
+    locked_cents: number;
+    max_sendable_cents: number;
+    max_receivable_cents: number;
+    account_cents: number;
+  };
+}
+
+interface Failure {
+  message: string;
+  remedy: string;
+}
+
+interface PayRequest {
+  id: string;
+  target: string;
+  amount_cents: number;
+  max_fee_cents: number | null;
+  timeout_ms: number;
+  is_repeat: boolean;
+  wait: "none";
+}
+
+interface Payment {
+  id: string;
+  status: "pending" | "recovering" | "committed" | "saved" | "failed";
+  payee: string;
+  amount_cents: number;
+  fee_cents: number | null;
+  memo: string;
+  receipt: string | null;
+  failure: Failure | null;
+}
+
+interface Target {
+  payee: string;
+  amount_cents: number | null;
+  memo: string | null;
+}
+
+interface Invoice {
+  id: string;
+  status: "open" | "settling" | "paid" | "expired";
+  amount_cents: number;
+  memo: string;
+  text: string | null;
+}
+
+interface Channel {
+  id: string;
+  peer: string;
+  peer_kind: string;
+  phase: "resuming" | "open" | "closing" | "disputed" | "closed";
+  own_balance_cents: number;
+  peer_balance_cents: number;
+  own_payout_cents: number | null;
+  peer_payout_cents: number | null;
+  dispute_ends_at: number | null;
+  locks: { is_outgoing: boolean; amount_cents: number; explanation: string }[];
+}
+
+interface HistoryEntry {
+  time: number;
+  kind: "deposit" | "payout" | "sent" | "failed" | "received" | "relay_fee";
+  change_cents: number;
+  amount_cents: number;
+  fee_cents: number | null;
+  counterparty: string | null;
+  memo: string;
+  receipt: string | null;
+  failure: Failure | null;
+}
+
+interface HistoryPage {
+  entries: HistoryEntry[];
+  next_before: number | null;
+}
+
+/** What `createElement` takes as a child. Strings become text nodes; the rest is skipped. */
+type Child = Node | string | null | false;
+
+/** Fills `root` until `signal` aborts, which happens when the user leaves the view. */
+type View = (root: HTMLElement, signal: AbortSignal) => Promise<void>;
+
+/** The properties that the page sets on an element. */
+type Properties = Partial<
+  Pick<HTMLElement, "className" | "dir" | "inputMode" | "onclick" | "role" | "spellcheck"> &
+    Pick<HTMLInputElement, "autocomplete" | "max" | "maxLength" | "min" | "name" | "placeholder"> &
+    Pick<HTMLInputElement, "alt" | "required" | "src" | "type" | "value"> &
+    Pick<HTMLTextAreaElement, "rows">
+>;

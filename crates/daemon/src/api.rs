@@ -1,0 +1,208 @@
+//! The HTTP server: connections, authentication, limits and the error format.
+
+mod page;
+mod routes;
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::ApiLimits;
+use crate::model::{ErrorBody, ErrorCode};
+use crate::runtime::NodeHandle;
+
+const MAX_HEAD_BYTES: usize = 16 << 10;
+const MAX_BODY_BYTES: usize = 8 << 10;
+/// For the head of a request, for its body, and between the requests of a connection.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// Connections past the limit that are told so. Further ones are closed at once.
+const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves the API until the future is dropped, which closes every connection.
+pub(crate) async fn serve_api(
+    listener: TcpListener,
+    handle: Arc<NodeHandle>,
+    token: String,
+    limits: ApiLimits,
+) -> Infallible {
+    let router = build_router(handle, token, limits);
+    let max_count = limits.max_connection_count.get() as usize;
+    let (mut connections, mut rejections) = (JoinSet::new(), JoinSet::new());
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => continue,
+            Some(_) = rejections.join_next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        let stream = match accepted.and_then(|(it, _)| it.set_nodelay(true).map(|()| it)) {
+            Ok(stream) => TokioIo::new(stream),
+            Err(cause) => {
+                tracing::warn!(%cause, "cannot accept an API connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        if connections.len() < max_count {
+            let service = TowerToHyperService::new(router.clone());
+            connections.spawn(builder.serve_connection(stream, service));
+        } else if rejections.len() < MAX_REJECTED_CONNECTION_COUNT {
+            let message = format!("api_limits.max_connection_count = {max_count} is reached");
+            let error = ErrorBody::new(ErrorCode::LimitReached, message);
+            let service = TowerToHyperService::new(Router::new().fallback(async || error));
+            rejections.spawn(builder.clone().keep_alive(false).serve_connection(stream, service));
+        }
+    }
+}
+
+fn build_router(handle: Arc<NodeHandle>, token: String, limits: ApiLimits) -> Router {
+    let rate_limiter = RateLimiter::new(limits.max_requests_per_s.get(), Instant::now());
+    let admission = Arc::new(Admission { token, rate_limiter: Mutex::new(rate_limiter) });
+    Router::from(routes::build_routes())
+        .route_layer(middleware::from_fn_with_state(admission, admit_request))
+        .merge(page::build_routes())
+        .with_state(handle)
+        .layer(middleware::map_response(finish_response))
+}
+
+/// A token bucket that holds one second of requests, kept as the time at which it is full again.
+struct RateLimiter {
+    requests_per_s: u32,
+    full_at: Instant,
+}
+
+impl RateLimiter {
+    fn new(requests_per_s: u32, now: Instant) -> Self {
+        Self { requests_per_s, full_at: now }
+    }
+
+    fn admit_request(&mut self, now: Instant) -> Result<(), ErrorBody> {
+        let (window, rate) = (Duration::from_secs(1), self.requests_per_s);
+        let full_at = self.full_at.max(now) + window / rate;
+        if full_at > now + window {
+            let message = format!("api_limits.max_requests_per_s = {rate} is exceeded");
+            return Err(ErrorBody::new(ErrorCode::LimitReached, message));
+        }
+        self.full_at = full_at;
+        Ok(())
+    }
+}
+
+struct Admission {
+    token: String,
+    rate_limiter: Mutex<RateLimiter>,
+}
+
+/// Checks the token, the rate and the size of the body, in that order: a client without the token
+/// cannot use up the rate.
+async fn admit_request(
+    State(admission): State<Arc<Admission>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorBody> {
+    let (head, body) = request.into_parts();
+    let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    let is_authorized =
+        authorization.and_then(|it| it.split_once(' ')).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && token.as_bytes().ct_eq(admission.token.as_bytes()).into()
+        });
+    if !is_authorized {
+        let message =
+            "expected the header `Authorization: Bearer TOKEN`, with the token in api.token";
+        return Err(ErrorBody::new(ErrorCode::Unauthorized, message));
+    }
+    let now = Instant::now();
+    admission.rate_limiter.lock().unwrap_or_else(PoisonError::into_inner).admit_request(now)?;
+    let body = read_body(body).await?;
+    Ok(next.run(Request::from_parts(head, body)).await)
+}
+
+async fn read_body(body: Body) -> Result<Body, ErrorBody> {
+    let reject = |cause: &dyn std::fmt::Display| {
+        ErrorBody::new(ErrorCode::InvalidRequest, format!("cannot read the body: {cause}"))
+    };
+    let result = tokio::time::timeout(READ_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
+    match result.map_err(|cause| reject(&cause))?.map_err(axum::Error::into_inner) {
+        Ok(bytes) => Ok(bytes.into()),
+        Err(cause) if cause.is::<http_body_util::LengthLimitError>() => {
+            let message = format!("the body exceeds {MAX_BODY_BYTES} bytes");
+            Err(ErrorBody::new(ErrorCode::TooLarge, message))
+        }
+        Err(cause) => Err(reject(&cause)),
+    }
+}
+
+/// Gives the framework's own errors the API's format, and forbids caching and type sniffing.
+async fn finish_response(mut response: Response) -> Response {
+    if !response.status().is_success() && response.extensions().get::<ErrorCode>().is_none() {
+        let (head, body) = response.into_parts();
+        let text = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        let (code, message) = match head.status {
+            StatusCode::NOT_FOUND => {
+                (ErrorCode::NotFound, "no such route; see /openapi.json".into())
+            }
+            StatusCode::METHOD_NOT_ALLOWED => {
+                (ErrorCode::MethodNotAllowed, "the route does not take this method".into())
+            }
+            _ => (ErrorCode::InvalidRequest, String::from_utf8_lossy(&text)),
+        };
+        response = ErrorBody::new(code, message).into_response();
+    }
+    let headers = response.headers_mut();
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+impl IntoResponse for ErrorBody {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            ErrorCode::InvalidRequest => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            ErrorCode::Conflict => StatusCode::CONFLICT,
+            ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::LimitReached => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::LedgerUnreachable => StatusCode::BAD_GATEWAY,
+            ErrorCode::Unavailable | ErrorCode::Interrupted => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let challenge = (self.code == ErrorCode::Unauthorized)
+            .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, axum::Extension(self.code), Json(self)).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_limiter_admits_one_burst_and_then_the_rate() {
+        let start = Instant::now();
+        let mut limiter = RateLimiter::new(10, start);
+        let mut count_admitted = |elapsed_ms| {
+            let now = start + Duration::from_millis(elapsed_ms);
+            (0..100).filter(|_| limiter.admit_request(now).is_ok()).count()
+        };
+        assert_eq!([0, 50, 300, 60_000].map(&mut count_admitted), [10, 0, 3, 10]);
+    }
+}

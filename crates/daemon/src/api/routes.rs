@@ -1,0 +1,298 @@
+//! The handlers of the API. Their doc comments are the text of the OpenAPI document.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::response::sse::{self, KeepAlive, Sse};
+use meshpay_node::api::{ApiError, Request, Response, WalletEvent};
+use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, text};
+use tokio::time::Instant;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::model::{
+    Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
+    HistoryQuery, Info, Invoice, InvoiceRequest, InvoiceStatus, OpenChannelRequest,
+    OpenChannelResponse, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+};
+use crate::runtime::NodeHandle;
+use crate::{metrics, qr};
+
+/// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
+const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
+/// How often a waiting request looks for the expiry of its invoice, which has no event.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+type Handle = State<Arc<NodeHandle>>;
+type Answer<T> = Result<Json<T>, ErrorBody>;
+
+/// Calls the node and extracts the variant of [`Response`] that the request documents.
+macro_rules! call_node {
+    ($handle:expr, $request:expr, $variant:path) => {
+        match $handle.call_node($request).await? {
+            $variant(value) => value,
+            other => unreachable!("expected {}, got {other:?}", stringify!($variant)),
+        }
+    };
+}
+
+pub(super) fn build_routes() -> OpenApiRouter<Arc<NodeHandle>> {
+    OpenApiRouter::new()
+        .routes(routes!(get_info))
+        .routes(routes!(create_invoice))
+        .routes(routes!(get_invoice))
+        .routes(routes!(create_payment, list_active_payments))
+        .routes(routes!(get_payment))
+        .routes(routes!(decode_target))
+        .routes(routes!(list_history))
+        .routes(routes!(list_channels, open_channel))
+        .routes(routes!(close_channel))
+        .routes(routes!(visit_ledger))
+        .routes(routes!(stream_events))
+        .routes(routes!(render_qr_code))
+        .routes(routes!(get_metrics))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "meshpay node",
+        description = "Amounts are cents, and times are seconds since the Unix epoch."
+    ),
+    components(schemas(ErrorBody)),
+    security(("token" = []))
+)]
+struct Document;
+
+pub(super) fn build_document() -> utoipa::openapi::OpenApi {
+    let mut document = Document::openapi().merge_from(build_routes().into_openapi());
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let content = Content::new(Some(Ref::from_schema_name("ErrorBody")));
+    let error = ResponseBuilder::new().description("An error").content("application/json", content);
+    let error = error.build();
+    let items = document.paths.paths.values_mut();
+    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
+        operation.responses.responses.insert("default".into(), error.clone().into());
+    }
+    document
+}
+
+/// Returns the node's address, funds, warnings and counters.
+#[utoipa::path(get, path = "/v1/info", responses((status = OK, description = "The node", body = Info)))]
+async fn get_info(State(handle): Handle) -> Answer<Info> {
+    request_info(&handle, Request::GetInfo).await
+}
+
+/// Visits the ledger now: opens agreed channels, submits closes and reads the account.
+#[utoipa::path(post, path = "/v1/ledger/visit",
+    responses((status = OK, description = "The node after the visit", body = Info)))]
+async fn visit_ledger(State(handle): Handle) -> Answer<Info> {
+    request_info(&handle, Request::VisitLedger).await
+}
+
+async fn request_info(handle: &NodeHandle, request: Request) -> Answer<Info> {
+    let info = call_node!(handle, request, Response::Info);
+    Ok(Json(Info::describe(*info, handle.clock.get_now().wall)))
+}
+
+/// Creates an invoice.
+#[utoipa::path(post, path = "/v1/invoices",
+    responses((status = OK, description = "The open invoice", body = Invoice)))]
+async fn create_invoice(
+    State(handle): Handle,
+    Json(body): Json<InvoiceRequest>,
+) -> Answer<Invoice> {
+    Ok(Json((*call_node!(handle, body.into(), Response::Invoice)).into()))
+}
+
+/// Returns when the wait that `query` asks for ends.
+fn compute_deadline(query: WaitQuery) -> Result<Instant, ErrorBody> {
+    let timeout_ms = query.timeout_ms.unwrap_or(PayRequest::DEFAULT_TIMEOUT_MS);
+    let timeout = Duration::from_millis(timeout_ms);
+    if timeout > MAX_TIMEOUT {
+        let message =
+            format!("timeout_ms is {timeout_ms}; the limit is {}", MAX_TIMEOUT.as_millis());
+        return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
+    }
+    let is_waiting = query.wait.is_some_and(|wait| wait != Wait::None);
+    Ok(Instant::now() + if is_waiting { timeout } else { Duration::ZERO })
+}
+
+/// Returns an invoice, optionally once it is paid or expired.
+#[utoipa::path(get, path = "/v1/invoices/{id}", params(("id" = String, Path), WaitQuery),
+    responses((status = OK, description = "The invoice", body = Invoice)))]
+async fn get_invoice(
+    State(handle): Handle,
+    Path(id): Path<InvoiceId>,
+    Query(query): Query<WaitQuery>,
+) -> Answer<Invoice> {
+    let deadline = compute_deadline(query)?;
+    loop {
+        // Subscribed before the read, so that a payment between the two is not missed.
+        let mut events = handle.subscribe_events();
+        let invoice =
+            Invoice::from(*call_node!(handle, Request::GetInvoice { id }, Response::Invoice));
+        let now = Instant::now();
+        if matches!(invoice.status, InvoiceStatus::Paid | InvoiceStatus::Expired) || deadline <= now
+        {
+            return Ok(Json(invoice));
+        }
+        let wait_for_receipt = async {
+            while let Some(event) = events.recv().await {
+                if matches!(&*event, WalletEvent::Received(it) if it.terms.invoice_id == Some(id)) {
+                    break;
+                }
+            }
+        };
+        tokio::time::timeout_at(deadline.min(now + EXPIRY_POLL_INTERVAL), wait_for_receipt)
+            .await
+            .ok();
+    }
+}
+
+/// Pays an invoice or an address.
+///
+/// The answer comes at the status `wait`, or at the deadline. A failed payment is an answer, not
+/// an error. After a lost connection, send the same request with `is_repeat`.
+#[utoipa::path(post, path = "/v1/payments",
+    responses((status = OK, description = "The payment", body = Payment)))]
+async fn create_payment(State(handle): Handle, Json(body): Json<PayRequest>) -> Answer<Payment> {
+    Ok(Json((&*call_node!(handle, Request::Pay(body.into()), Response::Payment)).into()))
+}
+
+/// Returns the payments that are not final.
+#[utoipa::path(get, path = "/v1/payments",
+    responses((status = OK, description = "The payments", body = Vec<Payment>)))]
+async fn list_active_payments(State(handle): Handle) -> Answer<Vec<Payment>> {
+    let payments = call_node!(handle, Request::ListActivePayments, Response::Payments);
+    Ok(Json(payments.iter().map(Payment::from).collect()))
+}
+
+/// Returns a payment, optionally once it is decided or final.
+#[utoipa::path(get, path = "/v1/payments/{id}", params(("id" = String, Path), WaitQuery),
+    responses((status = OK, description = "The payment", body = Payment)))]
+async fn get_payment(
+    State(handle): Handle,
+    Path(id): Path<PaymentId>,
+    Query(query): Query<WaitQuery>,
+) -> Answer<Payment> {
+    let (deadline, wait) = (compute_deadline(query)?, query.wait.unwrap_or(Wait::None));
+    loop {
+        let timeout = MAX_NODE_WAIT.min(deadline - Instant::now());
+        let request = Request::GetPayment { id, wait: wait.into(), timeout };
+        let payment = Payment::from(&*call_node!(handle, request, Response::Payment));
+        let is_met = match payment.status {
+            PaymentStatus::Saved | PaymentStatus::Failed => true,
+            PaymentStatus::Committed => wait != Wait::Final,
+            PaymentStatus::Pending | PaymentStatus::Recovering => false,
+        };
+        if is_met || deadline <= Instant::now() {
+            return Ok(Json(payment));
+        }
+    }
+}
+
+/// Decodes an invoice or an address without paying it.
+#[utoipa::path(post, path = "/v1/decode",
+    responses((status = OK, description = "The content", body = Target)))]
+async fn decode_target(Json(body): Json<TextRequest>) -> Answer<Target> {
+    Ok(Json(body.text.parse::<text::Target>().map_err(ApiError::from)?.into()))
+}
+
+/// Returns one page of the history, newest first.
+#[utoipa::path(get, path = "/v1/history", params(HistoryQuery),
+    responses((status = OK, description = "The page", body = HistoryPage)))]
+async fn list_history(
+    State(handle): Handle,
+    Query(query): Query<HistoryQuery>,
+) -> Answer<HistoryPage> {
+    let limit = query.limit.unwrap_or(50);
+    if !(1..=HistoryQuery::MAX_LIMIT).contains(&limit) {
+        let message = format!("limit is {limit}; expected 1 to {}", HistoryQuery::MAX_LIMIT);
+        return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
+    }
+    let request = Request::ListHistory { before: query.before, limit };
+    let entries = call_node!(handle, request, Response::History);
+    let next_before = entries.get(limit - 1).map(|it| it.sequence).filter(|&it| it > 0);
+    Ok(Json(HistoryPage {
+        entries: entries.into_iter().map(HistoryEntry::from).collect(),
+        next_before,
+    }))
+}
+
+/// Returns all channels, with their open locks.
+#[utoipa::path(get, path = "/v1/channels",
+    responses((status = OK, description = "The channels", body = Vec<Channel>)))]
+async fn list_channels(State(handle): Handle) -> Answer<Vec<Channel>> {
+    let channels = call_node!(handle, Request::ListChannels, Response::Channels);
+    Ok(Json(channels.into_iter().map(Channel::from).collect()))
+}
+
+/// Agrees to a channel at the ledger. It opens when both ends have agreed.
+#[utoipa::path(post, path = "/v1/channels",
+    responses((status = OK, description = "The open or proposed channel", body = OpenChannelResponse)))]
+async fn open_channel(
+    State(handle): Handle,
+    Json(body): Json<OpenChannelRequest>,
+) -> Answer<OpenChannelResponse> {
+    Ok(Json(match handle.call_node(body.into()).await? {
+        Response::Channel(view) => {
+            OpenChannelResponse { id: view.id, channel: Some((*view).into()) }
+        }
+        Response::Proposed(id) => OpenChannelResponse { id, channel: None },
+        other => unreachable!("expected a channel or a proposal, got {other:?}"),
+    }))
+}
+
+/// Starts to close a channel. The node submits the close when it reaches the ledger.
+#[utoipa::path(post, path = "/v1/channels/{id}/close", params(("id" = String, Path)),
+    responses((status = OK, description = "The channel", body = Channel)))]
+async fn close_channel(
+    State(handle): Handle,
+    Path(id): Path<ChannelId>,
+    Json(CloseChannelRequest { force }): Json<CloseChannelRequest>,
+) -> Answer<Channel> {
+    Ok(Json((*call_node!(handle, Request::CloseChannel { id, force }, Response::Channel)).into()))
+}
+
+/// Streams every later event as server-sent events.
+///
+/// The stream ends instead of skipping an event. After it ends, subscribe again and then read the
+/// history.
+#[utoipa::path(get, path = "/v1/events",
+    responses((status = OK, description = "The events", body = Event, content_type = "text/event-stream")))]
+async fn stream_events(State(handle): Handle) -> impl IntoResponse {
+    let mut events = handle.subscribe_events();
+    let encode_event =
+        |event: Arc<WalletEvent>| sse::Event::default().json_data(Event::from(&*event));
+    let stream = futures_util::stream::poll_fn(move |context| {
+        events.poll_recv(context).map(|event| event.map(encode_event))
+    });
+    Sse::new(stream).keep_alive(KeepAlive::default())
+}
+
+/// Renders an invoice, an address or a receipt as a QR code.
+#[utoipa::path(post, path = "/v1/qr",
+    responses((status = OK, description = "The image", body = String, content_type = "image/svg+xml")))]
+async fn render_qr_code(Json(body): Json<TextRequest>) -> Result<impl IntoResponse, ErrorBody> {
+    let image =
+        qr::render_svg(&body.text).map_err(|it| ErrorBody::new(ErrorCode::InvalidRequest, it))?;
+    Ok(([(header::CONTENT_TYPE, "image/svg+xml")], image))
+}
+
+/// Returns the Prometheus metrics, also while the node is stopped by a storage failure.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
+async fn get_metrics(State(handle): Handle) -> impl IntoResponse {
+    let info = request_info(&handle, Request::GetInfo).await.ok();
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], handle.metrics.encode_text(info.as_deref()))
+}

@@ -1,0 +1,317 @@
+//! The life of a node process: start, boot, boot again after a storage failure, and stop.
+
+mod event_loop;
+mod handle;
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_node::{Node, NodeConfig};
+use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::{Identity, StoreError};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use self::event_loop::EventLoop;
+use self::handle::Call;
+pub(crate) use self::handle::NodeHandle;
+use crate::clock::Clock;
+use crate::history_log::HistoryLog;
+use crate::home::{DirectoryLock, create_private_directory, lock_directory};
+use crate::link::{EmulatorSession, LinkDriver, NeighborTable, UdpDriver};
+use crate::model::{ErrorBody, ErrorCode};
+use crate::{Config, DatabaseError, Home, HomeError, RedbStore, api, read_channel_list};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Why a node process ends.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// A file of the home directory is missing, invalid or locked.
+    #[error(transparent)]
+    Home(#[from] HomeError),
+    /// The socket of the configuration key `key` cannot be bound.
+    #[error("cannot bind {key} = {address}: {cause}")]
+    Bind { key: &'static str, address: SocketAddr, cause: io::Error },
+    /// The store is corrupt, of another identity or of another release.
+    #[error(
+        "{}: {cause}. The store was left in place. To continue without it, move the directory {} \
+         away: the balances come back from the channel peers, and the history is lost",
+        directory.join("store.redb").display(),
+        directory.display()
+    )]
+    UnusableStore { directory: PathBuf, cause: String },
+    /// The operating system refused a signal handler.
+    #[error("cannot install a signal handler: {0}")]
+    Signal(io::Error),
+}
+
+/// Why one boot of the node ended, or did not start.
+#[derive(Debug)]
+enum Fault {
+    /// The storage device failed or is full. A later boot may succeed.
+    Device(String),
+    /// No later boot can succeed.
+    Fatal(RunError),
+}
+
+impl Fault {
+    fn from_database_error(home: &Home, error: DatabaseError) -> Self {
+        match error {
+            DatabaseError::Device(cause) => {
+                Self::Device(format!("{}: {cause}", home.get_store_path().display()))
+            }
+            error => Self::from_unusable_store(home, error),
+        }
+    }
+
+    fn from_store_error(home: &Home, error: StoreError) -> Self {
+        match error {
+            // The next boot verifies the whole file, and so tells corruption from a failed read.
+            StoreError::Read(cause) => {
+                Self::from_database_error(home, DatabaseError::Device(cause))
+            }
+            error => Self::from_unusable_store(home, error),
+        }
+    }
+
+    fn from_unusable_store(home: &Home, cause: impl ToString) -> Self {
+        let (directory, cause) = (home.get_data_directory(), cause.to_string());
+        Self::Fatal(RunError::UnusableStore { directory, cause })
+    }
+}
+
+impl From<HomeError> for Fault {
+    fn from(error: HomeError) -> Self {
+        match error {
+            HomeError::Io { .. } => Self::Device(error.to_string()),
+            error => Self::Fatal(error.into()),
+        }
+    }
+}
+
+struct Signals {
+    interrupt: Signal,
+    terminate: Signal,
+    hangup: Signal,
+}
+
+impl Signals {
+    fn install() -> io::Result<Self> {
+        // With a handler, a write past the file size limit fails instead of killing the process.
+        drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+            hangup: signal(SignalKind::hangup())?,
+        })
+    }
+
+    /// Completes on SIGINT or SIGTERM, and reloads the clock offset on SIGHUP. Cancel-safe.
+    async fn wait_for_stop(&mut self, home: &Home, clock: &Clock) {
+        loop {
+            tokio::select! {
+                _ = self.interrupt.recv() => return,
+                _ = self.terminate.recv() => return,
+                _ = self.hangup.recv() => match home.read_clock_offset() {
+                    Ok(offset_s) => clock.set_offset(offset_s),
+                    Err(cause) => tracing::warn!(%cause, "kept the previous clock offset"),
+                },
+            }
+        }
+    }
+}
+
+/// Runs the node of `home` with the links that `config` names, until SIGINT or SIGTERM.
+pub async fn run_node(home: Home, config: Config) -> Result<(), RunError> {
+    // Locked before any socket is bound, so that a second process is told the real cause.
+    let lock = lock_directory(home.get_directory())?;
+    let (clock, session) = (Clock::start(), rand::random());
+    let now = clock.get_instant();
+    let wrap_error = |key, address| move |cause| RunError::Bind { key, address, cause };
+    if let Some(emulator) = config.emulator {
+        let address = select_local_address(emulator.address);
+        let driver = UdpDriver::bind(address, clock, EmulatorSession::new(emulator, session, now));
+        let driver = driver.await.map_err(wrap_error("emulator.address", address))?;
+        return Daemon::run(home, lock, config, driver, RedbStore::open_file).await;
+    }
+    let address = config.udp_listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+    let driver =
+        UdpDriver::bind(address, clock, NeighborTable::new(&config.neighbors, session, now));
+    let driver = driver.await.map_err(wrap_error("udp_listen", address))?;
+    Daemon::run(home, lock, config, driver, RedbStore::open_file).await
+}
+
+/// Like [`run_node`], with the caller's links and storage. `open_store` gets the store's path at
+/// every boot; [`RedbStore::open_file`] is the usual choice.
+pub async fn run_node_with_drivers(
+    home: Home,
+    config: Config,
+    links: impl LinkDriver,
+    open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+) -> Result<(), RunError> {
+    let lock = lock_directory(home.get_directory())?;
+    Daemon::run(home, lock, config, links, open_store).await
+}
+
+/// Returns the narrowest local address from which `remote` can be reached.
+fn select_local_address(remote: SocketAddr) -> SocketAddr {
+    let ip: IpAddr = match remote.ip() {
+        ip if ip.is_loopback() => ip,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    (ip, 0).into()
+}
+
+/// Binds the API's socket and returns it with its address.
+async fn bind_api(address: SocketAddr) -> Result<(TcpListener, SocketAddr), RunError> {
+    let bind = async {
+        let listener = TcpListener::bind(address).await?;
+        let address = listener.local_addr()?;
+        Ok((listener, address))
+    };
+    bind.await.map_err(|cause| RunError::Bind { key: "api_listen", address, cause })
+}
+
+/// What outlives a boot of the node.
+struct Daemon<L> {
+    home: Home,
+    config: Config,
+    identity: Identity,
+    links: L,
+    handle: Arc<NodeHandle>,
+    calls: mpsc::Receiver<Call>,
+    history_log: Option<HistoryLog>,
+    signals: Signals,
+}
+
+impl<L: LinkDriver> Daemon<L> {
+    async fn run(
+        home: Home,
+        _home_lock: DirectoryLock,
+        config: Config,
+        links: L,
+        open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+    ) -> Result<(), RunError> {
+        home.remove_api_address()?;
+        let signals = Signals::install().map_err(RunError::Signal)?;
+        let identity = Identity::from_seed(&*home.read_seed()?);
+        let token = home.read_token()?;
+        create_private_directory(&home.get_data_directory())?;
+        // Two homes can share one data directory through a link or a mount.
+        let _data_lock = lock_directory(&home.get_data_directory())?;
+        let history_path = config.history_log.as_ref().map(|path| home.get_directory().join(path));
+        let history_log = history_path.as_deref().map(HistoryLog::open).transpose()?;
+        let (handle, calls) = NodeHandle::create();
+        handle.clock.set_offset(home.read_clock_offset()?);
+        let (listener, api_address) = bind_api(config.api_listen).await?;
+        let server = api::serve_api(listener, handle.clone(), token, config.api_limits);
+        let mut daemon =
+            Self { home, config, identity, links, handle, calls, history_log, signals };
+
+        let first_boot = match daemon.boot_node(&open_store) {
+            Err(Fault::Fatal(error)) => return Err(error),
+            boot => boot,
+        };
+        daemon.home.write_api_address(api_address)?;
+        tracing::info!(node = %daemon.identity.address(), api = %api_address, "node started");
+        let server = tokio::spawn(server);
+        let result = daemon.supervise_node(first_boot, &open_store).await;
+        let removal = daemon.home.remove_api_address();
+        server.abort();
+        tracing::info!("node stopped");
+        result.and(removal.map_err(RunError::Home))
+    }
+
+    /// Runs the node. After a storage failure its memory is ahead of the disk, so it is dropped
+    /// with everything that it has not sent, and booted again like after a power loss.
+    async fn supervise_node(
+        &mut self,
+        mut boot: Result<(Node, RedbStore), Fault>,
+        open_store: &impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+    ) -> Result<(), RunError> {
+        let (mut delay, mut last_cause) = (MIN_RETRY_DELAY, None);
+        loop {
+            let start = Instant::now();
+            let result = match boot {
+                Ok((node, store)) => {
+                    if last_cause.take().is_some() {
+                        tracing::warn!("storage works again; the node has booted");
+                    }
+                    EventLoop::new(self, node, store).run().await
+                }
+                Err(fault) => Err(fault),
+            };
+            let cause = match result {
+                Ok(()) => return Ok(()),
+                Err(Fault::Fatal(error)) => return Err(error),
+                Err(Fault::Device(cause)) => cause,
+            };
+            self.handle.metrics.storage_failures.inc();
+            if last_cause.replace(cause.clone()).as_ref() != Some(&cause) {
+                tracing::error!(%cause, "storage failed; the node is stopped until it works again");
+            }
+            if start.elapsed() > MAX_RETRY_DELAY {
+                delay = MIN_RETRY_DELAY;
+            }
+            if self.reject_calls(delay, &cause).await.is_break() {
+                return Ok(());
+            }
+            delay = MAX_RETRY_DELAY.min(delay * 2);
+            self.links.reset_links();
+            boot = self.boot_node(open_store);
+        }
+    }
+
+    fn boot_node(
+        &self,
+        open_store: &impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+    ) -> Result<(Node, RedbStore), Fault> {
+        let Self { home, config, .. } = self;
+        let channel_list = match read_channel_list(&home.get_channel_list_path()) {
+            Err(HomeError::Io { path, cause }) if cause.kind() == io::ErrorKind::NotFound => {
+                let path = path.display();
+                tracing::warn!(%path, "no channel list; the ledger or the peers must supply it");
+                ChannelList::default()
+            }
+            result => result?,
+        };
+        let store = open_store(&home.get_store_path())
+            .map_err(|error| Fault::from_database_error(home, error))?;
+        let config = NodeConfig {
+            kind: config.kind,
+            fees: config.fees,
+            max_hop_count: config.max_hop_count,
+            record_history: self.history_log.is_some(),
+        };
+        let (identity, now) = (self.identity.clone(), self.handle.clock.get_now());
+        let node = Node::boot(config, identity, channel_list, &store, rand::random(), now)
+            .map_err(|error| Fault::from_store_error(home, error))?;
+        Ok((node, store))
+    }
+
+    /// Answers every call with `cause` for `duration`. Breaks if the process must stop.
+    async fn reject_calls(&mut self, duration: Duration, cause: &str) -> ControlFlow<()> {
+        let message = format!("the node is stopped until its storage works again: {cause}");
+        let deadline = Instant::now() + duration;
+        loop {
+            tokio::select! {
+                Some(call) = self.calls.recv() => {
+                    call.reply.send(Err(ErrorBody::new(ErrorCode::Unavailable, &message))).ok();
+                }
+                () = tokio::time::sleep_until(deadline) => return ControlFlow::Continue(()),
+                () = self.signals.wait_for_stop(&self.home, &self.handle.clock) => {
+                    return ControlFlow::Break(());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! `meshpay node`.
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use meshpay_daemon::{LogConfig, LogFormat, LogLevel};
+use tracing::Level;
+
+use crate::wallet::HomeArgs;
+
+/// Run this wallet's node until Ctrl-C
+///
+/// The settings are in config.toml in the home directory.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    home: HomeArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let home = args.home.locate_home()?;
+    let config = home.read_config()?;
+    install_logger(config.log);
+    // The one blocking thread runs commits, and exits when the node is idle.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(1)
+        .enable_all()
+        .build()?;
+    runtime.block_on(meshpay_daemon::run_node(home, config))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn install_logger(config: LogConfig) {
+    let level = match config.level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+    };
+    let builder = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_writer(io::stderr)
+        .with_target(false)
+        // Reporting a failed log write panics if standard error is on the full disk.
+        .log_internal_errors(false);
+    match config.format {
+        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+}

@@ -1,0 +1,155 @@
+//! The wallet commands. All but `init`, `restore`, `phrase` and `receipt` call a running node.
+
+mod amount;
+mod channel;
+mod history;
+mod output;
+mod overview;
+mod payment;
+mod receipt;
+mod setup;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use meshpay_daemon::model::{ErrorBody, ErrorCode};
+use meshpay_daemon::{Client, ClientError, Home};
+
+pub use self::amount::parse_amount;
+use self::output::Printer;
+
+/// How long a node may take to answer a request that waits for nothing. It exceeds the timeout of
+/// a ledger visit.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// The exit codes. Code 2 is a usage error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Success = 0,
+    /// The request was invalid or refused, and had no effect.
+    Error = 1,
+    /// The payment failed, the invoice expired or the receipt is invalid.
+    Negative = 3,
+    /// The result is not final, or is unknown.
+    Undecided = 4,
+    /// The node or the ledger cannot be reached. The request had no effect.
+    Unreachable = 5,
+}
+
+#[derive(clap::Args)]
+pub struct HomeArgs {
+    /// The wallet's directory [default: ~/.meshpay]
+    #[arg(long, env = "MESHPAY_HOME", value_name = "DIR", global = true, display_order = 100)]
+    home: Option<PathBuf>,
+}
+
+impl HomeArgs {
+    /// Returns the directory of `--home`, or the default.
+    pub fn locate_home(&self) -> anyhow::Result<Home> {
+        let get_default = || Some(std::env::home_dir()?.join(".meshpay"));
+        let directory = self.home.clone().or_else(get_default);
+        Ok(Home::new(directory.context("the user has no home directory: pass --home")?))
+    }
+}
+
+/// The arguments `A` of one command, and those of every wallet command.
+#[derive(clap::Args)]
+pub struct Args<A: clap::Args> {
+    #[command(flatten)]
+    command: A,
+    #[command(flatten)]
+    home: HomeArgs,
+    /// Print JSON, with amounts in cents
+    #[arg(long, global = true, display_order = 101)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct NoArgs {}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a wallet and print its recovery phrase
+    Init(Args<setup::InitArgs>),
+    /// Rebuild a wallet from its recovery phrase and a copy of its channel list
+    Restore(Args<setup::RestoreArgs>),
+    /// Print the recovery phrase
+    Phrase(Args<NoArgs>),
+    /// Print the address that others pay and open channels to
+    Address(Args<overview::AddressArgs>),
+    /// Request a payment
+    Invoice(Args<payment::InvoiceArgs>),
+    /// Pay an invoice or an address
+    Pay(Args<payment::PayArgs>),
+    /// Show the node, a payment or an invoice
+    Status(Args<payment::StatusArgs>),
+    /// Show the funds, and what locked funds wait for
+    Balance(Args<NoArgs>),
+    /// List past payments, or export them as CSV
+    History(Args<history::HistoryArgs>),
+    /// Open, list and close channels
+    Channel(Args<channel::ChannelArgs>),
+    /// Check a receipt; needs no node
+    Receipt(Args<receipt::ReceiptArgs>),
+    /// Print the link to the wallet page
+    Wallet(Args<NoArgs>),
+}
+
+/// What every command works with.
+struct Context {
+    home: HomeArgs,
+    printer: Printer,
+}
+
+impl Context {
+    /// Returns a client whose calls may wait for `wait` beyond the node's response time.
+    fn create_client(&self, wait: Duration) -> anyhow::Result<Client> {
+        let timeout = wait.saturating_add(RESPONSE_TIMEOUT);
+        Ok(Client::from_home(&self.home.locate_home()?).with_timeout(timeout))
+    }
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Init(args) => run_command(args, setup::initialize_wallet),
+        Command::Restore(args) => run_command(args, setup::restore_wallet),
+        Command::Phrase(args) => run_command(args, setup::show_phrase),
+        Command::Address(args) => run_command(args, overview::show_address),
+        Command::Invoice(args) => run_command(args, payment::create_invoice),
+        Command::Pay(args) => run_command(args, payment::pay_target),
+        Command::Status(args) => run_command(args, payment::show_status),
+        Command::Balance(args) => run_command(args, overview::show_balance),
+        Command::History(args) => run_command(args, history::show_history),
+        Command::Channel(args) => run_command(args, channel::manage_channels),
+        Command::Receipt(args) => run_command(args, receipt::verify_receipt),
+        Command::Wallet(args) => run_command(args, overview::show_page_link),
+    }
+}
+
+fn run_command<A: clap::Args>(
+    args: Args<A>,
+    command: impl AsyncFnOnce(&Context, A) -> anyhow::Result<Outcome>,
+) -> anyhow::Result<ExitCode> {
+    let context = Context { home: args.home, printer: Printer { is_json: args.json } };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command(&context, args.command)).unwrap_or_else(|error| {
+        let (outcome, code) = classify_error(&error);
+        context.printer.print_error(&ErrorBody { code, message: format!("{error:#}") });
+        outcome
+    });
+    Ok(ExitCode::from(outcome as u8))
+}
+
+fn classify_error(error: &anyhow::Error) -> (Outcome, ErrorCode) {
+    match error.downcast_ref::<ClientError>() {
+        Some(error) if error.is_ambiguous() => (Outcome::Undecided, ErrorCode::Interrupted),
+        Some(error) if error.is_transient() => (Outcome::Unreachable, ErrorCode::Unavailable),
+        Some(ClientError::Api(ErrorBody { code: code @ ErrorCode::LedgerUnreachable, .. })) => {
+            (Outcome::Unreachable, *code)
+        }
+        Some(ClientError::Api(body)) => (Outcome::Error, body.code),
+        _ => (Outcome::Error, ErrorCode::InvalidRequest),
+    }
+}

@@ -1,0 +1,185 @@
+//! `history`, as a table, as JSON or as CSV.
+
+use std::io;
+use std::time::Duration;
+
+use meshpay_base::Address;
+use meshpay_daemon::model::{HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name};
+use meshpay_daemon::{Client, ClientError};
+use serde::Serialize;
+
+use super::output::{
+    escape_text, format_local_time, format_table, format_utc_time, ignore_broken_pipe,
+};
+use super::{Context, Outcome};
+
+const PAGE_SIZE: usize = HistoryQuery::MAX_LIMIT;
+/// How often the export tries to read the balance between two equal ends of the history.
+const SNAPSHOT_ATTEMPT_COUNT: usize = 10;
+
+#[derive(clap::Args)]
+pub struct HistoryArgs {
+    /// The number of entries, newest first
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    limit: u32,
+    /// Only entries with a lower sequence number
+    #[arg(long, value_name = "SEQUENCE")]
+    before: Option<u64>,
+    /// Print the whole history as CSV, oldest first. Its change_cents add up to the balance
+    #[arg(long, conflicts_with_all = ["limit", "before", "json"])]
+    csv: bool,
+}
+
+pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow::Result<Outcome> {
+    let client = context.create_client(Duration::ZERO)?;
+    if args.csv {
+        if let Err(error) = export_csv(&client).await {
+            ignore_broken_pipe(Err(error.downcast::<io::Error>()?))?;
+        }
+        return Ok(Outcome::Success);
+    }
+    let limit = args.limit as usize;
+    let mut page = client.list_history(args.before, limit.min(PAGE_SIZE)).await?;
+    while page.entries.len() < limit && page.next_before.is_some() {
+        let next = client
+            .list_history(page.next_before, PAGE_SIZE.min(limit - page.entries.len()))
+            .await?;
+        page.entries.extend(next.entries);
+        page.next_before = next.next_before;
+    }
+    context.printer.print_result(&page, || {
+        let header = ["TIME", "KIND", "CHANGE", "WITH", "ID", "NOTE"];
+        vec![format_table(header, &[2], page.entries.iter().map(describe_entry))]
+    })?;
+    if let Some(before) = page.next_before {
+        context.printer.print_note(&format!("Older entries: meshpay history --before {before}"));
+    }
+    Ok(Outcome::Success)
+}
+
+fn describe_entry(entry: &HistoryEntry) -> [String; 6] {
+    let amount = format_amount(entry.amount_cents);
+    let failure = entry.failure.as_ref().map(|it| format!("[{amount}, {}] ", it.reason));
+    [
+        format_local_time(entry.time),
+        get_variant_name(entry.kind),
+        format_amount(entry.change_cents),
+        entry.counterparty.map(|address| address.to_string()).unwrap_or_default(),
+        entry.id.clone().unwrap_or_default(),
+        failure.unwrap_or_default() + &escape_text(&entry.memo),
+    ]
+}
+
+#[derive(Default, Serialize)]
+struct Row {
+    sequence: Option<u64>,
+    time: String,
+    kind: String,
+    change_cents: i128,
+    /// The sum of `change_cents` up to this row.
+    balance_cents: i128,
+    amount_cents: Option<u64>,
+    fee_cents: Option<u64>,
+    counterparty: Option<Address>,
+    id: Option<String>,
+    memo: String,
+    failure_reason: Option<String>,
+    receipt: Option<String>,
+}
+
+impl From<HistoryEntry> for Row {
+    fn from(entry: HistoryEntry) -> Self {
+        Self {
+            sequence: Some(entry.sequence),
+            time: format_utc_time(entry.time),
+            kind: get_variant_name(entry.kind),
+            change_cents: entry.change_cents.into(),
+            balance_cents: 0,
+            amount_cents: Some(entry.amount_cents),
+            fee_cents: entry.fee_cents,
+            counterparty: entry.counterparty,
+            id: entry.id,
+            memo: escape_formula(entry.memo),
+            failure_reason: entry.failure.map(|failure| failure.reason),
+            receipt: entry.receipt,
+        }
+    }
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
+fn escape_formula(text: String) -> String {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
+}
+
+struct Statement {
+    writer: csv::Writer<io::Stdout>,
+    balance_cents: i128,
+}
+
+impl Statement {
+    fn write_row(&mut self, row: Row) -> io::Result<()> {
+        self.balance_cents += row.change_cents;
+        let result = self.writer.serialize(Row { balance_cents: self.balance_cents, ..row });
+        result.map_err(|error| match error.into_kind() {
+            csv::ErrorKind::Io(cause) => cause,
+            kind => io::Error::other(format!("{kind:?}")),
+        })
+    }
+
+    /// Writes the rows that lead from the sum of the entries to the node's balance, and a last row
+    /// that states it.
+    fn write_closing_rows(&mut self, info: &Info) -> io::Result<()> {
+        let locked_cents = i128::from(info.balance.locked_cents);
+        let other_cents =
+            i128::from(info.balance.balance_cents) + locked_cents - self.balance_cents;
+        let other_memo = if info.statistics.busy_channel_count > 0 {
+            "Channels are still settling; export again later"
+        } else {
+            "Activity that this store has no record of, as after a restore"
+        };
+        for (kind, change_cents, memo) in [
+            ("adjustment", other_cents, other_memo),
+            ("locked", -locked_cents, "Held for payments in flight"),
+            ("balance", 0, ""),
+        ] {
+            if change_cents != 0 || kind == "balance" {
+                let (time, kind, memo) = (format_utc_time(info.time), kind.into(), memo.into());
+                self.write_row(Row { time, kind, change_cents, memo, ..Row::default() })?;
+            }
+        }
+        self.writer.flush()
+    }
+}
+
+async fn count_entries(client: &Client) -> Result<u64, ClientError> {
+    let page = client.list_history(None, 1).await?;
+    Ok(page.entries.first().map_or(0, |entry| entry.sequence + 1))
+}
+
+/// Returns the node's balance and the number of history entries that precede it.
+async fn read_snapshot(client: &Client) -> Result<(Info, u64), ClientError> {
+    let (mut entry_count, mut attempt_count) = (count_entries(client).await?, 1);
+    loop {
+        let info = client.get_info().await?;
+        let later_count = count_entries(client).await?;
+        if later_count == entry_count || attempt_count == SNAPSHOT_ATTEMPT_COUNT {
+            return Ok((info, entry_count));
+        }
+        (entry_count, attempt_count) = (later_count, attempt_count + 1);
+    }
+}
+
+/// Streams the history page by page, so memory does not grow with it.
+async fn export_csv(client: &Client) -> anyhow::Result<()> {
+    let (info, entry_count) = read_snapshot(client).await?;
+    let mut statement =
+        Statement { writer: csv::Writer::from_writer(io::stdout()), balance_cents: 0 };
+    for start in (0..entry_count).step_by(PAGE_SIZE) {
+        let end = entry_count.min(start + PAGE_SIZE as u64);
+        let page = client.list_history(Some(end), (end - start) as usize).await?;
+        for entry in page.entries.into_iter().rev() {
+            statement.write_row(entry.into())?;
+        }
+    }
+    Ok(statement.write_closing_rows(&info)?)
+}

@@ -1,0 +1,105 @@
+//! Prints results for people or for programs.
+
+use std::io::{self, Write};
+
+use anyhow::Context as _;
+use comfy_table::{CellAlignment, Table, presets};
+use meshpay_daemon::model::ErrorBody;
+use serde::Serialize;
+
+pub struct Printer {
+    pub is_json: bool,
+}
+
+impl Printer {
+    /// Prints `value` as one line of JSON, or else the lines that `describe` returns.
+    pub fn print_result(
+        &self,
+        value: &impl Serialize,
+        describe: impl FnOnce() -> Vec<String>,
+    ) -> anyhow::Result<()> {
+        let text = if self.is_json { serde_json::to_string(value)? } else { describe().join("\n") };
+        ignore_broken_pipe(writeln!(io::stdout(), "{text}"))
+    }
+
+    /// Prints a remark for people on standard error.
+    pub fn print_note(&self, note: &str) {
+        if !self.is_json {
+            writeln!(io::stderr(), "{note}").ok();
+        }
+    }
+
+    pub fn print_error(&self, error: &ErrorBody) {
+        if self.is_json {
+            self.print_result(&serde_json::json!({ "error": error }), Vec::new).ok();
+        }
+        let lines: Vec<String> = error.message.lines().map(escape_text).collect();
+        writeln!(io::stderr(), "error: {}", lines.join("\n")).ok();
+    }
+}
+
+/// A reader such as `head` may close the pipe, which is not a failure of the command.
+pub fn ignore_broken_pipe(result: io::Result<()>) -> anyhow::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Escapes the characters with which another party's text could move the cursor or reverse a line.
+pub fn escape_text(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\0'..='\x1f'
+            | '\x7f'..='\u{9f}'
+            | '\u{2028}'..='\u{202e}'
+            | '\u{2066}'..='\u{2069}' => {
+                escaped.extend(character.escape_default());
+            }
+            _ => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+/// Formats one line of a list of labelled values.
+pub fn format_field(label: &str, value: impl std::fmt::Display) -> String {
+    format!("{label:<14} {value}")
+}
+
+/// Formats seconds since the Unix epoch in the local time zone.
+pub fn format_local_time(time_s: u64) -> String {
+    format_time(time_s, jiff::tz::TimeZone::system(), "%Y-%m-%d %H:%M:%S")
+}
+
+/// Formats seconds since the Unix epoch by RFC 3339.
+pub fn format_utc_time(time_s: u64) -> String {
+    format_time(time_s, jiff::tz::TimeZone::UTC, "%Y-%m-%dT%H:%M:%SZ")
+}
+
+/// A time past the year 9999, which a wrong clock can record, stays a number.
+fn format_time(time_s: u64, zone: jiff::tz::TimeZone, format: &str) -> String {
+    let time = i64::try_from(time_s).ok().and_then(|it| jiff::Timestamp::from_second(it).ok());
+    time.map_or_else(
+        || time_s.to_string(),
+        |time| time.to_zoned_datetime(zone).strftime(format).to_string(),
+    )
+}
+
+/// Formats `rows` under `header`, with the columns at `amount_indices` aligned to the right.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    amount_indices: &[usize],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        column.set_padding((0, 2));
+        if amount_indices.contains(&index) {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}

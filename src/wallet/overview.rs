@@ -1,0 +1,111 @@
+//! `address`, `balance`, `wallet`, and `status` without an id.
+
+use std::time::Duration;
+
+use meshpay_daemon::model::{Channel, Info, format_amount, get_variant_name};
+use meshpay_daemon::{ClientError, qr};
+use serde_json::json;
+
+use super::output::{format_field, format_local_time, format_table};
+use super::{Context, NoArgs, Outcome};
+
+#[derive(clap::Args)]
+pub struct AddressArgs {
+    /// Also print a QR code
+    #[arg(long, conflicts_with = "json")]
+    qr: bool,
+}
+
+/// Returns `text`, after its QR code if `has_qr_code`.
+pub fn format_scannable_text(text: &str, has_qr_code: bool) -> Vec<String> {
+    let code = has_qr_code.then(|| qr::render_blocks(text).ok()).flatten();
+    code.into_iter().chain([text.to_owned()]).collect()
+}
+
+pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow::Result<Outcome> {
+    let Info { address, short_address, key, .. } =
+        context.create_client(Duration::ZERO)?.get_info().await?;
+    let result = json!({ "address": address, "short_address": short_address, "key": key });
+    context.printer.print_result(&result, || format_scannable_text(&address, args.qr))?;
+    Ok(Outcome::Success)
+}
+
+fn describe_warnings(info: &Info) -> impl Iterator<Item = String> {
+    info.warnings.iter().map(|warning| format!("warning: {warning}"))
+}
+
+/// Returns one line per open lock of `channel`.
+pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
+    channel.locks.iter().map(|lock| {
+        let (amount, id, peer) = (format_amount(lock.amount_cents), channel.id, channel.peer);
+        let owner = if lock.is_outgoing { "your" } else { "the peer's" };
+        format!(
+            "{amount} of {owner} funds is locked in channel {id} with {peer}. {}",
+            lock.explanation
+        )
+    })
+}
+
+pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
+    let client = context.create_client(Duration::ZERO)?;
+    let (info, channels) = tokio::try_join!(client.get_info(), client.list_channels())?;
+    let balance = info.balance;
+    context.printer.print_result(&balance, || {
+        let fields = [
+            ("Balance", balance.balance_cents),
+            ("Locked", balance.locked_cents),
+            ("Can send", balance.max_sendable_cents),
+            ("Can receive", balance.max_receivable_cents),
+            ("At the ledger", balance.account_cents),
+        ];
+        let fields = fields.map(|(label, cents)| format_field(label, format_amount(cents)));
+        let locks = channels.iter().flat_map(describe_locks);
+        fields.into_iter().chain(locks).chain(describe_warnings(&info)).collect()
+    })?;
+    Ok(Outcome::Success)
+}
+
+pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
+    let client = context.create_client(Duration::ZERO)?;
+    let (info, payments) = tokio::try_join!(client.get_info(), client.list_active_payments())?;
+    context.printer.print_result(&json!({ "node": info, "active_payments": payments }), || {
+        let last_visit = Some(info.ledger_time).filter(|&time| time > 0).map(format_local_time);
+        let mut lines = vec![
+            format_field(
+                "Node",
+                format!("{} ({})", info.short_address, get_variant_name(info.kind)),
+            ),
+            format_field("Account key", info.key),
+            format_field("Links", info.statistics.link_count),
+            format_field("Channels", info.statistics.channel_count),
+            format_field("Open locks", info.statistics.open_lock_count),
+            format_field("Ledger visit", last_visit.as_deref().unwrap_or("never")),
+        ];
+        if !payments.is_empty() {
+            let rows = payments.iter().map(|payment| {
+                let (status, amount) = (get_variant_name(payment.status), payment.amount_cents);
+                [payment.id.to_string(), status, format_amount(amount), payment.payee.to_string()]
+            });
+            lines.extend([
+                String::new(),
+                format_table(["PAYMENT", "STATUS", "AMOUNT", "PAYEE"], &[2], rows),
+            ]);
+        }
+        lines.into_iter().chain(describe_warnings(&info)).collect()
+    })?;
+    Ok(Outcome::Success)
+}
+
+pub(super) async fn show_page_link(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
+    let home = context.home.locate_home()?;
+    let token = home.read_token()?;
+    let not_running = || ClientError::NotRunning(home.get_directory().display().to_string());
+    let address = home.find_api_address()?.ok_or_else(not_running)?;
+    // A browser sends no fragment, so the token is in no request line.
+    let url = format!("http://{address}/#token={token}");
+    context
+        .printer
+        .print_note("Open this link on this device. Whoever has it can spend your money.");
+    context.printer.print_result(&json!({ "url": url }), || vec![url.clone()])?;
+    Ok(Outcome::Success)
+}

@@ -1,0 +1,204 @@
+//! `invoice`, `pay` and `status`.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use meshpay_daemon::model::{
+    Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Wait,
+    format_amount, get_variant_name,
+};
+use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_protocol::{InvoiceId, PaymentId};
+
+use super::output::{escape_text, format_field, format_local_time};
+use super::overview::{format_scannable_text, show_node};
+use super::{Context, Outcome, parse_amount};
+
+/// How long `pay` waits past the deadline for a node that does not answer.
+const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn create_seconds_parser() -> impl clap::builder::TypedValueParser<Value = u64> {
+    clap::value_parser!(u64).range(1..=MAX_TIMEOUT.as_secs())
+}
+
+#[derive(clap::Args)]
+pub struct InvoiceArgs {
+    /// The amount, such as 2.50 or 250c
+    #[arg(value_parser = parse_amount)]
+    amount: u64,
+    /// What the payment is for; the payer sees it. At most 64 bytes
+    #[arg(long)]
+    memo: Option<String>,
+    /// Seconds until the invoice expires
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = create_seconds_parser())]
+    lifetime: u64,
+    /// Also print a QR code
+    #[arg(long, conflicts_with = "json")]
+    qr: bool,
+    /// Wait until the invoice is paid or expired
+    #[arg(long)]
+    wait: bool,
+}
+
+pub(super) async fn create_invoice(
+    context: &Context,
+    args: InvoiceArgs,
+) -> anyhow::Result<Outcome> {
+    let (memo, lifetime_s) = (args.memo.unwrap_or_default(), Some(args.lifetime));
+    let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s };
+    let invoice = context.create_client(Duration::ZERO)?.create_invoice(&request).await?;
+    let (amount, expiry) = (format_amount(args.amount), format_local_time(invoice.expires_at));
+    context
+        .printer
+        .print_note(&format!("Invoice {} for {amount}, valid until {expiry}:", invoice.id));
+    let text = invoice.text.as_deref().unwrap_or_default();
+    context.printer.print_result(&invoice, || format_scannable_text(text, args.qr))?;
+    if args.wait {
+        show_invoice(context, invoice.id, MAX_TIMEOUT).await
+    } else {
+        Ok(Outcome::Success)
+    }
+}
+
+async fn show_invoice(context: &Context, id: InvoiceId, wait: Duration) -> anyhow::Result<Outcome> {
+    let invoice = context.create_client(wait)?.wait_for_invoice(id, wait).await?;
+    context.printer.print_result(&invoice, || describe_invoice(&invoice))?;
+    Ok(match invoice.status {
+        InvoiceStatus::Paid => Outcome::Success,
+        InvoiceStatus::Expired => Outcome::Negative,
+        InvoiceStatus::Open | InvoiceStatus::Settling => Outcome::Undecided,
+    })
+}
+
+fn describe_memo(memo: &str) -> Option<String> {
+    (!memo.is_empty()).then(|| format_field("Memo", escape_text(memo)))
+}
+
+fn describe_invoice(invoice: &Invoice) -> Vec<String> {
+    let (amount, status) = (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
+    let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
+    lines.extend(describe_memo(&invoice.memo));
+    if let Some(receipt) = &invoice.receipt {
+        lines.push(format_field("Payer", receipt.payer_key.to_address()));
+        lines.push(format_field("Receipt", &receipt.text));
+    }
+    lines
+}
+
+#[derive(clap::Args)]
+pub struct PayArgs {
+    /// An invoice (mpi1...) or an address (mpa1...)
+    target: String,
+    /// The amount, such as 2.50 or 250c. Required for an address; must match an invoice
+    #[arg(value_parser = parse_amount)]
+    amount: Option<u64>,
+    /// The most to pay relays on top [default: 5% of the amount, at least 0.50]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    max_fee: Option<u64>,
+    /// Seconds until the deadline
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = create_seconds_parser())]
+    timeout: u64,
+    /// A note for your own history [default: the invoice's memo]
+    #[arg(long)]
+    memo: Option<String>,
+    /// The payment's id, 32 hexadecimal digits; one id never pays twice [default: random]
+    #[arg(long, value_name = "HEX")]
+    id: Option<PaymentId>,
+    /// Learn the result of an earlier `pay` with this --id. Never starts a payment
+    #[arg(long, requires = "id")]
+    repeat: bool,
+}
+
+pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Result<Outcome> {
+    let id = args.id.unwrap_or_else(|| PaymentId(rand::random()));
+    let request = PayRequest {
+        amount_cents: args.amount,
+        max_fee_cents: args.max_fee,
+        timeout_ms: Some(args.timeout * 1000),
+        memo: args.memo,
+        is_repeat: args.repeat,
+        wait: Some(Wait::Final),
+        ..PayRequest::new(id, args.target)
+    };
+    // Printed first, so that the id survives an interruption of this command.
+    context.printer.print_note(&format!("Payment {id}"));
+    let timeout = request.get_timeout() + PAY_RESPONSE_TIMEOUT;
+    let client = context.create_client(Duration::ZERO)?.with_timeout(timeout);
+    match client.pay_with_repeats(request).await {
+        Ok(payment) => report_payment(context, &payment),
+        Err(error) if error.is_ambiguous() => Err(anyhow::Error::new(error).context(format!(
+            "the payment may have been made: run the same command with `--id {id} --repeat` to \
+             learn its result"
+        ))),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn report_payment(context: &Context, payment: &Payment) -> anyhow::Result<Outcome> {
+    // The exit code must tell the result even if the output is lost, or a script could pay again.
+    if let Err(error) = context.printer.print_result(payment, || describe_payment(payment)) {
+        context.printer.print_note(&format!("warning: {error:#}"));
+    }
+    Ok(match payment.status {
+        PaymentStatus::Saved => Outcome::Success,
+        PaymentStatus::Failed => Outcome::Negative,
+        _ => Outcome::Undecided,
+    })
+}
+
+fn describe_payment(payment: &Payment) -> Vec<String> {
+    let subject = format!("{} to {}", format_amount(payment.amount_cents), payment.payee);
+    let advice =
+        format!("Do not pay again; follow it with `meshpay status {} --wait`.", payment.id);
+    let mut lines = vec![match payment.status {
+        PaymentStatus::Saved => format!("Paid {subject}."),
+        PaymentStatus::Failed => format!("Failed to pay {subject}. Nothing was paid."),
+        PaymentStatus::Pending => format!("Pending: looking for a route for {subject}.\n{advice}"),
+        PaymentStatus::Committed => {
+            format!("Committed: {subject} will be paid, but the receipt has not arrived.\n{advice}")
+        }
+        PaymentStatus::Recovering => format!(
+            "Recovering: the node restarted while it paid {subject}, and only the payee can tell \
+             the result.\n{advice}"
+        ),
+    }];
+    lines.extend(describe_memo(&payment.memo));
+    if let Some(fee_cents) = payment.fee_cents {
+        let path: Vec<String> = payment.path.iter().map(ToString::to_string).collect();
+        lines.push(format_field("Fee", format_amount(fee_cents)));
+        lines.push(format_field("Path", path.join(" > ")));
+    }
+    lines.extend(payment.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
+    if let Some(failure) = &payment.failure {
+        lines.push(format_field("Reason", format!("{} ({})", failure.message, failure.reason)));
+        lines.push(format_field("What to do", &failure.remedy));
+    }
+    lines
+}
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// The id of a payment or an invoice [default: show the node]
+    id: Option<String>,
+    /// Wait until the payment or invoice is final
+    #[arg(long, requires = "id")]
+    wait: bool,
+    /// The longest wait
+    #[arg(long, value_name = "SECONDS", requires = "wait", value_parser = create_seconds_parser())]
+    timeout: Option<u64>,
+}
+
+pub(super) async fn show_status(context: &Context, args: StatusArgs) -> anyhow::Result<Outcome> {
+    let Some(id) = args.id else { return show_node(context).await };
+    let timeout = args.timeout.map_or(MAX_TIMEOUT, Duration::from_secs);
+    let wait = if args.wait { timeout } else { Duration::ZERO };
+    match (id.parse(), id.parse()) {
+        (Ok(id), _) => {
+            let payment =
+                context.create_client(wait)?.wait_for_payment(id, Wait::Final, wait).await?;
+            report_payment(context, &payment)
+        }
+        (_, Ok(id)) => show_invoice(context, id, wait).await,
+        _ => bail!("{id:?} is not a payment id (32 hexadecimal digits) or an invoice id (16)"),
+    }
+}

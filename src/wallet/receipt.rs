@@ -1,0 +1,64 @@
+//! `receipt verify`.
+
+use anyhow::Context as _;
+use meshpay_daemon::model::{self, format_amount};
+use meshpay_protocol::Receipt;
+use meshpay_protocol::text::Contact;
+use serde_json::json;
+
+use super::output::{format_field, format_local_time};
+use super::{Context, Outcome};
+
+#[derive(clap::Args)]
+pub struct ReceiptArgs {
+    #[command(subcommand)]
+    command: ReceiptCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ReceiptCommand {
+    /// Check that the payee signed a receipt, and print its terms
+    Verify {
+        /// The receipt (mpr1...)
+        receipt: String,
+        /// The address (mpa1...) that must be the payee. Anyone can sign a receipt with a new key
+        #[arg(long, value_name = "ADDRESS")]
+        payee: Option<String>,
+    },
+}
+
+pub(super) async fn verify_receipt(
+    context: &Context,
+    args: ReceiptArgs,
+) -> anyhow::Result<Outcome> {
+    let ReceiptCommand::Verify { receipt, payee } = args.command;
+    let receipt: Receipt = receipt.parse().context("invalid receipt")?;
+    let payee = payee.map(|text| text.parse::<Contact>()).transpose().context("invalid --payee")?;
+    let defect = if !receipt.verify() {
+        Some("the signature is not the payee's")
+    } else if payee.is_some_and(|payee| payee.key != receipt.terms.payee) {
+        Some("the payee is not the node of --payee")
+    } else {
+        None
+    };
+    if let Some(cause) = defect {
+        let result = json!({ "is_valid": false, "cause": cause });
+        context.printer.print_result(&result, || vec![format!("INVALID receipt: {cause}.")])?;
+        return Ok(Outcome::Negative);
+    }
+    let terms = model::Receipt::from(&receipt);
+    context.printer.print_result(&json!({ "is_valid": true, "receipt": terms }), || {
+        let (payer, payee) = (terms.payer_key.to_address(), terms.payee_key.to_address());
+        let amount = format_amount(terms.amount_cents);
+        let mut lines = vec![
+            format!("Valid receipt: {payee} signed that {payer} paid it {amount}."),
+            format_field("Payee key", terms.payee_key),
+            format_field("Payer key", terms.payer_key),
+            format_field("Payment", terms.payment_id),
+            format_field("Deadline", format_local_time(terms.deadline)),
+        ];
+        lines.extend(terms.invoice_id.map(|id| format_field("Invoice", id)));
+        lines
+    })?;
+    Ok(Outcome::Success)
+}

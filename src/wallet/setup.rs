@@ -1,0 +1,139 @@
+//! `init`, `restore` and `phrase`.
+
+use std::io::{self, BufRead, IsTerminal, Read};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, ensure};
+use meshpay_base::NodeKind;
+use meshpay_daemon::{
+    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
+};
+use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::{Identity, NodeKey};
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use super::output::format_field;
+use super::{Context, NoArgs, Outcome};
+
+const MAX_PHRASE_BYTES: u64 = 4096;
+
+/// The settings that a new home's `config.toml` starts with.
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// Make the node a kiosk: a stationary device that phones are addressed through
+    #[arg(long)]
+    kiosk: bool,
+    /// The ledger's address, for opening and closing channels
+    #[arg(long, value_name = "IP:PORT")]
+    ledger: Option<SocketAddr>,
+    /// The ledger's public key [default: the key of the first ledger that answers]
+    #[arg(long, value_name = "HEX")]
+    ledger_key: Option<NodeKey>,
+    /// The UDP address that neighbours send to
+    #[arg(long, value_name = "IP:PORT")]
+    udp_listen: Option<SocketAddr>,
+    /// The UDP address of a neighbour, which must list this node too; repeatable
+    #[arg(long = "neighbor", value_name = "IP:PORT", requires = "udp_listen")]
+    neighbors: Vec<SocketAddr>,
+    /// The loopback address of the API and the wallet page [default: a free port]
+    #[arg(long, value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A copy of the wallet's channels.bin, of any age. Without it, the node needs the ledger
+    #[arg(long, value_name = "FILE", required_unless_present = "ledger")]
+    channel_list: Option<PathBuf>,
+    #[command(flatten)]
+    settings: InitArgs,
+}
+
+impl InitArgs {
+    fn create_home(self, home: &Home, seed: &Seed, mut list: ChannelList) -> anyhow::Result<()> {
+        if let (Some(given), Some(listed)) = (self.ledger_key, list.ledger_key) {
+            ensure!(given == listed, "--ledger-key is {given}, but the channel list has {listed}");
+        }
+        list.ledger_key = list.ledger_key.or(self.ledger_key);
+        let defaults = Config::default();
+        let config = Config {
+            kind: if self.kiosk { NodeKind::Kiosk } else { NodeKind::Phone },
+            ledger: self.ledger,
+            udp_listen: self.udp_listen,
+            neighbors: self.neighbors,
+            api_listen: self.api_listen.unwrap_or(defaults.api_listen),
+            ..defaults
+        };
+        Ok(home.restore(seed, &config, &list)?)
+    }
+}
+
+pub(super) async fn initialize_wallet(
+    context: &Context,
+    args: InitArgs,
+) -> anyhow::Result<Outcome> {
+    let (home, seed) = (context.home.locate_home()?, Seed::new(rand::random()));
+    args.create_home(&home, &seed, ChannelList::default())?;
+    let (key, phrase) = (Identity::from_seed(&seed).key(), encode_recovery_phrase(&seed));
+    let directory = home.get_directory().display().to_string();
+    let result = json!({ "home": directory, "key": key, "recovery_phrase": *phrase });
+    context.printer.print_result(&result, || {
+        vec![
+            format!("Created a wallet in {directory}. Start it with `meshpay node`."),
+            format_field("Account key", key),
+            "\nWrite down this recovery phrase. Whoever has it can spend your money.\n".into(),
+            phrase.to_string(),
+        ]
+    })?;
+    Ok(Outcome::Success)
+}
+
+pub(super) async fn restore_wallet(
+    context: &Context,
+    args: RestoreArgs,
+) -> anyhow::Result<Outcome> {
+    let home = context.home.locate_home()?;
+    let list = args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
+    let seed = decode_recovery_phrase(&read_phrase().context("cannot read the recovery phrase")?)?;
+    let key = Identity::from_seed(&seed).key();
+    let mut parties = list.channels.iter().map(|it| &it.certificate.body.opening.parties);
+    let is_own_list = parties.all(|parties| parties.iter().any(|party| party.key == key));
+    ensure!(is_own_list, "the channel list belongs to another wallet than the recovery phrase");
+    let channel_count = list.channels.len();
+    args.settings.create_home(&home, &seed, list)?;
+    let directory = home.get_directory().display().to_string();
+    let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
+    context.printer.print_result(&result, || {
+        vec![
+            format!("Restored the wallet into {directory}."),
+            format_field("Account key", key),
+            format_field("Channels", channel_count),
+            "Start it with `meshpay node`; the balances come back as the channel peers answer."
+                .into(),
+            "Never run the old copy again: two nodes with one key can lose money.".into(),
+        ]
+    })?;
+    Ok(Outcome::Success)
+}
+
+/// Reads the phrase from standard input, which keeps it out of the shell's history and the
+/// process list.
+fn read_phrase() -> io::Result<Zeroizing<String>> {
+    let (mut phrase, mut input) = (Zeroizing::default(), io::stdin().lock().take(MAX_PHRASE_BYTES));
+    if io::stdin().is_terminal() {
+        eprint!("Recovery phrase (24 words): ");
+        input.read_line(&mut phrase)?;
+    } else {
+        input.read_to_string(&mut phrase)?;
+    }
+    Ok(phrase)
+}
+
+pub(super) async fn show_phrase(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
+    let phrase = encode_recovery_phrase(&*context.home.locate_home()?.read_seed()?);
+    let result = json!({ "recovery_phrase": *phrase });
+    context.printer.print_result(&result, || vec![phrase.to_string()])?;
+    Ok(Outcome::Success)
+}
