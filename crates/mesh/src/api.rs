@@ -5,6 +5,9 @@ use std::time::Duration;
 use meshpay_base::{Address, LinkId};
 use serde::{Deserialize, Serialize};
 
+use crate::WireError;
+use crate::id::KioskId;
+
 /// The largest payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 
@@ -31,7 +34,7 @@ impl Priority {
 /// Where a node is: the kiosk that holds a path to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Locator {
-    pub(crate) kiosk: Address,
+    pub(crate) kiosk: KioskId,
 }
 
 /// A message for [`Mesh::send`](crate::Mesh::send).
@@ -76,7 +79,7 @@ pub enum Event {
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
-    /// A message from this node was dropped for lack of a route or of queue space.
+    /// A message from this node found no live route or no queue space. It may still arrive late.
     Undeliverable {
         /// The message's destination.
         destination: Address,
@@ -92,11 +95,40 @@ pub enum PathEstimate {
     Live {
         /// The expected one-way delay of a typical message.
         latency: Duration,
-        /// The expected number of radio links.
+        /// The expected number of radio links; zero over an Internet link.
         hop_count: u32,
     },
     /// The destination's position is not known, but a message may find it.
     Unknown,
     /// No live route exists. Only a carried message can arrive.
     Unreachable,
+}
+
+/// Counters since the boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MeshStatistics {
+    /// Messages passed to `send`.
+    pub sent_count: u64,
+    /// Messages delivered to this node.
+    pub delivered_count: u64,
+    /// The radio links that the delivered messages crossed.
+    pub delivered_hop_count: u64,
+    /// Packets queued on a link, from any source.
+    pub forwarded_count: u64,
+    /// Packets that found no route at this node and waited.
+    pub held_count: u64,
+    /// Packets dropped because no route appeared in time.
+    pub no_route_drop_count: u64,
+    /// Packets dropped because a queue was full.
+    pub queue_drop_count: u64,
+    /// Packets dropped at the hop limit.
+    pub hop_limit_drop_count: u64,
+    /// Links that stopped acknowledging before the driver reported their end.
+    pub link_stall_count: u64,
+    /// Link messages refused because the neighbour exceeded its rate.
+    pub rate_limited_count: u64,
+    /// Frames and messages that did not decode.
+    pub invalid_count: u64,
+    /// Why the latest of them did not decode.
+    pub last_error: Option<WireError>,
 }

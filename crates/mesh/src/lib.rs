@@ -1,9 +1,25 @@
-//! Moves opaque messages between nodes over short-lived radio links. It performs no I/O.
+//! Moves opaque messages between nodes over short-lived radio links. It performs no I/O and knows
+//! nothing of money. docs/mesh.md describes the design, the wire format and the limits.
 
 mod api;
+mod backbone;
 mod config;
+mod directory;
+mod expiring_map;
+mod gradient;
+mod hold;
+mod id;
+mod link;
 mod mesh;
+mod peers;
+mod registrant;
+mod token_bucket;
+mod wire;
 
-pub use api::{Event, Frame, Locator, MAX_PAYLOAD_BYTES, Message, PathEstimate, Priority};
+pub use api::{
+    Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message, PathEstimate, Priority,
+};
 pub use config::MeshConfig;
+pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
+pub use wire::WireError;

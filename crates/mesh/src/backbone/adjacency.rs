@@ -1,0 +1,125 @@
+//! The kiosks that a kiosk reaches over one link, or over one bridge of phones.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId};
+
+use super::map::MIN_BRIDGE_COST;
+use crate::gradient::iter_candidates;
+use crate::id::{KioskId, ShortId};
+use crate::link::LinkTable;
+
+/// The cost of one link between kiosks.
+pub(crate) const LINK_COST: u8 = 2;
+const MAX_ADJACENCY_COUNT: usize = 64;
+/// An adjacency that is down stays in the kiosk's record for this long. Packets route around a
+/// short outage by themselves, which is cheaper than flooding it.
+const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
+/// It keeps its flooding state for this long, so that a flapping link needs no new summary.
+const REMEMBERED_OUTAGE: Duration = Duration::from_secs(180);
+
+#[derive(Debug)]
+pub(crate) struct Adjacency {
+    pub kiosk: KioskId,
+    /// The first link toward `kiosk`; absent while the adjacency is down.
+    pub link: Option<LinkId>,
+    pub cost: u8,
+    /// When the adjacency last went down.
+    down_since: Instant,
+    /// The kiosks whose records the other end may lack, and whether each is urgent.
+    pub pending_records: BTreeMap<KioskId, bool>,
+    /// When to send the other end a summary of the map.
+    pub summary_at: Instant,
+}
+
+impl Adjacency {
+    pub fn is_bridge(&self) -> bool {
+        self.cost >= MIN_BRIDGE_COST
+    }
+
+    /// When the adjacency leaves the kiosk's record, unless it recovers.
+    pub fn get_withdrawal_time(&self) -> Option<Instant> {
+        self.link.is_none().then_some(self.down_since + ADVERTISED_OUTAGE)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Adjacencies {
+    pub entries: Vec<Adjacency>,
+}
+
+impl Adjacencies {
+    pub fn iter_live(&self) -> impl Iterator<Item = &Adjacency> {
+        self.entries.iter().filter(|adjacency| adjacency.link.is_some())
+    }
+
+    pub fn iter_live_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
+        self.iter_live().map(|adjacency| (adjacency.kiosk, adjacency.cost))
+    }
+
+    pub fn find_live(&self, kiosk: ShortId) -> Option<&Adjacency> {
+        self.iter_live().find(|adjacency| ShortId::from(adjacency.kiosk) == kiosk)
+    }
+
+    /// The entry of `kiosk`. A new one is down, and is created only if there is space.
+    pub fn get_or_insert(&mut self, now: Instant, kiosk: KioskId) -> Option<&mut Adjacency> {
+        if let Some(index) = self.entries.iter().position(|adjacency| adjacency.kiosk == kiosk) {
+            return self.entries.get_mut(index);
+        }
+        if self.entries.len() >= MAX_ADJACENCY_COUNT {
+            // Entries that are down must not keep a working link out.
+            let index = self.entries.iter().position(|adjacency| adjacency.link.is_none())?;
+            self.entries.swap_remove(index);
+        }
+        self.entries.push(Adjacency {
+            kiosk,
+            link: None,
+            cost: u8::MAX,
+            down_since: now,
+            pending_records: BTreeMap::new(),
+            summary_at: now,
+        });
+        self.entries.last_mut()
+    }
+
+    /// Derives the adjacencies from the neighbours and their offers. A bridge counts only if
+    /// `is_bridge_useful`. Returns whether an adjacency came, went or changed its cost.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        links: &LinkTable,
+        is_bridge_useful: impl Fn(KioskId) -> bool,
+    ) -> bool {
+        let direct =
+            links.iter_radio_neighbors().filter_map(|n| Some((n.kiosk?, LINK_COST, n.link)));
+        let bridges = iter_candidates(links)
+            .filter(|route| route.offer.hop_count > 1 && is_bridge_useful(route.offer.kiosk))
+            .map(|route| {
+                let cost = route.offer.hop_count.saturating_mul(LINK_COST).saturating_add(1);
+                (route.offer.kiosk, cost, route.link)
+            });
+        let mut live: Vec<(KioskId, u8, LinkId)> = direct.chain(bridges).collect();
+        live.sort_unstable();
+        live.dedup_by_key(|candidate| candidate.0);
+
+        let mut has_changed = false;
+        for adjacency in &mut self.entries {
+            if live.iter().all(|candidate| candidate.0 != adjacency.kiosk)
+                && adjacency.link.take().is_some()
+            {
+                adjacency.down_since = now;
+                has_changed = true;
+            }
+        }
+        self.entries
+            .retain(|entry| entry.link.is_some() || now < entry.down_since + REMEMBERED_OUTAGE);
+        for (kiosk, cost, link) in live {
+            if let Some(adjacency) = self.get_or_insert(now, kiosk) {
+                has_changed |= adjacency.link.replace(link).is_none() || adjacency.cost != cost;
+                adjacency.cost = cost;
+            }
+        }
+        has_changed
+    }
+}

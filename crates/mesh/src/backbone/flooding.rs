@@ -1,0 +1,225 @@
+//! Originates this kiosk's record and spreads every kiosk's records.
+
+use std::time::Duration;
+
+use meshpay_base::Instant;
+
+use super::Backbone;
+use crate::Priority;
+use crate::id::{KioskId, is_sequence_newer};
+use crate::token_bucket::Rate;
+use crate::wire::control::{Control, KioskRecord, MAX_EDGE_COUNT};
+
+/// Each known kiosk adds this much to the interval between a kiosk's ordinary records, so the
+/// flooding rate does not depend on the size of the town.
+const RECORD_INTERVAL_PER_KIOSK: Duration = Duration::from_millis(200);
+const MIN_RECORD_INTERVAL: Duration = Duration::from_secs(2);
+const URGENT_RECORD_RATE: Rate =
+    Rate { token_interval: Duration::from_secs(10), burst_token_count: 3 };
+/// A new edge is urgent if it saves more than this cost.
+const URGENT_SAVING: u16 = 30;
+const URGENT_FLUSH_DELAY: Duration = Duration::from_millis(40);
+const BATCH_FLUSH_DELAY: Duration = Duration::from_secs(3);
+const BACKLOG_FLUSH_DELAY: Duration = Duration::from_millis(200);
+const RECORDS_PER_UPDATE: usize = 12;
+const UPDATES_PER_FLUSH: usize = 5;
+/// Summaries repair lost updates. Their interval is this many record intervals.
+const SUMMARY_INTERVAL_FACTOR: u32 = 15;
+
+/// A control message for an adjacent kiosk.
+pub(crate) type Outgoing = (KioskId, Priority, Control);
+
+impl Backbone {
+    /// Stores the records of a `MapUpdate` from `sender`, and queues the new ones for flooding.
+    pub fn handle_update(&mut self, now: Instant, sender: KioskId, records: Vec<KioskRecord>) {
+        for record in records {
+            let known = self.map.get_sequence(record.kiosk);
+            if record.kiosk == self.kiosk {
+                self.handle_own_record(now, &record);
+                continue;
+            }
+            if known.is_none_or(|known| is_sequence_newer(record.sequence, known)) {
+                self.store_record(now, &record, record.is_urgent || known.is_none());
+            }
+            let is_outdated = known.is_some_and(|known| is_sequence_newer(known, record.sequence));
+            let mut entries = self.adjacencies.entries.iter_mut();
+            if let Some(adjacency) = entries.find(|entry| entry.kiosk == sender && !is_outdated) {
+                adjacency.pending_records.remove(&record.kiosk);
+            }
+        }
+    }
+
+    /// A record from before this boot, or a forged one, is overridden with a higher sequence number.
+    fn handle_own_record(&mut self, now: Instant, record: &KioskRecord) {
+        let is_current = record.sequence == self.sequence && record.boot == self.boot;
+        if !is_current && !is_sequence_newer(self.sequence, record.sequence) {
+            self.sequence = record.sequence;
+            self.is_record_overridden = true;
+            self.schedule_review(now + URGENT_FLUSH_DELAY);
+        }
+    }
+
+    /// Queues for `sender` what its summary lacks, and answers if the summary shows something new.
+    pub fn handle_summary(
+        &mut self,
+        now: Instant,
+        sender: KioskId,
+        mut sequences: Vec<(KioskId, u16)>,
+        is_reply: bool,
+    ) -> Option<Outgoing> {
+        sequences.sort_unstable();
+        self.update_tree(now, Duration::ZERO);
+        let is_newer =
+            |sequence, other: Option<u16>| other.is_none_or(|o| is_sequence_newer(sequence, o));
+        let missing: Vec<KioskId> = (self.iter_shared_sequences(sender))
+            .filter(|&(kiosk, sequence)| {
+                let index = sequences.binary_search_by_key(&kiosk, |entry| entry.0);
+                is_newer(sequence, index.ok().map(|index| sequences[index].1))
+            })
+            .map(|(kiosk, _)| kiosk)
+            .collect();
+        let adjacency = self.adjacencies.get_or_insert(now, sender)?;
+        adjacency.pending_records = missing.into_iter().map(|kiosk| (kiosk, false)).collect();
+        let is_summary_due = adjacency.summary_at <= now;
+        self.schedule_flush(now + URGENT_FLUSH_DELAY);
+        let lacks_records = sequences
+            .iter()
+            .any(|&(kiosk, sequence)| is_newer(sequence, self.map.get_sequence(kiosk)));
+        (lacks_records && !is_reply && !is_summary_due).then(|| self.build_summary(sender, true))
+    }
+
+    /// The records worth sending to `receiver`: its own, and those of reachable kiosks.
+    fn iter_shared_sequences(&self, receiver: KioskId) -> impl Iterator<Item = (KioskId, u16)> {
+        let is_shared =
+            move |kiosk| kiosk == receiver || self.map.get_distance(&self.tree, kiosk).is_some();
+        self.map.iter_sequences().filter(move |(kiosk, _)| is_shared(*kiosk))
+    }
+
+    /// The own record is left out, so that the receiver returns the copy that it holds.
+    fn build_summary(&self, receiver: KioskId, is_reply: bool) -> Outgoing {
+        let sequences = self.iter_shared_sequences(receiver).filter(|entry| entry.0 != self.kiosk);
+        (
+            receiver,
+            Priority::Discovery,
+            Control::MapSummary { sequences: sequences.collect(), is_reply },
+        )
+    }
+
+    fn store_record(&mut self, now: Instant, record: &KioskRecord, is_urgent: bool) {
+        if !self.map.insert(now, record) {
+            return;
+        }
+        for adjacency in &mut self.adjacencies.entries {
+            *adjacency.pending_records.entry(record.kiosk).or_default() |= is_urgent;
+        }
+        self.schedule_flush(now + if is_urgent { URGENT_FLUSH_DELAY } else { BATCH_FLUSH_DELAY });
+        self.handle_map_change(now, is_urgent);
+    }
+
+    pub(super) fn schedule_flush(&mut self, at: Instant) {
+        self.flush_at = Some(self.flush_at.map_or(at, |current| current.min(at)));
+    }
+
+    /// Appends the summaries that are due and the pending records to `output`.
+    pub(super) fn flush(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
+        self.flush_at = None;
+        let summary_interval =
+            self.get_record_interval().max(Duration::from_secs(20)) * SUMMARY_INTERVAL_FACTOR;
+        for index in 0..self.adjacencies.entries.len() {
+            let adjacency = &mut self.adjacencies.entries[index];
+            if adjacency.link.is_none() {
+                continue;
+            }
+            let receiver = adjacency.kiosk;
+            for _ in 0..UPDATES_PER_FLUSH {
+                let records: Vec<KioskRecord> =
+                    std::iter::from_fn(|| adjacency.pending_records.pop_first())
+                        .filter_map(|(kiosk, is_urgent)| {
+                            Some(KioskRecord { is_urgent, ..self.map.get_record(kiosk)? })
+                        })
+                        .take(RECORDS_PER_UPDATE)
+                        .collect();
+                if !records.is_empty() {
+                    output.push((receiver, Priority::Discovery, Control::MapUpdate(records)));
+                }
+            }
+            let has_backlog = !adjacency.pending_records.is_empty();
+            if adjacency.summary_at <= now {
+                adjacency.summary_at = now + summary_interval;
+                output.push(self.build_summary(receiver, false));
+            }
+            if has_backlog {
+                self.schedule_flush(now + BACKLOG_FLUSH_DELAY);
+            }
+        }
+    }
+
+    fn get_record_interval(&self) -> Duration {
+        (RECORD_INTERVAL_PER_KIOSK * self.map.get_kiosk_count() as u32).max(MIN_RECORD_INTERVAL)
+    }
+
+    /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
+    pub(super) fn review_record(&mut self, now: Instant) {
+        let advertised = self.map.get_record(self.kiosk).map_or(Vec::new(), |record| record.edges);
+        let edges = self.select_edges(now, &advertised);
+        let withdrawals =
+            self.adjacencies.entries.iter().filter_map(|entry| entry.get_withdrawal_time());
+        if let Some(at) = withdrawals.filter(|at| *at > now).min() {
+            self.schedule_review(at.max(self.next_record_at));
+        }
+        if edges == advertised && !self.is_record_overridden {
+            return;
+        }
+        let is_urgent = self.is_record_overridden || self.adds_connectivity(&advertised, &edges);
+        let urgent_at = self.urgent_bucket.get_ready_time(URGENT_RECORD_RATE);
+        let allowed_at =
+            if is_urgent { urgent_at.min(self.next_record_at) } else { self.next_record_at };
+        if allowed_at > now {
+            return self.schedule_review(allowed_at);
+        }
+        if is_urgent {
+            self.urgent_bucket.consume(now, URGENT_RECORD_RATE, 1);
+        }
+        self.is_record_overridden = false;
+        self.next_record_at = now + self.get_record_interval();
+        self.sequence = self.sequence.wrapping_add(1);
+        let record = KioskRecord {
+            kiosk: self.kiosk,
+            sequence: self.sequence,
+            boot: self.boot,
+            is_urgent,
+            edges,
+        };
+        self.store_record(now, &record, is_urgent);
+    }
+
+    /// The cheapest adjacencies that are up, or `advertised` and down only briefly; sorted by id.
+    fn select_edges(&self, now: Instant, advertised: &[(KioskId, u8)]) -> Vec<(KioskId, u8)> {
+        let mut edges: Vec<(KioskId, u8)> = (self.adjacencies.entries.iter())
+            .filter(|entry| match entry.get_withdrawal_time() {
+                Some(at) => at > now && advertised.iter().any(|edge| edge.0 == entry.kiosk),
+                None => true,
+            })
+            .map(|entry| (entry.kiosk, entry.cost))
+            .collect();
+        edges.sort_unstable_by_key(|&(kiosk, cost)| (cost, kiosk));
+        edges.truncate(MAX_EDGE_COUNT);
+        edges.sort_unstable();
+        edges
+    }
+
+    /// Whether one of `edges` leads to a kiosk that is unreachable or far away over `advertised`.
+    fn adds_connectivity(&self, advertised: &[(KioskId, u8)], edges: &[(KioskId, u8)]) -> bool {
+        let mut added =
+            edges.iter().filter(|new| advertised.iter().all(|old| old.0 != new.0)).peekable();
+        if added.peek().is_none() {
+            return false;
+        }
+        let tree = self.map.compute_tree(advertised.iter().copied(), &[]);
+        added.any(|&(kiosk, cost)| {
+            self.map
+                .get_distance(&tree, kiosk)
+                .is_none_or(|old| old > u16::from(cost) + URGENT_SAVING)
+        })
+    }
+}

@@ -1,0 +1,262 @@
+//! The kiosk map: every known kiosk's latest record, and shortest paths over it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use meshpay_base::Instant;
+
+use crate::id::{Edge, KioskId};
+use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT};
+
+pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
+/// Edges of this cost or more cross phones.
+pub(crate) const MIN_BRIDGE_COST: u8 = 5;
+const UNREACHABLE: u16 = u16::MAX;
+/// The index of the kiosk that owns the map.
+const ROOT: u16 = 0;
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    kiosk: KioskId,
+    /// Absent if the kiosk is known only from the edges of others.
+    sequence: Option<u16>,
+    boot: u8,
+    edge_count: u8,
+    targets: [u16; MAX_EDGE_COUNT],
+    costs: [u8; MAX_EDGE_COUNT],
+    /// When the kiosk was last reachable, or first heard of, in seconds.
+    seen_at_s: u32,
+}
+
+impl Entry {
+    fn iter_edges(&self) -> impl Iterator<Item = (u16, u8)> {
+        self.targets.into_iter().zip(self.costs).take(self.edge_count.into())
+    }
+}
+
+/// Shortest paths from the owner of the map, by index.
+#[derive(Debug, Default)]
+pub(crate) struct PathTree {
+    /// The distance and the predecessor of each kiosk.
+    nodes: Vec<(u16, u16)>,
+}
+
+impl PathTree {
+    fn get_distance(&self, index: u16) -> Option<u16> {
+        self.nodes.get(usize::from(index)).map(|node| node.0).filter(|d| *d != UNREACHABLE)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct KioskMap {
+    entries: Vec<Entry>,
+    /// The index of each kiosk, sorted by id. Also the ring of resolvers.
+    ring: Vec<(KioskId, u16)>,
+}
+
+impl KioskMap {
+    pub fn new(now: Instant, owner: KioskId) -> Self {
+        let mut map = Self { entries: Vec::new(), ring: Vec::new() };
+        map.add_kiosk(now, owner);
+        map
+    }
+
+    pub fn get_kiosk_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn contains(&self, kiosk: KioskId) -> bool {
+        self.find_index(kiosk).is_some()
+    }
+
+    pub fn get_sequence(&self, kiosk: KioskId) -> Option<u16> {
+        self.get_entry(self.find_index(kiosk)?).sequence
+    }
+
+    pub fn get_record(&self, kiosk: KioskId) -> Option<KioskRecord> {
+        let entry = self.get_entry(self.find_index(kiosk)?);
+        let edges = entry.iter_edges().map(|(target, cost)| (self.get_entry(target).kiosk, cost));
+        let (sequence, boot) = (entry.sequence?, entry.boot);
+        Some(KioskRecord { kiosk, sequence, boot, is_urgent: false, edges: edges.collect() })
+    }
+
+    /// The kiosks that have a record, and its sequence number, sorted by id.
+    pub fn iter_sequences(&self) -> impl Iterator<Item = (KioskId, u16)> {
+        self.ring
+            .iter()
+            .filter_map(|&(kiosk, index)| Some((kiosk, self.get_entry(index).sequence?)))
+    }
+
+    /// Stores `record`. Returns false if the map is full.
+    pub fn insert(&mut self, now: Instant, record: &KioskRecord) -> bool {
+        let Some(index) = self.add_kiosk(now, record.kiosk) else { return false };
+        let mut entry = Entry {
+            sequence: Some(record.sequence),
+            boot: record.boot,
+            edge_count: 0,
+            ..*self.get_entry(index)
+        };
+        for &(kiosk, cost) in record.edges.iter().take(MAX_EDGE_COUNT) {
+            if let Some(target) = self.add_kiosk(now, kiosk) {
+                entry.targets[usize::from(entry.edge_count)] = target;
+                entry.costs[usize::from(entry.edge_count)] = cost.max(1);
+                entry.edge_count += 1;
+            }
+        }
+        self.entries[usize::from(index)] = entry;
+        true
+    }
+
+    /// The index of `kiosk`, which is added if it is new and the map has space.
+    pub fn add_kiosk(&mut self, now: Instant, kiosk: KioskId) -> Option<u16> {
+        let position = match self.ring.binary_search_by_key(&kiosk, |slot| slot.0) {
+            Ok(position) => return Some(self.ring[position].1),
+            Err(position) => position,
+        };
+        if self.entries.len() >= MAX_KIOSK_COUNT {
+            return None;
+        }
+        let index = self.entries.len() as u16;
+        self.ring.insert(position, (kiosk, index));
+        self.entries.push(Entry {
+            kiosk,
+            sequence: None,
+            boot: 0,
+            edge_count: 0,
+            targets: [0; MAX_EDGE_COUNT],
+            costs: [0; MAX_EDGE_COUNT],
+            seen_at_s: get_seconds(now),
+        });
+        Some(index)
+    }
+
+    /// Drops the kiosks that were not reachable since `cutoff`. If it returns true, indexes have
+    /// changed and every [`PathTree`] is invalid.
+    pub fn remove_unreachable(&mut self, now: Instant, tree: &PathTree, cutoff: Instant) -> bool {
+        for (index, entry) in self.entries.iter_mut().enumerate() {
+            if tree.get_distance(index as u16).is_some() {
+                entry.seen_at_s = get_seconds(now);
+            }
+        }
+        let is_kept = |entry: &&Entry| entry.seen_at_s >= get_seconds(cutoff);
+        if self.entries.iter().all(|entry| is_kept(&entry)) {
+            return false;
+        }
+        let mut map = Self::new(now, self.get_entry(ROOT).kiosk);
+        for entry in self.entries.iter().filter(is_kept) {
+            map.add_kiosk(Instant(u64::from(entry.seen_at_s) * 1_000_000), entry.kiosk);
+        }
+        for entry in self.entries.iter().filter(is_kept) {
+            if let Some(record) = self.get_record(entry.kiosk) {
+                map.insert(now, &record);
+            }
+        }
+        *self = map;
+        true
+    }
+
+    /// Dijkstra's algorithm. `own_edges` replace the edges of the owner's record, and
+    /// `failed_edges` are left out.
+    pub fn compute_tree(
+        &self,
+        own_edges: impl Iterator<Item = (KioskId, u8)>,
+        failed_edges: &[Edge],
+    ) -> PathTree {
+        let mut nodes = vec![(UNREACHABLE, ROOT); self.entries.len()];
+        nodes[usize::from(ROOT)].0 = 0;
+        let mut heap = BinaryHeap::with_capacity(64);
+        let mut own_edges =
+            own_edges.filter_map(|(kiosk, cost)| Some((self.find_index(kiosk)?, cost)));
+        heap.push(Reverse(u32::from(ROOT)));
+        while let Some(Reverse(key)) = heap.pop() {
+            let (distance, index) = ((key >> 16) as u16, key as u16);
+            if distance > nodes[usize::from(index)].0 {
+                continue;
+            }
+            let entry = self.get_entry(index);
+            let relax = |(target, cost): (u16, u8)| {
+                let candidate = distance.saturating_add(cost.into());
+                let is_failed = |failed: &Edge| {
+                    failed.has_same_ends(Edge::new(entry.kiosk, self.get_entry(target).kiosk))
+                };
+                if candidate < nodes[usize::from(target)].0 && !failed_edges.iter().any(is_failed) {
+                    nodes[usize::from(target)] = (candidate, index);
+                    heap.push(Reverse(u32::from(candidate) << 16 | u32::from(target)));
+                }
+            };
+            if index == ROOT {
+                own_edges.by_ref().for_each(relax)
+            } else {
+                entry.iter_edges().for_each(relax)
+            }
+        }
+        PathTree { nodes }
+    }
+
+    /// The sorted ids of the kiosks that the owner reaches without phones, given its `neighbors`.
+    pub fn compute_component(&self, neighbors: impl Iterator<Item = KioskId>) -> Vec<KioskId> {
+        let mut is_member = vec![false; self.entries.len()];
+        is_member[usize::from(ROOT)] = true;
+        let mut stack: Vec<u16> = neighbors.filter_map(|kiosk| self.find_index(kiosk)).collect();
+        stack.iter().for_each(|index| is_member[usize::from(*index)] = true);
+        while let Some(index) = stack.pop() {
+            for (target, cost) in self.get_entry(index).iter_edges() {
+                if cost < MIN_BRIDGE_COST
+                    && !std::mem::replace(&mut is_member[usize::from(target)], true)
+                {
+                    stack.push(target);
+                }
+            }
+        }
+        self.ring.iter().filter(|slot| is_member[usize::from(slot.1)]).map(|slot| slot.0).collect()
+    }
+
+    pub fn get_distance(&self, tree: &PathTree, kiosk: KioskId) -> Option<u16> {
+        tree.get_distance(self.find_index(kiosk)?)
+    }
+
+    /// The length of the path to `kiosk`, and its kiosks from `kiosk` back to the first hop.
+    pub fn find_path(
+        &self,
+        tree: &PathTree,
+        kiosk: KioskId,
+    ) -> Option<(u16, impl Iterator<Item = KioskId> + Clone)> {
+        let index = self.find_index(kiosk)?;
+        let distance = tree.get_distance(index)?;
+        let indexes =
+            std::iter::successors(Some(index), |index| Some(tree.nodes[usize::from(*index)].1));
+        let path =
+            indexes.take_while(|index| *index != ROOT).map(|index| self.get_entry(index).kiosk);
+        Some((distance, path))
+    }
+
+    /// The reachable kiosks in ring order from `key`, each with its boot number.
+    pub fn iter_successors(
+        &self,
+        tree: &PathTree,
+        key: KioskId,
+    ) -> impl Iterator<Item = (KioskId, u8)> {
+        let (before, after) = self.ring.split_at(self.ring.partition_point(|slot| slot.0 < key));
+        let reachable =
+            after.iter().chain(before).filter(|slot| tree.get_distance(slot.1).is_some());
+        reachable.map(|&(kiosk, index)| (kiosk, self.get_entry(index).boot))
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.entries.len()
+            * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<(u16, u16)>())
+    }
+
+    fn find_index(&self, kiosk: KioskId) -> Option<u16> {
+        let position = self.ring.binary_search_by_key(&kiosk, |slot| slot.0).ok()?;
+        Some(self.ring[position].1)
+    }
+
+    fn get_entry(&self, index: u16) -> &Entry {
+        &self.entries[usize::from(index)]
+    }
+}
+
+fn get_seconds(instant: Instant) -> u32 {
+    (instant.0 / 1_000_000) as u32
+}

@@ -1,0 +1,284 @@
+//! Routing between kiosks: a slowly updated link-state map, and packets that carry the failures
+//! which the map does not show yet.
+//!
+//! A packet follows each kiosk's shortest path while its distance to the target keeps falling. The
+//! first kiosk at which it does not fall writes an explicit route into the packet. A kiosk that
+//! cannot follow that route adds the edge to the packet's failed edges and writes a new route that
+//! avoids all of them. So no loop forms, however much the kiosks' maps differ.
+
+mod adjacency;
+mod flooding;
+mod map;
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use self::adjacency::Adjacencies;
+pub(crate) use self::adjacency::LINK_COST;
+pub(crate) use self::flooding::Outgoing;
+use self::map::{KioskMap, MAX_KIOSK_COUNT, PathTree};
+use crate::id::{Edge, KioskId, ShortId, hash_bytes};
+use crate::link::LinkTable;
+use crate::token_bucket::TokenBucket;
+use crate::wire::control::{Advertisement, Offer};
+use crate::wire::packet::{MAX_ROUTE_LENGTH, Packet};
+
+/// How many kiosks hold each phone's binding.
+pub(crate) const RESOLVER_COUNT: usize = 2;
+/// After its first adjacency or neighbour, a kiosk waits this long for the map before it asks phones
+/// for bridges or publishes bindings.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+/// The component that every settling kiosk advertises.
+const SETTLING_COMPONENT: ShortId = ShortId(0);
+const ADJACENCY_REVIEW_DELAY: Duration = Duration::from_millis(30);
+const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(500);
+const BATCH_REVIEW_DELAY: Duration = Duration::from_secs(10);
+/// Forwarding uses shortest paths that miss the other kiosks' changes of up to this long.
+const MAX_TREE_AGE: Duration = Duration::from_secs(5);
+/// How long an unreachable kiosk stays in the map, unless the map is nearly full.
+const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
+
+#[derive(Debug)]
+pub(crate) struct Backbone {
+    kiosk: KioskId,
+    boot: u8,
+    map: KioskMap,
+    adjacencies: Adjacencies,
+    /// Shortest paths over the live adjacencies and the other kiosks' records.
+    tree: PathTree,
+    /// When the map first changed after `tree` was computed.
+    tree_stale_since: Option<Instant>,
+    /// The sorted kiosks that this one reaches without phones.
+    component_members: Vec<KioskId>,
+    component: ShortId,
+    settled_at: Option<Instant>,
+    sequence: u16,
+    /// Whether other kiosks hold a record of this one that it did not originate in this boot.
+    is_record_overridden: bool,
+    next_record_at: Instant,
+    urgent_bucket: TokenBucket,
+    flush_at: Option<Instant>,
+    review_at: Option<Instant>,
+}
+
+impl Backbone {
+    pub fn new(now: Instant, kiosk: KioskId, boot: u8) -> Self {
+        let map = KioskMap::new(now, kiosk);
+        Self {
+            kiosk,
+            boot,
+            tree: map.compute_tree(std::iter::empty(), &[]),
+            map,
+            adjacencies: Adjacencies::default(),
+            tree_stale_since: None,
+            component_members: vec![kiosk],
+            component: SETTLING_COMPONENT,
+            settled_at: None,
+            sequence: 0,
+            is_record_overridden: false,
+            next_record_at: now,
+            urgent_bucket: TokenBucket::default(),
+            flush_at: None,
+            review_at: None,
+        }
+    }
+
+    pub fn is_settled(&self, now: Instant) -> bool {
+        self.settled_at.is_some_and(|at| at <= now)
+    }
+
+    pub fn build_advertisement(&self) -> Advertisement {
+        [Offer { kiosk: self.kiosk, component: self.component, hop_count: 0 }].into_iter().collect()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.flush_at.into_iter().chain(self.review_at).min()
+    }
+
+    /// Follows a change of the neighbours or their offers. Returns whether the adjacencies changed.
+    pub fn update_adjacencies(&mut self, now: Instant, links: &mut LinkTable) -> bool {
+        if self.settled_at.is_none() && links.iter_radio_neighbors().next().is_some() {
+            self.settled_at = Some(now + SETTLING_TIME);
+            self.schedule_review(now + SETTLING_TIME);
+        }
+        links.remove_offers(self.component);
+        let is_settled = self.is_settled(now);
+        let is_useful = |kiosk| is_settled && self.component_members.binary_search(&kiosk).is_err();
+        if !self.adjacencies.update(now, links, is_useful) {
+            return false;
+        }
+        for adjacency in self.adjacencies.iter_live() {
+            self.map.add_kiosk(now, adjacency.kiosk);
+        }
+        self.tree_stale_since = Some(now);
+        self.update_tree(now, Duration::ZERO);
+        self.schedule_review(now + ADJACENCY_REVIEW_DELAY);
+        if self.adjacencies.iter_live().any(|entry| entry.summary_at <= now) {
+            self.schedule_flush(now + ADJACENCY_REVIEW_DELAY);
+        }
+        true
+    }
+
+    /// Runs the due timers and appends their messages to `output`. Returns whether the routes, the
+    /// resolvers or the component may have changed.
+    pub fn handle_timeout(&mut self, now: Instant, output: &mut Vec<Outgoing>) -> bool {
+        let is_review_due = self.review_at.take_if(|at| *at <= now).is_some();
+        if is_review_due {
+            self.review_record(now);
+            self.review_map(now);
+        }
+        if self.flush_at.is_some_and(|at| at <= now) {
+            self.flush(now, output);
+        }
+        is_review_due
+    }
+
+    /// The link on which `packet` continues toward the kiosk `target`, if a path exists.
+    pub fn route(&mut self, now: Instant, target: KioskId, packet: &mut Packet) -> Option<LinkId> {
+        let planned = packet.detour.route.pop();
+        let next = match planned {
+            Some(next) if self.adjacencies.find_live(next).is_some() => next,
+            _ => {
+                packet.detour.route.clear();
+                if planned
+                    .is_some_and(|next| !packet.detour.add_failure(Edge::new(self.kiosk, next)))
+                {
+                    return None;
+                }
+                self.update_tree(now, MAX_TREE_AGE);
+                self.follow_tree(target, packet)
+                    .or_else(|| self.plan_detour(now, target, packet))?
+            }
+        };
+        let adjacency = self.adjacencies.find_live(next)?;
+        packet.detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, next));
+        adjacency.link
+    }
+
+    /// The next kiosk on the shortest path, if `packet` needs no explicit route.
+    fn follow_tree(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
+        let (distance, path) = self.map.find_path(&self.tree, target)?;
+        let distance = u8::try_from(distance).ok().filter(|d| *d < packet.progress.distance)?;
+        if !packet.detour.failed_edges.is_empty() {
+            return None;
+        }
+        packet.progress.distance = distance;
+        path.last().map(ShortId::from)
+    }
+
+    /// Writes a route that avoids the failed edges into `packet`, and returns its first kiosk.
+    fn plan_detour(
+        &mut self,
+        now: Instant,
+        target: KioskId,
+        packet: &mut Packet,
+    ) -> Option<ShortId> {
+        let detour = &mut packet.detour;
+        for adjacency in &self.adjacencies.entries {
+            if adjacency.get_withdrawal_time().is_some_and(|at| at > now) && !adjacency.is_bridge()
+            {
+                detour.add_failure(Edge::new(self.kiosk, adjacency.kiosk));
+            }
+        }
+        let find_route = |map: &KioskMap, tree: &PathTree| {
+            let route: Vec<ShortId> = map.find_path(tree, target)?.1.map(ShortId::from).collect();
+            let predecessors = route.iter().copied().skip(1).chain([self.kiosk.into()]);
+            let mut edges = predecessors.zip(&route).map(|(from, to)| Edge::new(from, *to));
+            (route.len() <= MAX_ROUTE_LENGTH && !edges.any(|edge| detour.has_failed(edge)))
+                .then_some(route)
+        };
+        let is_tree_exact =
+            self.tree_stale_since.is_none() && self.map.get_distance(&self.tree, target).is_none();
+        if is_tree_exact || !self.map.contains(target) {
+            return None;
+        }
+        detour.route = find_route(&self.map, &self.tree).or_else(|| {
+            let tree =
+                self.map.compute_tree(self.adjacencies.iter_live_edges(), &detour.failed_edges);
+            find_route(&self.map, &tree)
+        })?;
+        detour.route.pop()
+    }
+
+    /// Forgets the failures of `packet` that this kiosk knows to be over.
+    pub fn remove_repaired_edges(&self, packet: &mut Packet) {
+        packet.detour.failed_edges.retain(|failed| {
+            let mut direct =
+                self.adjacencies.iter_live().filter(|adjacency| !adjacency.is_bridge());
+            !direct.any(|adjacency| failed.has_same_ends(Edge::new(self.kiosk, adjacency.kiosk)))
+        });
+    }
+
+    pub fn contains(&self, kiosk: KioskId) -> bool {
+        self.map.contains(kiosk)
+    }
+
+    /// The cost of the shortest path to `kiosk`.
+    pub fn get_distance(&self, kiosk: KioskId) -> Option<u16> {
+        self.map.get_distance(&self.tree, kiosk)
+    }
+
+    /// The kiosks that hold the binding of `phone`, each with its boot number.
+    pub fn find_resolvers(&self, phone: Address) -> [Option<(KioskId, u8)>; RESOLVER_COUNT] {
+        let mut successors = self.map.iter_successors(&self.tree, phone.into()).fuse();
+        std::array::from_fn(|_| successors.next())
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.map.get_size_bytes()
+            + size_of_val(&*self.component_members)
+            + size_of_val(&*self.adjacencies.entries)
+    }
+
+    fn handle_map_change(&mut self, now: Instant, is_urgent: bool) {
+        self.tree_stale_since.get_or_insert(now);
+        self.schedule_review(
+            now + if is_urgent { URGENT_REVIEW_DELAY } else { BATCH_REVIEW_DELAY },
+        );
+    }
+
+    fn schedule_review(&mut self, at: Instant) {
+        self.review_at = Some(self.review_at.map_or(at, |current| current.min(at)));
+    }
+
+    fn update_tree(&mut self, now: Instant, max_age: Duration) {
+        if self.tree_stale_since.take_if(|since| *since + max_age <= now).is_some() {
+            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges(), &[]);
+        }
+    }
+
+    /// Recomputes what derives from the map.
+    fn review_map(&mut self, now: Instant) {
+        self.update_tree(now, Duration::ZERO);
+        let is_crowded = self.map.get_kiosk_count() > MAX_KIOSK_COUNT * 7 / 8;
+        let retention_us = if is_crowded { 0 } else { UNREACHABLE_RETENTION.as_micros() as u64 };
+        if self.map.remove_unreachable(now, &self.tree, Instant(now.0.saturating_sub(retention_us)))
+        {
+            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges(), &[]);
+        }
+        let direct = self.adjacencies.iter_live().filter(|adjacency| !adjacency.is_bridge());
+        self.component_members =
+            self.map.compute_component(direct.map(|adjacency| adjacency.kiosk));
+        match self.settled_at {
+            Some(at) if at > now => self.schedule_review(at),
+            Some(_) => self.component = self.compute_component_id(),
+            None => {}
+        }
+    }
+
+    /// The lowest id in the component. A kiosk at a fresh cut names a component of its own instead,
+    /// because the kiosks behind it still use the old name, which would hide the bridges that it needs.
+    fn compute_component_id(&self) -> ShortId {
+        let lowest = self.component_members.first().copied().unwrap_or(self.kiosk);
+        let edges = self.map.get_record(self.kiosk).map_or(Vec::new(), |record| record.edges);
+        let is_at_cut = edges.iter().any(|(kiosk, cost)| {
+            *cost < map::MIN_BRIDGE_COST && self.component_members.binary_search(kiosk).is_err()
+        });
+        if is_at_cut {
+            ShortId(hash_bytes(1, &self.kiosk.0.to_le_bytes()) as u16)
+        } else {
+            lowest.into()
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The bindings that a kiosk holds: of the phones registered at it, of phones that moved on, and of
+//! the phones for which it is a resolver.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use crate::backbone::RESOLVER_COUNT;
+use crate::expiring_map::ExpiringMap;
+use crate::id::KioskId;
+use crate::registrant::REFRESH_INTERVAL;
+use crate::wire::control::{Binding, Version};
+use crate::wire::packet::Endpoint;
+
+const MAX_BINDING_COUNT: usize = 16_384;
+const MAX_AWAITED_PHONE_COUNT: usize = 512;
+const MAX_WAITERS_PER_PHONE: usize = 8;
+const WAITER_LIFETIME: Duration = Duration::from_secs(600);
+/// How long the binding of a phone, and the host routes to it, outlive its last registration.
+pub(crate) const BINDING_LIFETIME: Duration =
+    REFRESH_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
+/// How long a former home kiosk, other than a resolver, keeps its forwarding pointer.
+pub(crate) const POINTER_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// The resolvers that are believed to hold a binding, each with its boot number.
+pub(crate) type Resolvers = [Option<(KioskId, u8)>; RESOLVER_COUNT];
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Location {
+    pub kiosk: KioskId,
+    pub version: Version,
+}
+
+/// A phone whose home is this kiosk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Visitor {
+    pub version: Version,
+    pub resolvers: Resolvers,
+    /// When this kiosk noticed that it has no path to the phone.
+    pub lost_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Directory {
+    pub visitors: ExpiringMap<Address, Visitor, MAX_BINDING_COUNT>,
+    /// Phones that are registered elsewhere, and until when a resolver must keep each.
+    remote: ExpiringMap<Address, (Location, Instant), MAX_BINDING_COUNT>,
+    /// Nodes that were told that a phone is unreachable.
+    waiters: ExpiringMap<Address, Vec<Endpoint>, MAX_AWAITED_PHONE_COUNT>,
+}
+
+impl Directory {
+    pub fn find_remote(&self, now: Instant, phone: Address) -> Option<KioskId> {
+        self.remote.get(now, &phone).map(|(location, _)| location.kiosk)
+    }
+
+    /// The version of the binding of `phone`, here or elsewhere.
+    pub fn get_version(&self, now: Instant, phone: Address) -> Option<Version> {
+        let visitor = self.visitors.get(now, &phone).map(|visitor| visitor.version);
+        visitor.or_else(|| Some(self.remote.get(now, &phone)?.0.version))
+    }
+
+    pub fn insert_visitor(&mut self, now: Instant, binding: Binding, resolvers: Resolvers) {
+        let visitor = Visitor { version: binding.version, resolvers, lost_at: None };
+        self.visitors.insert(now, binding.phone, visitor, now + BINDING_LIFETIME);
+    }
+
+    /// Stores a binding to another kiosk for at least `lifetime`. Returns false if a binding that is
+    /// at least as new is known.
+    pub fn insert_remote(&mut self, now: Instant, binding: Binding, lifetime: Duration) -> bool {
+        let Binding { phone, kiosk, version } = binding;
+        let is_new = self.get_version(now, phone).is_none_or(|known| version.replaces(known));
+        let known = self.remote.get(now, &phone).copied();
+        let expires_at = known.map_or(now, |(_, at)| at).max(now + lifetime);
+        let location =
+            known.filter(|_| !is_new).map_or(Location { kiosk, version }, |known| known.0);
+        self.remote.insert(now, phone, (location, expires_at), expires_at);
+        if is_new {
+            self.visitors.remove(now, &phone);
+        }
+        is_new
+    }
+
+    pub fn add_waiter(&mut self, now: Instant, phone: Address, waiter: Endpoint) {
+        let mut waiters = self.take_waiters(now, phone);
+        waiters.retain(|other| other.address != waiter.address);
+        waiters.insert(0, waiter);
+        waiters.truncate(MAX_WAITERS_PER_PHONE);
+        self.waiters.insert(now, phone, waiters, now + WAITER_LIFETIME);
+    }
+
+    pub fn take_waiters(&mut self, now: Instant, phone: Address) -> Vec<Endpoint> {
+        self.waiters.remove(now, &phone).unwrap_or_default()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.visitors.get_size_bytes()
+            + self.remote.get_size_bytes()
+            + self.waiters.get_size_bytes()
+    }
+}

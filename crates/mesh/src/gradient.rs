@@ -1,0 +1,127 @@
+//! A phone's routes to the nearest kiosks.
+//!
+//! A phone keeps one route to its *home* kiosk, and one to the nearest kiosk of each of up to two
+//! other components of the kiosk graph, which lets it bridge them. This is a distance vector with
+//! poisoned reverse. To stop a count to infinity, a phone that loses a route refuses longer offers
+//! of the same kiosk until its retraction has had time to spread.
+
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId};
+
+use crate::id::{KioskId, ShortId};
+use crate::link::LinkTable;
+use crate::wire::control::{Advertisement, MAX_OFFER_COUNT, Offer};
+
+const MAX_HOME_HOP_COUNT: u8 = 16;
+const MAX_FOREIGN_HOP_COUNT: u8 = 8;
+const MAX_HOLD_DOWN_COUNT: usize = 16;
+/// The hold-down time, in round trips of a radio link.
+const HOLD_DOWN_RTT_COUNT: u32 = 10;
+const DEFAULT_HOLD_DOWN: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    /// What this phone advertises: `hop_count` includes `link`.
+    pub offer: Offer,
+    pub link: LinkId,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Gradient {
+    /// The home route first.
+    routes: [Option<Route>; MAX_OFFER_COUNT],
+    /// Recently withdrawn offers, and when each stops constraining the selection.
+    hold_downs: Vec<(Offer, Instant)>,
+    /// When an offer that is refused now becomes acceptable.
+    deadline: Option<Instant>,
+}
+
+impl Gradient {
+    pub fn get_home(&self) -> Option<Route> {
+        self.routes[0]
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// The first link toward `kiosk`, if it is a neighbour or a selected route leads to it.
+    pub fn find_link(&self, links: &LinkTable, kiosk: ShortId) -> Option<LinkId> {
+        let mut neighbors = links.iter_radio_neighbors();
+        let direct = neighbors.find(|neighbor| neighbor.kiosk.map(ShortId::from) == Some(kiosk));
+        let route = || self.iter_routes().find(|route| ShortId::from(route.offer.kiosk) == kiosk);
+        direct.map(|neighbor| neighbor.link).or_else(|| Some(route()?.link))
+    }
+
+    /// What the neighbour on `link` is offered: every route that does not use that link.
+    pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
+        self.iter_routes().filter(|route| route.link != link).map(|route| route.offer).collect()
+    }
+
+    /// Selects the routes from the neighbours' advertisements.
+    pub fn select_routes(&mut self, now: Instant, links: &LinkTable) {
+        self.hold_downs.retain(|(_, until)| *until > now);
+        let mut selected = [None::<Route>; MAX_OFFER_COUNT];
+        for index in 0..MAX_OFFER_COUNT {
+            let max_hop_count = if index == 0 { MAX_HOME_HOP_COUNT } else { MAX_FOREIGN_HOP_COUNT };
+            let best = iter_candidates(links)
+                .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
+                .filter(|route| {
+                    selected.iter().flatten().all(|other| {
+                        other.offer.component != route.offer.component
+                            && other.offer.kiosk != route.offer.kiosk
+                    })
+                })
+                .min_by_key(|route| self.rank_route(route, index == 0));
+            selected[index] = best;
+            if best.is_none() {
+                break;
+            }
+        }
+        let hold_down =
+            links.get_radio_rtt().map_or(DEFAULT_HOLD_DOWN, |rtt| rtt * HOLD_DOWN_RTT_COUNT);
+        for old in std::mem::replace(&mut self.routes, selected).into_iter().flatten() {
+            let is_kept = self.iter_routes().any(|route| {
+                route.offer.kiosk == old.offer.kiosk && route.offer.hop_count <= old.offer.hop_count
+            });
+            if !is_kept && self.hold_downs.len() < MAX_HOLD_DOWN_COUNT {
+                self.hold_downs.push((old.offer, now + hold_down));
+            }
+        }
+        let has_refused = iter_candidates(links).any(|route| !self.is_feasible(&route));
+        self.deadline =
+            self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
+    }
+
+    fn iter_routes(&self) -> impl Iterator<Item = Route> {
+        self.routes.iter().flatten().copied()
+    }
+
+    /// A neighbour that is no farther from the kiosk than this phone recently was does not route
+    /// through this phone.
+    fn is_feasible(&self, route: &Route) -> bool {
+        let current = self.iter_routes().map(|route| route.offer);
+        let mut recent = current.chain(self.hold_downs.iter().map(|(offer, _)| *offer));
+        recent
+            .all(|own| own.kiosk != route.offer.kiosk || route.offer.hop_count <= own.hop_count + 1)
+    }
+
+    /// The shortest route wins. Ties keep the kiosk, then the link, so that routes change rarely.
+    fn rank_route(&self, route: &Route, is_home: bool) -> (u8, bool, bool, KioskId) {
+        let mut current = self.iter_routes().take(if is_home { 1 } else { MAX_OFFER_COUNT });
+        let same_kiosk = current.find(|current| current.offer.kiosk == route.offer.kiosk);
+        let is_same_link = same_kiosk.is_some_and(|current| current.link == route.link);
+        (route.offer.hop_count, same_kiosk.is_none(), !is_same_link, route.offer.kiosk)
+    }
+}
+
+/// Every route that the neighbours offer.
+pub(crate) fn iter_candidates(links: &LinkTable) -> impl Iterator<Item = Route> {
+    links.iter_radio_neighbors().flat_map(|neighbor| {
+        neighbor.advertisement.iter_offers().map(|offer| Route {
+            offer: Offer { hop_count: offer.hop_count.saturating_add(1), ..offer },
+            link: neighbor.link,
+        })
+    })
+}

@@ -1,0 +1,187 @@
+//! One link: reliable, ordered, prioritized messages over lossy frames.
+
+pub(crate) mod estimator;
+mod queue;
+mod receiver;
+mod scheduler;
+mod sender;
+mod table;
+
+use std::collections::VecDeque;
+
+use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
+
+use self::estimator::{RadioEstimator, RttEstimator};
+pub(crate) use self::receiver::Received;
+use self::receiver::Receiver;
+use self::scheduler::Scheduler;
+use self::sender::{Sender, WINDOW_FRAME_COUNT};
+pub(crate) use self::table::LinkTable;
+use crate::Frame;
+use crate::wire::WireError;
+use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
+use crate::wire::packet::Packet;
+
+/// The smallest `mtu_bytes` with which a link is used.
+pub const MIN_MTU_BYTES: usize = 16;
+/// Larger frames would delay urgent ones for too long.
+const MAX_MTU_BYTES: usize = 2048;
+/// Bulk frames leave this much of the window to payments.
+const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
+
+/// A frame in the driver's queue.
+#[derive(Clone, Copy, Debug)]
+struct QueuedFrame {
+    sequence: Option<u8>,
+    is_bulk: bool,
+}
+
+/// The neighbour began a new session on a link that this node still had open.
+#[derive(Debug)]
+struct SessionRestarted;
+
+#[derive(Debug)]
+struct Link {
+    mtu_bytes: usize,
+    session: u16,
+    neighbor_session: Option<u16>,
+    scheduler: Scheduler,
+    sender: Sender,
+    receiver: Receiver,
+    driver_queue: VecDeque<QueuedFrame>,
+}
+
+impl Link {
+    fn new(mtu_bytes: usize, session: u16, rtt: RttEstimator) -> Self {
+        Self {
+            mtu_bytes: mtu_bytes.min(MAX_MTU_BYTES),
+            session,
+            neighbor_session: None,
+            scheduler: Scheduler::default(),
+            sender: Sender::new(rtt),
+            receiver: Receiver::default(),
+            driver_queue: VecDeque::new(),
+        }
+    }
+
+    /// Appends the messages that `bytes` completes to `output`.
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+        radio: &mut RadioEstimator,
+        output: &mut Vec<Received>,
+    ) -> Result<(), SessionRestarted> {
+        let checked = crate::wire::check_length(bytes.len(), MAX_MTU_BYTES);
+        let decoded: Result<_, WireError> = checked.and_then(|()| FrameHeader::decode(bytes));
+        let (header, records) = match decoded {
+            Ok(frame) => frame,
+            Err(error) => {
+                output.push(Received::Invalid(error));
+                return Ok(());
+            }
+        };
+        match (self.neighbor_session, header.session) {
+            // The frame may belong to a session that ended before this link began.
+            (None, None) => return Ok(()),
+            (Some(current), Some(received)) if current != received => return Err(SessionRestarted),
+            (None, received) => self.neighbor_session = received,
+            (Some(_), _) => {}
+        }
+        self.sender.handle_acknowledgement(now, header.acknowledgement, radio);
+        if let Some(sequence) = header.sequence {
+            self.receiver.handle_frame(now, sequence, header.is_retransmission, records, output);
+        }
+        Ok(())
+    }
+
+    fn handle_drained(&mut self, now: Instant, frame_count: usize) {
+        for frame in self.driver_queue.drain(..frame_count.min(self.driver_queue.len())) {
+            if let Some(sequence) = frame.sequence {
+                self.sender.handle_drained(now, sequence);
+            }
+        }
+    }
+
+    fn poll_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
+        // One slot of the driver's queue is reserved, so that a backlog in this direction cannot
+        // hold up the acknowledgements for the other.
+        if self.has_data_credit()
+            && let Some(frame) = self.poll_data_frame(now, link)
+        {
+            return Some(frame);
+        }
+        let pending = self.receiver.pending_ack?;
+        if self.driver_queue.len() >= LINK_QUEUE_FRAME_COUNT {
+            return None;
+        }
+        let acknowledgement = self.receiver.take_acknowledgement();
+        let bytes = FrameHeader { acknowledgement, ..FrameHeader::default() }.encode(&[]);
+        self.driver_queue.push_back(QueuedFrame { sequence: None, is_bulk: false });
+        let payment_byte_count = if pending.is_payment { bytes.len() } else { 0 };
+        Some(Frame { link, bytes, payment_byte_count })
+    }
+
+    fn poll_data_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
+        let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk());
+        let is_first = !self.sender.is_established;
+        let has_queued_bulk = self.has_queued_bulk();
+        let sent = match self.sender.start_transmission(!has_queued_bulk) {
+            Some(sent) => sent,
+            None if may_send_new => {
+                let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
+                self.sender.push(self.scheduler.build_frame(now, capacity, may_send_bulk)?);
+                self.sender.start_transmission(true)?
+            }
+            None => return None,
+        };
+        let header = FrameHeader {
+            acknowledgement: self.receiver.take_acknowledgement(),
+            sequence: Some(sent.sequence),
+            session: is_first.then_some(self.session),
+            is_retransmission: sent.transmission_count > 1,
+        };
+        let body = &sent.body;
+        let bytes = header.encode(&body.records);
+        self.driver_queue
+            .push_back(QueuedFrame { sequence: header.sequence, is_bulk: body.is_bulk });
+        let payment_byte_count = match body.payment_byte_count {
+            0 => 0,
+            record_bytes => record_bytes + bytes.len() - body.records.len(),
+        };
+        Some(Frame { link, bytes, payment_byte_count })
+    }
+
+    fn has_data_credit(&self) -> bool {
+        self.driver_queue.len() + 1 < LINK_QUEUE_FRAME_COUNT
+    }
+
+    fn has_queued_bulk(&self) -> bool {
+        self.driver_queue.iter().any(|frame| frame.is_bulk)
+    }
+
+    fn may_send_new(&self) -> bool {
+        let window = if self.sender.is_established { WINDOW_FRAME_COUNT } else { 1 };
+        !self.sender.is_stalled && self.sender.get_frame_count() < window
+    }
+
+    /// The driver's queue is first in, first out. With one bulk frame in it at most, a payment
+    /// waits for one at most.
+    fn may_send_bulk(&self) -> bool {
+        self.may_send_new()
+            && self.sender.get_frame_count() + RESERVED_WINDOW_FRAME_COUNT < WINDOW_FRAME_COUNT
+            && !self.has_queued_bulk()
+    }
+
+    fn get_next_deadline(&self) -> Option<Instant> {
+        let bulk_time = self.scheduler.get_bulk_ready_time();
+        let bulk_time = bulk_time.filter(|_| self.has_data_credit() && self.may_send_bulk());
+        bulk_time.into_iter().chain(self.sender.get_next_deadline()).min()
+    }
+
+    /// Moves every packet that the neighbour may not have read to `output`.
+    fn take_packets(&mut self, output: &mut Vec<Packet>) {
+        self.sender.take_packets(output);
+        self.scheduler.take_packets(output);
+    }
+}

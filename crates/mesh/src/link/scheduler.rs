@@ -1,0 +1,209 @@
+//! Chooses what fills the next frame of a link.
+//!
+//! Link messages go first, then `Resolve`, `Lock`, `Discovery` and `Upkeep` packets. The last two
+//! are *bulk*: each has a token bucket and a small guaranteed share, and never shares a frame with
+//! a payment.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId};
+
+use super::queue::{FairQueue, MAX_QUEUE_BYTES};
+use crate::Priority;
+use crate::token_bucket::{Rate, TokenBucket};
+use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
+use crate::wire::packet::Packet;
+
+const MAX_LINK_MESSAGE_COUNT: usize = 256;
+/// `Lock` bytes after which waiting bulk traffic gets one frame.
+const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
+/// The same for `Resolve`. It exceeds a full queue, so no packet waits for two such frames.
+const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MAX_QUEUE_BYTES;
+/// Every this many bulk frames, `Upkeep` goes before `Discovery`.
+const UPKEEP_FRAME_PERIOD: u8 = 4;
+/// One token is one byte: 12.5 kB/s for `Discovery` and 4 kB/s for `Upkeep`.
+const BULK_RATES: [(Priority, Rate); 2] = [
+    (
+        Priority::Discovery,
+        Rate { token_interval: Duration::from_micros(80), burst_token_count: 16_000 },
+    ),
+    (
+        Priority::Upkeep,
+        Rate { token_interval: Duration::from_micros(250), burst_token_count: 8000 },
+    ),
+];
+
+/// The content of one frame.
+#[derive(Debug, Default)]
+pub(crate) struct FrameBody {
+    pub records: Vec<u8>,
+    /// The packets whose last fragment is in `records`, kept to reroute them.
+    pub packets: Vec<Packet>,
+    pub payment_byte_count: usize,
+    pub is_bulk: bool,
+}
+
+/// An encoded message of which `offset` bytes are already in frames.
+#[derive(Debug)]
+struct PartialMessage {
+    bytes: Vec<u8>,
+    offset: usize,
+    packet: Option<Packet>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Scheduler {
+    link_messages: VecDeque<Vec<u8>>,
+    queues: [FairQueue; 4],
+    partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
+    bulk_buckets: [TokenBucket; 2],
+    payment_bytes_since_bulk: usize,
+    bulk_frame_count: u8,
+    /// Bit `i` is set if stream `i` may have data.
+    backlog_bits: u8,
+}
+
+impl Scheduler {
+    /// Returns false, and drops `bytes`, if too many link messages are waiting.
+    pub fn push_link_message(&mut self, bytes: Vec<u8>) -> bool {
+        let has_space = self.link_messages.len() < MAX_LINK_MESSAGE_COUNT;
+        if has_space {
+            self.link_messages.push_back(bytes);
+            self.backlog_bits |= 1 << Stream::Link.get_index();
+        }
+        has_space
+    }
+
+    /// Returns the packets that were dropped for lack of space.
+    pub fn push_packet(&mut self, ingress: Option<LinkId>, packet: Packet) -> Vec<Packet> {
+        self.backlog_bits |= 1 << packet.priority as usize;
+        self.queues[packet.priority as usize].push(ingress, packet)
+    }
+
+    pub fn remove_superseded(&mut self, newer: &Packet) {
+        if self.backlog_bits != 0 {
+            self.queues.iter_mut().for_each(|queue| queue.remove_superseded(newer));
+        }
+    }
+
+    /// Moves every waiting packet to `output`.
+    pub fn take_packets(&mut self, output: &mut Vec<Packet>) {
+        for (queue, partial) in self.queues.iter_mut().zip(&mut self.partial_messages) {
+            output.extend(partial.take().and_then(|partial| partial.packet));
+            output.extend(queue.take_all());
+        }
+        self.backlog_bits &= 1 << Stream::Link.get_index();
+    }
+
+    pub fn has_backlog(&self, priority: Priority) -> bool {
+        self.backlog_bits & 1 << priority as usize != 0
+    }
+
+    /// When a token bucket next admits waiting bulk traffic.
+    pub fn get_bulk_ready_time(&self) -> Option<Instant> {
+        let buckets = BULK_RATES.iter().zip(self.bulk_buckets);
+        let waiting = buckets.filter(|((priority, _), _)| self.has_backlog(*priority));
+        waiting.map(|((_, rate), bucket)| bucket.get_ready_time(*rate)).min()
+    }
+
+    /// Fills a frame with at most `capacity` bytes of records.
+    pub fn build_frame(
+        &mut self,
+        now: Instant,
+        capacity: usize,
+        may_send_bulk: bool,
+    ) -> Option<FrameBody> {
+        if self.backlog_bits == 0 {
+            return None;
+        }
+        let mut body = FrameBody::default();
+        let share_bytes = if self.has_backlog(Priority::Resolve) {
+            RESOLVE_BYTES_PER_BULK_FRAME
+        } else {
+            LOCK_BYTES_PER_BULK_FRAME
+        };
+        if may_send_bulk && self.payment_bytes_since_bulk >= share_bytes {
+            self.fill_bulk(now, capacity, &mut body);
+        }
+        if !body.is_bulk {
+            self.fill(now, Stream::Link, capacity, &mut body);
+            body.payment_byte_count = [Priority::Resolve, Priority::Lock]
+                .map(|priority| self.fill(now, Stream::Packets(priority), capacity, &mut body))
+                .iter()
+                .sum();
+            if self.get_bulk_ready_time().is_some() {
+                self.payment_bytes_since_bulk += body.payment_byte_count;
+            }
+            if may_send_bulk && body.payment_byte_count == 0 {
+                self.fill_bulk(now, capacity, &mut body);
+            }
+        }
+        (!body.records.is_empty()).then_some(body)
+    }
+
+    fn fill_bulk(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
+        let is_upkeep_first = self.bulk_frame_count.is_multiple_of(UPKEEP_FRAME_PERIOD);
+        for index in if is_upkeep_first { [1, 0] } else { [0, 1] } {
+            let (priority, rate) = BULK_RATES[index];
+            if self.has_backlog(priority) && self.bulk_buckets[index].get_ready_time(rate) <= now {
+                let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
+                self.bulk_buckets[index].consume(now, rate, byte_count);
+                body.is_bulk |= byte_count > 0;
+            }
+        }
+        if body.is_bulk {
+            self.bulk_frame_count = self.bulk_frame_count.wrapping_add(1);
+            self.payment_bytes_since_bulk = 0;
+        }
+    }
+
+    /// Appends records of `stream` to `body`, and returns their size.
+    fn fill(
+        &mut self,
+        now: Instant,
+        stream: Stream,
+        capacity: usize,
+        body: &mut FrameBody,
+    ) -> usize {
+        let (index, initial_length) = (stream.get_index(), body.records.len());
+        while self.backlog_bits & 1 << index != 0
+            && body.records.len() + RECORD_HEADER_BYTES < capacity
+        {
+            if let Some(mut message) = self.take_message(now, stream) {
+                let space = capacity - body.records.len() - RECORD_HEADER_BYTES;
+                let end = message.bytes.len().min(message.offset + space.min(MAX_RECORD_BYTES));
+                let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
+                let bytes = &message.bytes[message.offset..end];
+                Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
+                if !is_last {
+                    message.offset = end;
+                    self.partial_messages[index] = Some(Box::new(message));
+                    continue;
+                }
+                if let Some(packet) = message.packet {
+                    body.packets.reserve_exact(1);
+                    body.packets.push(packet);
+                }
+            }
+            if self.queues.get(index).map_or(self.link_messages.is_empty(), FairQueue::is_empty) {
+                self.backlog_bits &= !(1 << index);
+            }
+        }
+        body.records.len() - initial_length
+    }
+
+    fn take_message(&mut self, now: Instant, stream: Stream) -> Option<PartialMessage> {
+        if let Some(partial) = self.partial_messages[stream.get_index()].take() {
+            return Some(*partial);
+        }
+        let (bytes, packet) = match stream {
+            Stream::Link => (self.link_messages.pop_front()?, None),
+            Stream::Packets(priority) => {
+                let packet = self.queues[priority as usize].pop(now)?;
+                (packet.encode(now), Some(packet))
+            }
+        };
+        Some(PartialMessage { bytes, offset: 0, packet })
+    }
+}

@@ -1,0 +1,176 @@
+//! The frames of a link that are not yet acknowledged, and their retransmission.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshpay_base::Instant;
+
+use super::estimator::{RadioEstimator, RttEstimator};
+use super::scheduler::FrameBody;
+use crate::wire::frame::Acknowledgement;
+use crate::wire::packet::Packet;
+
+pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
+/// Transmissions of one frame after which a link is stalled even though the neighbour is heard.
+const MAX_TRANSMISSION_COUNT: u8 = 8;
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// Must be transmitted.
+    Due,
+    /// In the driver's queue.
+    Queued,
+    /// Left the driver's queue at this time.
+    InFlight(Instant),
+    /// Received, but not yet read because an earlier frame is missing.
+    Acknowledged,
+}
+
+#[derive(Debug)]
+pub(crate) struct SentFrame {
+    pub sequence: u8,
+    pub body: FrameBody,
+    pub transmission_count: u8,
+    first_sent_at: Option<Instant>,
+    state: State,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Sender {
+    window: VecDeque<SentFrame>,
+    /// The sequence number of the first frame in `window`.
+    base_sequence: u8,
+    /// Whether the neighbour has acknowledged the first frame.
+    pub is_established: bool,
+    /// The neighbour has stopped acknowledging. Only the oldest frame is sent, as a probe.
+    pub is_stalled: bool,
+    /// Timeouts of the oldest frame since the neighbour was last heard.
+    timeout_count: u8,
+    rtt: RttEstimator,
+}
+
+impl Sender {
+    pub fn new(rtt: RttEstimator) -> Self {
+        Self { rtt, ..Self::default() }
+    }
+
+    pub fn get_frame_count(&self) -> usize {
+        self.window.len()
+    }
+
+    pub fn push(&mut self, body: FrameBody) {
+        let sequence = self.base_sequence.wrapping_add(self.window.len() as u8);
+        if self.window.capacity() == 0 {
+            self.window.reserve_exact(2);
+        }
+        let (first_sent_at, state) = (None, State::Due);
+        self.window.push_back(SentFrame {
+            sequence,
+            body,
+            transmission_count: 0,
+            first_sent_at,
+            state,
+        });
+    }
+
+    /// The oldest frame that is due. The caller must hand it to the driver.
+    pub fn start_transmission(&mut self, may_send_bulk: bool) -> Option<&SentFrame> {
+        let eligible_count = self.get_eligible_count();
+        let mut eligible = self.window.iter_mut().take(eligible_count);
+        let frame =
+            eligible.find(|f| f.state == State::Due && (may_send_bulk || !f.body.is_bulk))?;
+        frame.state = State::Queued;
+        frame.transmission_count = frame.transmission_count.saturating_add(1);
+        Some(frame)
+    }
+
+    /// Starts the timeout of frame `sequence`, which has left the driver's queue.
+    pub fn handle_drained(&mut self, now: Instant, sequence: u8) {
+        let frame = self.window.get_mut(usize::from(sequence.wrapping_sub(self.base_sequence)));
+        if let Some(frame) = frame.filter(|frame| frame.state == State::Queued) {
+            frame.state = State::InFlight(now);
+            frame.first_sent_at.get_or_insert(now);
+        }
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        acknowledgement: Acknowledgement,
+        radio: &mut RadioEstimator,
+    ) {
+        self.timeout_count = 0;
+        let read_count =
+            usize::from(acknowledgement.next_sequence.wrapping_sub(self.base_sequence));
+        if read_count > self.window.len() {
+            return;
+        }
+        let mut newest_sent_at = None;
+        let selective_bits = u32::from(acknowledgement.selective_bits) << (read_count + 1);
+        for (index, frame) in self.window.iter_mut().enumerate() {
+            let is_received = index < read_count || selective_bits >> index & 1 != 0;
+            if is_received && frame.state != State::Acknowledged {
+                frame.state = State::Acknowledged;
+                newest_sent_at = frame.first_sent_at;
+                radio.add_loss_sample(frame.transmission_count > 1);
+            }
+        }
+        if let Some(sent_at) = newest_sent_at.filter(|_| acknowledgement.is_rtt_sample) {
+            self.rtt.add_sample(now - sent_at);
+            radio.rtt.add_sample(now - sent_at);
+        }
+        if read_count > 0 {
+            self.window.drain(..read_count);
+            self.base_sequence = acknowledgement.next_sequence;
+            (self.is_established, self.is_stalled) = (true, false);
+        }
+        // The neighbour reads every frame that is next in order, so it cannot hold this one.
+        if let Some(oldest) = self.window.front_mut().filter(|f| f.state == State::Acknowledged) {
+            oldest.state = State::InFlight(now);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let frames = self.window.iter().take(self.get_eligible_count());
+        let sent_times = frames.filter_map(|frame| match frame.state {
+            State::InFlight(sent_at) => Some(sent_at),
+            _ => None,
+        });
+        sent_times.min().map(|sent_at| sent_at + self.get_timeout())
+    }
+
+    /// Marks overdue frames for retransmission, and stalls the link after `timeout_limit` timeouts.
+    pub fn handle_timeout(&mut self, now: Instant, timeout_limit: u8) {
+        let timeout = self.get_timeout();
+        for (index, frame) in self.window.iter_mut().enumerate() {
+            if !matches!(frame.state, State::InFlight(sent_at) if sent_at + timeout <= now) {
+                continue;
+            }
+            frame.state = State::Due;
+            if index == 0 {
+                self.timeout_count = self.timeout_count.saturating_add(1);
+                self.is_stalled |= self.timeout_count >= timeout_limit
+                    || frame.transmission_count >= MAX_TRANSMISSION_COUNT;
+            }
+        }
+    }
+
+    /// Moves the packets that the neighbour may not have read to `output`.
+    pub fn take_packets(&mut self, output: &mut Vec<Packet>) {
+        output.extend(self.window.iter_mut().flat_map(|frame| frame.body.packets.drain(..)));
+    }
+
+    fn get_eligible_count(&self) -> usize {
+        if self.is_stalled || !self.is_established { 1 } else { WINDOW_FRAME_COUNT }
+    }
+
+    fn get_timeout(&self) -> Duration {
+        let timeout = self.rtt.get_timeout();
+        if !self.is_stalled {
+            return timeout;
+        }
+        let backoff = timeout * 3u32.pow(self.timeout_count.clamp(2, 8) as u32 - 2);
+        backoff.min(MAX_PROBE_INTERVAL).max(timeout)
+    }
+}

@@ -1,0 +1,310 @@
+//! All links of a node, and what is known about the neighbour on each.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
+
+use super::estimator::{RadioEstimator, RttEstimator};
+use super::{Link, Received, SessionRestarted};
+use crate::Frame;
+use crate::id::{KioskId, ShortId};
+use crate::token_bucket::{Rate, TokenBucket};
+use crate::wire::control::{Advertisement, LinkMessage};
+use crate::wire::encode;
+use crate::wire::packet::Packet;
+
+/// The registrations, queries and replies that one neighbour may send: 100 a second.
+const REQUEST_RATE: Rate =
+    Rate { token_interval: Duration::from_millis(10), burst_token_count: 400 };
+
+/// The node at the other end of a link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Neighbor {
+    pub link: LinkId,
+    pub address: Address,
+    /// Present if the neighbour is a kiosk.
+    pub kiosk: Option<KioskId>,
+    pub is_radio: bool,
+    /// The neighbour's latest advertisement.
+    pub advertisement: Advertisement,
+    /// Whether a registration came from this neighbour since this node's path last changed.
+    pub is_child: bool,
+}
+
+#[derive(Debug)]
+struct Slot {
+    id: LinkId,
+    kind: LinkKind,
+    /// Absent until the neighbour's hello arrives.
+    neighbor: Option<Neighbor>,
+    /// A copy of the sender's flag, as of the last [`LinkTable::update_slot`].
+    is_stalled: bool,
+    /// Whether the link may have a frame to send.
+    needs_poll: bool,
+    deadline: Option<Instant>,
+    sent_advertisement: Advertisement,
+    request_bucket: TokenBucket,
+    link: Box<Link>,
+}
+
+#[derive(Debug)]
+pub(crate) struct LinkTable {
+    hello: LinkMessage,
+    slots: Vec<Slot>,
+    radio: RadioEstimator,
+    /// Packets that lost their link and need another route.
+    pub orphans: Vec<Packet>,
+    /// Neighbours whose link became usable.
+    pub arrivals: Vec<Address>,
+    /// Whether the usable neighbours or their advertisements changed. The owner resets it.
+    pub has_changed: bool,
+    pub stall_count: u64,
+}
+
+impl LinkTable {
+    pub fn new(address: Address, kind: NodeKind) -> Self {
+        Self {
+            hello: LinkMessage::Hello { address, kind },
+            slots: Vec::new(),
+            radio: RadioEstimator::default(),
+            orphans: Vec::new(),
+            arrivals: Vec::new(),
+            has_changed: false,
+            stall_count: 0,
+        }
+    }
+
+    pub fn open(&mut self, id: LinkId, kind: LinkKind, mtu_bytes: usize, session: u16) {
+        self.close(id);
+        let rtt = if kind == LinkKind::Radio { self.radio.rtt } else { RttEstimator::default() };
+        self.slots.push(Slot {
+            id,
+            kind,
+            neighbor: None,
+            is_stalled: false,
+            needs_poll: true,
+            deadline: None,
+            sent_advertisement: Advertisement::default(),
+            request_bucket: TokenBucket::default(),
+            link: Box::new(Link::new(mtu_bytes, session, rtt)),
+        });
+        self.send_message(id, &self.hello.clone());
+        self.has_changed |= kind == LinkKind::Radio;
+    }
+
+    /// Removes the link, and returns the address of its neighbour.
+    pub fn close(&mut self, id: LinkId) -> Option<Address> {
+        let mut slot = self.slots.swap_remove(self.find_index(id)?);
+        slot.link.take_packets(&mut self.orphans);
+        self.has_changed |= !slot.is_stalled;
+        if self.slots.capacity() > 4 * self.slots.len() + 8 {
+            self.slots.shrink_to_fit();
+        }
+        Some(slot.neighbor?.address)
+    }
+
+    /// Appends the messages that the frame `bytes` completes to `output`.
+    pub fn handle_frame(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        bytes: &[u8],
+        output: &mut Vec<Received>,
+    ) {
+        let Some(index) = self.find_index(id) else { return };
+        let slot = &mut self.slots[index];
+        let mut unused = RadioEstimator::default();
+        let radio = if slot.kind == LinkKind::Radio { &mut self.radio } else { &mut unused };
+        if let Err(SessionRestarted) = slot.link.handle_frame(now, bytes, radio, output) {
+            self.restart_session(index);
+            return self.handle_frame(now, id, bytes, output);
+        }
+        self.update_slot(index);
+    }
+
+    /// Starts again from the hello. The session number stays, so the neighbour does not restart too.
+    fn restart_session(&mut self, index: usize) {
+        let Slot { id, kind, ref mut link, .. } = self.slots[index];
+        let (mtu_bytes, session) = (link.mtu_bytes, link.session);
+        let mut driver_queue = std::mem::take(&mut link.driver_queue);
+        driver_queue.iter_mut().for_each(|frame| frame.sequence = None);
+        self.open(id, kind, mtu_bytes, session);
+        if let Some(slot) = self.find_slot(id) {
+            slot.link.driver_queue = driver_queue;
+        }
+    }
+
+    pub fn handle_drained(&mut self, now: Instant, id: LinkId, frame_count: usize) {
+        if let Some(slot) = self.find_slot(id) {
+            slot.link.handle_drained(now, frame_count);
+            slot.needs_poll = true;
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        for index in 0..self.slots.len() {
+            if self.slots[index].deadline.is_some_and(|deadline| deadline <= now) {
+                self.slots[index].link.sender.handle_timeout(now, self.radio.get_timeout_limit());
+                self.update_slot(index);
+            }
+        }
+    }
+
+    /// Reacts to a link that stalled or recovered.
+    fn update_slot(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        slot.needs_poll = true;
+        if slot.is_stalled == slot.link.sender.is_stalled {
+            return;
+        }
+        slot.is_stalled = slot.link.sender.is_stalled;
+        self.has_changed = true;
+        if slot.is_stalled {
+            self.stall_count += 1;
+            slot.link.take_packets(&mut self.orphans);
+        } else {
+            self.arrivals.extend(slot.neighbor.map(|neighbor| neighbor.address));
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let get_deadline = |slot: &Slot| {
+            if slot.needs_poll { slot.link.get_next_deadline() } else { slot.deadline }
+        };
+        self.slots.iter().filter_map(get_deadline).min()
+    }
+
+    pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+        self.slots.iter_mut().filter(|slot| slot.needs_poll).find_map(|slot| {
+            let frame = slot.link.poll_frame(now, slot.id);
+            slot.needs_poll = frame.is_some();
+            slot.deadline = slot.link.get_next_deadline();
+            frame
+        })
+    }
+
+    /// Names the neighbour on link `id`. A second hello on one link is ignored.
+    pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind) {
+        let Some(slot) = self.find_slot(id).filter(|slot| slot.neighbor.is_none()) else { return };
+        slot.neighbor = Some(Neighbor {
+            link: id,
+            address,
+            kiosk: (kind == NodeKind::Kiosk).then(|| address.into()),
+            is_radio: slot.kind == LinkKind::Radio,
+            advertisement: Advertisement::default(),
+            is_child: false,
+        });
+        self.arrivals.push(address);
+        self.has_changed = true;
+    }
+
+    /// The neighbour on link `id`, even if the link is stalled.
+    pub fn get_neighbor_mut(&mut self, id: LinkId) -> Option<&mut Neighbor> {
+        self.find_slot(id)?.neighbor.as_mut()
+    }
+
+    /// The neighbours whose links are usable.
+    pub fn iter_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
+        self.slots.iter().filter(|slot| !slot.is_stalled).filter_map(|slot| slot.neighbor.as_ref())
+    }
+
+    pub fn iter_radio_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
+        self.iter_neighbors().filter(|neighbor| neighbor.is_radio)
+    }
+
+    pub fn find_radio_link(&self, address: Address) -> Option<LinkId> {
+        self.iter_radio_neighbors().find(|neighbor| neighbor.address == address).map(|n| n.link)
+    }
+
+    /// Whether the neighbour on link `id` is within [`REQUEST_RATE`].
+    pub fn admit_request(&mut self, now: Instant, id: LinkId) -> bool {
+        self.find_slot(id).is_some_and(|slot| slot.request_bucket.try_consume(now, REQUEST_RATE, 1))
+    }
+
+    pub fn send_message(&mut self, id: LinkId, message: &LinkMessage) {
+        if let Some(slot) = self.find_slot(id) {
+            slot.needs_poll |= slot.link.scheduler.push_link_message(encode(message));
+        }
+    }
+
+    /// Tests link `id`, unless a frame is already testing it.
+    pub fn send_probe(&mut self, id: LinkId) {
+        if self.find_slot(id).is_some_and(|slot| slot.link.sender.get_frame_count() == 0) {
+            self.send_message(id, &LinkMessage::Probe);
+        }
+    }
+
+    /// Queues `packet` on link `id`, and returns the packets that were dropped for lack of space.
+    pub fn send_packet(
+        &mut self,
+        id: LinkId,
+        ingress: Option<LinkId>,
+        packet: Packet,
+    ) -> Vec<Packet> {
+        let Some(slot) = self.find_slot(id) else { return vec![packet] };
+        slot.needs_poll = true;
+        slot.link.scheduler.push_packet(ingress, packet)
+    }
+
+    pub fn remove_superseded(&mut self, newer: &Packet) {
+        self.slots.iter_mut().for_each(|slot| slot.link.scheduler.remove_superseded(newer));
+    }
+
+    /// Sends each usable radio link the result of `build`, unless the neighbour already has it.
+    /// Returns whether an advertisement was replaced.
+    pub fn update_advertisements(&mut self, build: impl Fn(LinkId) -> Advertisement) -> bool {
+        let mut has_sent = false;
+        for slot in self.slots.iter_mut().filter(|s| s.kind == LinkKind::Radio && !s.is_stalled) {
+            let mut advertisement = build(slot.id);
+            let kiosk = slot.neighbor.filter(|neighbor| neighbor.kiosk.is_some());
+            if let Some(offer) = kiosk.and_then(|kiosk| kiosk.advertisement.offers[0]) {
+                advertisement.remove_component(offer.component);
+                slot.sent_advertisement.remove_component(offer.component);
+            }
+            let message = LinkMessage::Advertisement(advertisement);
+            if advertisement != slot.sent_advertisement
+                && slot.link.scheduler.push_link_message(encode(&message))
+            {
+                slot.sent_advertisement = advertisement;
+                slot.needs_poll = true;
+                has_sent |= slot.neighbor.is_some();
+            }
+        }
+        has_sent
+    }
+
+    /// Drops the received offers that are of no use to a kiosk of `component`. The neighbours drop
+    /// the same offers from their record of what they sent.
+    pub fn remove_offers(&mut self, component: ShortId) {
+        let neighbors = self.slots.iter_mut().filter_map(|slot| slot.neighbor.as_mut());
+        neighbors.for_each(|neighbor| neighbor.advertisement.remove_component(component));
+    }
+
+    /// Tells the neighbours that registered through this node to register again.
+    pub fn notify_children(&mut self) {
+        for slot in &mut self.slots {
+            if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))
+            {
+                let bytes = encode(&LinkMessage::PathChanged);
+                slot.needs_poll |= slot.link.scheduler.push_link_message(bytes);
+            }
+        }
+    }
+
+    /// The measured round-trip time of a radio link.
+    pub fn get_radio_rtt(&self) -> Option<Duration> {
+        self.radio.rtt.get_mean()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.slots.len() * size_of::<Slot>()
+    }
+
+    fn find_index(&self, id: LinkId) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.id == id)
+    }
+
+    fn find_slot(&mut self, id: LinkId) -> Option<&mut Slot> {
+        self.slots.iter_mut().find(|slot| slot.id == id)
+    }
+}

@@ -1,0 +1,142 @@
+//! Keeps a node's routes and advertisements in step with its links.
+
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId};
+
+use super::{Mesh, Role};
+use crate::Event;
+use crate::token_bucket::Rate;
+use crate::wire::control::LinkMessage;
+
+/// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
+const ADVERTISEMENT_RATE: Rate =
+    Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
+/// How long after payment traffic a phone keeps testing its uplink.
+const ACTIVE_TIME: Duration = Duration::from_millis(2500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Mesh {
+    pub(super) fn update_routes(&mut self, now: Instant) {
+        match &mut self.role {
+            Role::Phone(phone) => {
+                let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+                phone.gradient.select_routes(now, &self.links);
+                let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+                self.send_advertisements(now);
+                if new != old {
+                    self.register(now);
+                }
+                if new.is_some_and(|new| old.is_some_and(|old| old.0 == new.0 && old.1 != new.1)) {
+                    self.links.notify_children();
+                }
+                if old.is_none() && new.is_some() {
+                    self.handle_routes_gained();
+                }
+            }
+            Role::Kiosk(kiosk) => {
+                if kiosk.backbone.update_adjacencies(now, &mut self.links) {
+                    self.handle_routes_gained();
+                }
+                self.send_advertisements(now);
+            }
+        }
+    }
+
+    fn send_advertisements(&mut self, now: Instant) {
+        let ready_at = self.advertisement_bucket.get_ready_time(ADVERTISEMENT_RATE);
+        self.advertise_at = (ready_at > now).then_some(ready_at);
+        let build = |link| match &self.role {
+            Role::Phone(phone) => phone.gradient.build_advertisement(link),
+            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
+        };
+        if ready_at <= now && self.links.update_advertisements(build) {
+            self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);
+        }
+    }
+
+    /// Retries what waits for a route, and tells the node of channel peers that may have one now.
+    fn handle_routes_gained(&mut self) {
+        self.unrouted.extend(self.held.take_matching(|_| true));
+        let recovered = self.peers.clear_failures(|peer| match &self.role {
+            Role::Phone(_) => true,
+            Role::Kiosk(kiosk) => kiosk.backbone.get_distance(peer.into()).is_some(),
+        });
+        self.events.extend(recovered.into_iter().map(Event::Reachable));
+    }
+
+    /// Sends a phone's registration to its home kiosk.
+    fn register(&mut self, now: Instant) {
+        let Role::Phone(phone) = &mut self.role else { return };
+        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach() };
+        let registration = phone.registrant.register(now, home.offer.kiosk);
+        self.links.send_message(home.link, &LinkMessage::Register(registration));
+    }
+
+    pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
+        if self.get_uplink() == Some(link) {
+            self.register(now);
+            self.links.notify_children();
+        }
+    }
+
+    /// A phone's first link toward its home kiosk.
+    pub(super) fn get_uplink(&self) -> Option<LinkId> {
+        let Role::Phone(phone) = &self.role else { return None };
+        phone.gradient.get_home().map(|home| home.link)
+    }
+
+    /// Starts testing the uplink. An idle phone would notice its loss only when the driver does, and
+    /// could not receive until then.
+    pub(super) fn mark_active(&mut self, now: Instant) {
+        if let Role::Phone(phone) = &mut self.role {
+            phone.active_until = now + ACTIVE_TIME;
+            phone.probe_at.get_or_insert(now + PROBE_INTERVAL);
+        }
+    }
+
+    pub(super) fn get_role_deadline(&self) -> Option<Instant> {
+        match &self.role {
+            Role::Phone(phone) => {
+                let deadlines = [
+                    phone.gradient.get_next_deadline(),
+                    phone.registrant.get_next_deadline(),
+                    phone.probe_at,
+                ];
+                deadlines.into_iter().flatten().min()
+            }
+            Role::Kiosk(kiosk) => kiosk.backbone.get_next_deadline(),
+        }
+    }
+
+    pub(super) fn run_role_timers(&mut self, now: Instant) {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        self.links.has_changed |= is_due(self.advertise_at);
+        match &mut self.role {
+            Role::Phone(phone) => {
+                self.links.has_changed |= is_due(phone.gradient.get_next_deadline());
+                if is_due(phone.probe_at) {
+                    phone.probe_at =
+                        Some(now + PROBE_INTERVAL).filter(|at| *at <= phone.active_until);
+                    if let Some(home) = phone.gradient.get_home() {
+                        self.links.send_probe(home.link);
+                    }
+                }
+                if is_due(phone.registrant.get_next_deadline()) {
+                    self.register(now);
+                }
+            }
+            Role::Kiosk(kiosk) => {
+                let mut outgoing = Vec::new();
+                if kiosk.backbone.handle_timeout(now, &mut outgoing) {
+                    self.links.has_changed = true;
+                    self.publish_visitors(now);
+                    self.handle_routes_gained();
+                }
+                for (kiosk, priority, control) in outgoing {
+                    self.send_control(now, kiosk.into(), priority, &control);
+                }
+            }
+        }
+    }
+}

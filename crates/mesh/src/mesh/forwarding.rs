@@ -1,0 +1,308 @@
+//! Decides the next hop of each packet.
+//!
+//! A packet climbs the gradient to a kiosk, crosses the backbone to the destination's kiosk, and
+//! descends host routes to the phone. A direct link to the destination wins at every node.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::{Mesh, Role};
+use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
+use crate::id::KioskId;
+use crate::wire::control::Control;
+use crate::wire::packet::{MAX_REDIRECT_COUNT, Packet};
+use crate::{Event, Priority};
+
+/// How long a kiosk waits for a lost phone's forwarding pointer before it asks the resolvers.
+const POINTER_TIMEOUT: Duration = Duration::from_millis(2400);
+/// A kiosk searches its vicinity for a phone that it lost at most this long ago.
+const MAX_SEARCHED_ABSENCE: Duration = Duration::from_secs(8);
+/// A host route this young is not the one on which a returning packet failed.
+const FRESH_ROUTE_AGE: Duration = Duration::from_millis(60);
+
+/// What a kiosk does with a packet for a phone, once the packet has reached its target.
+enum Step {
+    Send(LinkId),
+    Retarget,
+    Hold,
+}
+
+impl Mesh {
+    /// Handles a packet that arrived on `link`.
+    pub(super) fn handle_packet(&mut self, now: Instant, link: LinkId, mut packet: Packet) {
+        let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else { return };
+        let may_relay = neighbor.is_radio && self.config.is_relaying_enabled;
+        if self.is_destination(&packet) || may_relay {
+            packet.progress.hop_count =
+                packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
+            self.route_packet(now, Some(link), packet);
+        }
+    }
+
+    fn is_destination(&self, packet: &Packet) -> bool {
+        match packet.destination.address {
+            Some(address) => address == self.config.address,
+            None => {
+                packet.destination.kiosk == Some(self.id) && matches!(self.role, Role::Kiosk(_))
+            }
+        }
+    }
+
+    fn is_source(&self, packet: &Packet) -> bool {
+        packet.source.address == Some(self.config.address)
+    }
+
+    pub(super) fn route_packet(
+        &mut self,
+        now: Instant,
+        ingress: Option<LinkId>,
+        mut packet: Packet,
+    ) {
+        if self.is_destination(&packet) {
+            return self.deliver(now, packet);
+        }
+        if packet.progress.hop_count == u8::MAX {
+            self.statistics.hop_limit_drop_count += 1;
+            return;
+        }
+        if self.is_source(&packet) {
+            packet.source = self.get_endpoint();
+        }
+        let link = self.find_direct_link(&packet).or_else(|| match self.role {
+            _ if !self.config.is_relaying_enabled => None,
+            Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
+            Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
+        });
+        let Some(link) = link else { return self.hold_packet(now, packet) };
+        self.statistics.forwarded_count += 1;
+        for dropped in self.links.send_packet(link, ingress, packet) {
+            self.statistics.queue_drop_count += 1;
+            if let Some(destination) = dropped.destination.address
+                && self.is_source(&dropped)
+                && !dropped.is_control
+            {
+                self.events.push_back(Event::Undeliverable { destination, topic: dropped.topic });
+            }
+        }
+    }
+
+    /// Prepares a packet whose link failed for another routing decision at this node.
+    pub(super) fn undo_last_hop(&self, packet: &mut Packet) {
+        if matches!(self.role, Role::Kiosk(_)) {
+            packet.detour.route.clear();
+            packet.progress.distance = packet.progress.distance.saturating_add(1);
+        }
+    }
+
+    fn deliver(&mut self, now: Instant, packet: Packet) {
+        if packet.is_control {
+            return self.handle_control(now, &packet);
+        }
+        let Some(source) = packet.source.address else { return };
+        self.record_source(now, &packet);
+        if packet.priority.is_payment() && packet.progress.hop_count > 0 {
+            self.mark_active(now);
+        }
+        self.statistics.delivered_count += 1;
+        self.statistics.delivered_hop_count += u64::from(packet.progress.hop_count);
+        self.events.push_back(Event::Delivered { source, payload: packet.payload });
+    }
+
+    /// Remembers how to answer the source of `packet`.
+    pub(super) fn record_source(&mut self, now: Instant, packet: &Packet) {
+        let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
+        if let Some(source) = packet.source.address
+            && self.peers.record_success(now, source, packet.source.kiosk, hop_count)
+        {
+            self.events.push_back(Event::Reachable(source));
+        }
+    }
+
+    /// An Internet link carries only the packets of its two ends.
+    fn find_direct_link(&self, packet: &Packet) -> Option<LinkId> {
+        let destination = packet.destination;
+        let is_source = self.is_source(packet);
+        let neighbors = self.links.iter_neighbors().filter(|neighbor| match destination.address {
+            Some(address) => neighbor.address == address && (neighbor.is_radio || is_source),
+            None => neighbor.kiosk == destination.kiosk && neighbor.is_radio,
+        });
+        neighbors.min_by_key(|neighbor| neighbor.is_radio).map(|neighbor| neighbor.link)
+    }
+
+    fn route_at_phone(
+        &mut self,
+        now: Instant,
+        ingress: Option<LinkId>,
+        packet: &mut Packet,
+    ) -> Option<LinkId> {
+        let Role::Phone(phone) = &self.role else { return None };
+        if let Some(bridge) = packet.detour.bridge {
+            let link = phone.gradient.find_link(&self.links, bridge.to);
+            if link.is_some() && link != ingress {
+                return link;
+            }
+            packet.detour.bridge = None;
+            packet.detour.route.clear();
+            packet.detour.add_failure(bridge);
+        }
+        let uplink = self.get_uplink();
+        let Some(destination) = packet.destination.address else { return uplink };
+        let progress = &mut packet.progress;
+        if progress.is_descending || uplink.is_none() {
+            let link = self.find_host_link(now, destination);
+            if link.is_some() && link != ingress {
+                (progress.is_descending, progress.is_bounced) = (true, false);
+                return link;
+            }
+            self.search.remove_host_route(now, destination);
+            progress.is_bounced |= std::mem::take(&mut progress.is_descending);
+        }
+        // A kiosk in this cloud of phones would have offered itself.
+        if uplink.is_none()
+            && packet.destination.get_phone().is_some()
+            && packet.held_since.is_none()
+        {
+            self.start_search(now, destination);
+        }
+        uplink
+    }
+
+    fn route_at_kiosk(
+        &mut self,
+        now: Instant,
+        ingress: Option<LinkId>,
+        packet: &mut Packet,
+    ) -> Option<LinkId> {
+        packet.detour.bridge = None;
+        if std::mem::take(&mut packet.progress.is_descending) {
+            let link = packet.destination.address.and_then(|phone| self.find_host_link(now, phone));
+            if link.is_some() && link != ingress {
+                packet.progress.is_descending = true;
+                return link;
+            }
+            packet.progress.is_bounced = true;
+        }
+        loop {
+            let Role::Kiosk(kiosk) = &mut self.role else { return None };
+            let destination = packet.destination;
+            let as_kiosk = destination.address.map(KioskId::from);
+            let as_kiosk = || as_kiosk.filter(|id| kiosk.backbone.contains(*id));
+            packet.destination.kiosk = destination.kiosk.or_else(as_kiosk);
+            let step = match packet.destination.kiosk.filter(|target| *target != self.id) {
+                None => self.locate_phone(now, packet),
+                Some(target) => {
+                    kiosk.backbone.remove_repaired_edges(packet);
+                    match kiosk.backbone.route(now, target, packet) {
+                        Some(link) => Step::Send(link),
+                        // A resolver has named this target, so no other would name a better one.
+                        None if packet.progress.lookup_count > 0
+                            && packet.progress.redirect_count > 0 =>
+                        {
+                            Step::Hold
+                        }
+                        None => self.target_resolver(packet),
+                    }
+                }
+            };
+            match step {
+                Step::Send(link) => return Some(link),
+                Step::Retarget => {}
+                Step::Hold => return None,
+            }
+        }
+    }
+
+    fn locate_phone(&mut self, now: Instant, packet: &mut Packet) -> Step {
+        let Some(phone) = packet.destination.address else { return Step::Hold };
+        if std::mem::take(&mut packet.progress.is_bounced)
+            && self.search.get_route_age(now, phone).is_some_and(|age| age > FRESH_ROUTE_AGE)
+        {
+            self.search.remove_host_route(now, phone);
+        }
+        if let Some(link) = self.find_host_link(now, phone) {
+            packet.progress.is_descending = true;
+            packet.destination.kiosk = Some(self.id);
+            packet.detour = Default::default();
+            return Step::Send(link);
+        }
+        let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
+        if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
+            let absence = now - *visitor.lost_at.get_or_insert(now);
+            if absence < MAX_SEARCHED_ABSENCE {
+                self.start_search(now, phone);
+            }
+            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {
+                packet.destination.kiosk = Some(self.id);
+                return Step::Hold;
+            }
+        } else if let Some(home) =
+            kiosk.directory.find_remote(now, phone).filter(|home| *home != self.id)
+            && packet.progress.redirect_count < MAX_REDIRECT_COUNT
+        {
+            packet.progress.redirect_count += 1;
+            packet.set_target(home);
+            return Step::Retarget;
+        }
+        self.target_resolver(packet)
+    }
+
+    /// Sends a packet for a phone to the next resolver that it has not tried.
+    fn target_resolver(&self, packet: &mut Packet) -> Step {
+        let (Role::Kiosk(kiosk), Some(phone)) = (&self.role, packet.destination.get_phone()) else {
+            return Step::Hold;
+        };
+        let resolvers = kiosk.backbone.find_resolvers(phone);
+        let Some(&Some((resolver, _))) = resolvers.get(usize::from(packet.progress.lookup_count))
+        else {
+            return Step::Hold;
+        };
+        packet.progress.lookup_count += 1;
+        packet.progress.redirect_count = 0;
+        packet.set_target(resolver);
+        Step::Retarget
+    }
+
+    fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
+        self.statistics.held_count += u64::from(packet.held_since.is_none());
+        let held_since = *packet.held_since.get_or_insert(now);
+        if now - held_since >= REPORT_DELAY
+            && !std::mem::replace(&mut packet.progress.is_reported, true)
+        {
+            self.report_failure(now, &packet);
+        }
+        let is_over = now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
+        let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
+        if dropped.is_some() {
+            self.statistics.no_route_drop_count += 1;
+        }
+    }
+
+    /// Tells the source of `packet` that it has found no route.
+    fn report_failure(&mut self, now: Instant, packet: &Packet) {
+        let (Some(destination), false) = (packet.destination.address, packet.is_control) else {
+            return self.replace_failed_pointer(now, packet);
+        };
+        if self.is_source(packet) {
+            self.report_unreachable(now, destination, packet.topic);
+        } else if packet.source.address.is_some() {
+            let control = Control::Unreachable { destination, topic: packet.topic };
+            self.send_control(now, packet.source, Priority::Discovery, &control);
+        }
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && packet.destination.kiosk == Some(self.id)
+        {
+            kiosk.directory.add_waiter(now, destination, packet.source);
+        }
+    }
+
+    pub(super) fn report_unreachable(
+        &mut self,
+        now: Instant,
+        destination: Address,
+        topic: Option<u32>,
+    ) {
+        self.peers.record_failure(now, destination);
+        self.events.push_back(Event::Undeliverable { destination, topic });
+    }
+}

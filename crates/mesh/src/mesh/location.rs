@@ -1,0 +1,193 @@
+//! Registrations, forwarding pointers and resolvers: how kiosks learn where phones are.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::{Mesh, Role};
+use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
+use crate::id::KioskId;
+use crate::wire::WireError;
+use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
+use crate::wire::packet::Packet;
+use crate::{Event, Priority};
+
+impl Mesh {
+    /// Leaves a host route to the phone, and passes the registration toward its kiosk.
+    pub(super) fn handle_registration(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        sender: Address,
+        registration: Registration,
+    ) {
+        let Binding { phone, kiosk, .. } = registration.binding;
+        let Role::Phone(own) = &self.role else {
+            return self.accept_registration(now, sender, registration);
+        };
+        let next_link = own.gradient.find_link(&self.links, kiosk.into());
+        // Without a route, this node has retracted its offer, and the sender will register again.
+        let Some(next_link) =
+            next_link.filter(|next| *next != link && phone != self.config.address)
+        else {
+            return;
+        };
+        if let Some(neighbor) = self.links.get_neighbor_mut(link) {
+            neighbor.is_child = true;
+        }
+        self.links.send_message(next_link, &LinkMessage::Register(registration));
+        self.add_host_route(now, phone, sender, BINDING_LIFETIME);
+    }
+
+    fn accept_registration(&mut self, now: Instant, sender: Address, registration: Registration) {
+        let Registration { binding, former_kiosks, should_publish } = registration;
+        let Binding { phone, version, .. } = binding;
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let known = kiosk.directory.get_version(now, phone);
+        if binding.kiosk != self.id
+            || known.is_some_and(|known| known != version && !version.replaces(known))
+        {
+            return;
+        }
+        let visitor =
+            kiosk.directory.visitors.get(now, &phone).filter(|visitor| visitor.version == version);
+        let is_new = visitor.is_none();
+        let resolvers = match visitor {
+            Some(visitor) => visitor.resolvers,
+            None if should_publish => Resolvers::default(),
+            None => kiosk.backbone.find_resolvers(phone),
+        };
+        kiosk.directory.insert_visitor(now, binding, resolvers);
+        if is_new {
+            for former in former_kiosks.into_iter().flatten() {
+                self.send_control(
+                    now,
+                    former.into(),
+                    Priority::Discovery,
+                    &Control::Moved { phone, version },
+                );
+            }
+            self.publish_visitor(now, phone);
+        }
+        self.add_host_route(now, phone, sender, BINDING_LIFETIME);
+        self.notify_waiters(now, phone, self.id);
+    }
+
+    /// Sends every visitor's binding to those of its resolvers that are new or have rebooted.
+    pub(super) fn publish_visitors(&mut self, now: Instant) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let visitors = kiosk.directory.visitors.iter_mut(now);
+        let outdated = visitors
+            .filter(|(phone, visitor)| visitor.resolvers != kiosk.backbone.find_resolvers(**phone));
+        for phone in outdated.map(|(phone, _)| *phone).collect::<Vec<_>>() {
+            self.publish_visitor(now, phone);
+        }
+    }
+
+    fn publish_visitor(&mut self, now: Instant, phone: Address) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let visitor = kiosk.directory.visitors.get_mut(now, &phone);
+        let Some(visitor) = visitor.filter(|_| kiosk.backbone.is_settled(now)) else { return };
+        let resolvers = kiosk.backbone.find_resolvers(phone);
+        let informed = std::mem::replace(&mut visitor.resolvers, resolvers);
+        let control = Control::Publish { phone, version: visitor.version };
+        for resolver in
+            resolvers.into_iter().filter(|resolver| !informed.contains(resolver)).flatten()
+        {
+            self.send_control(now, resolver.0.into(), Priority::Upkeep, &control);
+        }
+    }
+
+    /// A forwarding pointer that cannot be placed would break the chain from the resolvers to the
+    /// phone, so the resolvers get the binding instead.
+    pub(super) fn replace_failed_pointer(&mut self, now: Instant, packet: &Packet) {
+        let (Role::Kiosk(kiosk), Some(Control::Moved { phone, version })) =
+            (&self.role, packet.get_control())
+        else {
+            return;
+        };
+        for (resolver, _) in kiosk.backbone.find_resolvers(phone).into_iter().flatten() {
+            self.send_control(
+                now,
+                resolver.into(),
+                Priority::Upkeep,
+                &Control::Publish { phone, version },
+            );
+            if let Some(publication) = self.unrouted.back_mut() {
+                publication.source = packet.source;
+            }
+        }
+    }
+
+    pub(super) fn handle_neighbor_lost(&mut self, now: Instant, neighbor: Address) {
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && self.search.get_next_hop(now, neighbor) == Some(neighbor)
+            && let Some(visitor) = kiosk.directory.visitors.get_mut(now, &neighbor)
+        {
+            visitor.lost_at.get_or_insert(now);
+        }
+    }
+
+    /// Handles a control packet that is addressed to this node.
+    pub(super) fn handle_control(&mut self, now: Instant, packet: &Packet) {
+        let Some(control) = packet.get_control() else {
+            return self.record_error(WireError::Malformed);
+        };
+        match (control, &mut self.role, packet.source.kiosk) {
+            (Control::Unreachable { destination, topic }, ..) => {
+                self.report_unreachable(now, destination, topic)
+            }
+            (Control::Located { phone, kiosk }, ..) => {
+                if self.peers.record_success(now, phone, Some(kiosk), None) {
+                    self.events.push_back(Event::Reachable(phone));
+                }
+            }
+            (Control::Announce, ..) => self.record_source(now, packet),
+            (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
+                kiosk.backbone.handle_update(now, sender, records);
+            }
+            (Control::MapSummary { sequences, is_reply }, Role::Kiosk(kiosk), Some(sender)) => {
+                if let Some((_, priority, reply)) =
+                    kiosk.backbone.handle_summary(now, sender, sequences, is_reply)
+                {
+                    self.send_control(now, sender.into(), priority, &reply);
+                }
+            }
+            (Control::Publish { phone, version }, _, Some(home)) => {
+                self.store_binding(now, phone, home, version, BINDING_LIFETIME);
+            }
+            (Control::Moved { phone, version }, _, Some(home)) => {
+                self.store_binding(now, phone, home, version, POINTER_LIFETIME);
+            }
+            _ => self.record_error(WireError::Malformed),
+        }
+    }
+
+    fn store_binding(
+        &mut self,
+        now: Instant,
+        phone: Address,
+        home: KioskId,
+        version: Version,
+        lifetime: Duration,
+    ) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        if kiosk.directory.insert_remote(now, Binding { phone, kiosk: home, version }, lifetime) {
+            self.search.remove_host_route(now, phone);
+            self.retry_destination(phone);
+            self.notify_waiters(now, phone, home);
+        }
+    }
+
+    fn notify_waiters(&mut self, now: Instant, phone: Address, home: KioskId) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        for waiter in kiosk.directory.take_waiters(now, phone) {
+            self.send_control(
+                now,
+                waiter,
+                Priority::Discovery,
+                &Control::Located { phone, kiosk: home },
+            );
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Host routes, and the bounded flood that finds a node nearby.
+//!
+//! A kiosk searches for a phone whose path has just broken. A phone that reaches no kiosk searches
+//! for any destination, which is all the routing that a mesh without kiosks has.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+use rand::RngExt;
+
+use super::{Mesh, Role};
+use crate::expiring_map::ExpiringMap;
+use crate::token_bucket::{Rate, TokenBucket};
+use crate::wire::control::{LinkMessage, Query, QueryId};
+
+const MAX_HOST_ROUTE_COUNT: usize = 4096;
+/// The lifetime of a host route that a query or reply left.
+const SEARCHED_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
+/// The hop limits of a search's successive queries.
+const KIOSK_HOP_LIMITS: [u8; 2] = [1, 3];
+const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
+const MAX_HOP_LIMIT: u8 = 16;
+/// A kiosk has many neighbours, so crossing one uses this much of a query's hop limit.
+const KIOSK_HOP_COST: u8 = 3;
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two searches for one node.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(3);
+/// The searches that one node starts: 5 a second.
+const SEARCH_RATE: Rate =
+    Rate { token_interval: Duration::from_millis(200), burst_token_count: 20 };
+/// The queries that one node repeats: 50 a second.
+const FLOOD_RATE: Rate = Rate { token_interval: Duration::from_millis(20), burst_token_count: 100 };
+const QUERY_MEMORY: Duration = Duration::from_secs(5);
+/// Exceeds what [`FLOOD_RATE`] admits within [`QUERY_MEMORY`], so the duplicate cache never evicts.
+const MAX_SEEN_QUERY_COUNT: usize = 512;
+
+#[derive(Debug, Default)]
+pub(super) struct Search {
+    /// The next hop toward each node, and when it was learned.
+    host_routes: ExpiringMap<Address, (Address, Instant), MAX_HOST_ROUTE_COUNT>,
+    /// The neighbour that each recent query came from; none for this node's own.
+    seen_queries: ExpiringMap<QueryId, Option<Address>, MAX_SEEN_QUERY_COUNT>,
+    recent_targets: ExpiringMap<Address, (), 64>,
+    /// Searches whose first query has no reply yet, and when their second query is due.
+    unanswered: Vec<(Address, Instant)>,
+    search_bucket: TokenBucket,
+    flood_bucket: TokenBucket,
+}
+
+impl Search {
+    pub fn get_next_hop(&self, now: Instant, destination: Address) -> Option<Address> {
+        self.host_routes.get(now, &destination).map(|route| route.0)
+    }
+
+    pub fn get_route_age(&self, now: Instant, destination: Address) -> Option<Duration> {
+        self.host_routes.get(now, &destination).map(|route| now - route.1)
+    }
+
+    pub fn remove_host_route(&mut self, now: Instant, destination: Address) {
+        self.host_routes.remove(now, &destination);
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.unanswered.first().map(|search| search.1)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.host_routes.get_size_bytes()
+    }
+}
+
+impl Mesh {
+    pub(super) fn add_host_route(
+        &mut self,
+        now: Instant,
+        destination: Address,
+        next_hop: Address,
+        lifetime: Duration,
+    ) {
+        self.search.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
+        self.search.unanswered.retain(|search| search.0 != destination);
+        self.retry_destination(destination);
+    }
+
+    /// The usable link on which the host route to `destination` starts.
+    pub(super) fn find_host_link(&self, now: Instant, destination: Address) -> Option<LinkId> {
+        self.links.find_radio_link(self.search.get_next_hop(now, destination)?)
+    }
+
+    /// Starts a search for `target`, unless one ran recently.
+    pub(super) fn start_search(&mut self, now: Instant, target: Address) {
+        if self.links.iter_radio_neighbors().next().is_some()
+            && self.search.recent_targets.get(now, &target).is_none()
+            && self.search.search_bucket.try_consume(now, SEARCH_RATE, 1)
+        {
+            self.search.recent_targets.insert(now, target, (), now + SEARCH_INTERVAL);
+            self.search.unanswered.push((target, now + QUERY_INTERVAL));
+            self.send_query(now, target, 0);
+        }
+    }
+
+    pub(super) fn run_search_timers(&mut self, now: Instant) {
+        while self.search.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            let (target, _) = self.search.unanswered.remove(0);
+            self.send_query(now, target, 1);
+        }
+    }
+
+    fn send_query(&mut self, now: Instant, target: Address, round: usize) {
+        let hop_limits =
+            if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_LIMITS } else { PHONE_HOP_LIMITS };
+        let id = QueryId(self.rng.random());
+        self.search.seen_queries.insert(now, id, None, now + QUERY_MEMORY);
+        self.flood_query(
+            None,
+            Query { id, origin: self.config.address, target, hop_limit: hop_limits[round] - 1 },
+        );
+    }
+
+    fn flood_query(&mut self, ingress: Option<LinkId>, query: Query) {
+        let links = self.links.iter_radio_neighbors().map(|neighbor| neighbor.link);
+        for link in links.filter(|link| Some(*link) != ingress).collect::<Vec<_>>() {
+            self.links.send_message(link, &LinkMessage::Query(query));
+        }
+    }
+
+    pub(super) fn handle_query(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        sender: Address,
+        query: Query,
+    ) {
+        let Query { id, origin, target, hop_limit } = query;
+        let hop_cost = if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_COST } else { 1 };
+        let remaining_limit = hop_limit.min(MAX_HOP_LIMIT).checked_sub(hop_cost);
+        let target_link = self.links.find_radio_link(target);
+        let is_target = target == self.config.address;
+        if (remaining_limit.is_none() && target_link.is_none() && !is_target)
+            || self.search.seen_queries.get(now, &id).is_some()
+            || !self.search.flood_bucket.try_consume(now, FLOOD_RATE, 1)
+        {
+            return;
+        }
+        self.search.seen_queries.insert(now, id, Some(sender), now + QUERY_MEMORY);
+        let uplink = self.get_uplink();
+        if uplink.is_none() && matches!(self.role, Role::Phone(_)) {
+            self.add_host_route(now, origin, sender, SEARCHED_ROUTE_LIFETIME);
+        }
+        if is_target {
+            self.links.send_message(link, &LinkMessage::Reply { id, target });
+            // Being searched for suggests that the path from the home kiosk is broken.
+            if let Some(uplink) = uplink {
+                self.handle_path_changed(now, uplink);
+            }
+        } else if let Some(hop_limit) = remaining_limit {
+            self.flood_query(Some(link), Query { hop_limit, ..query });
+        } else if let Some(target_link) = target_link {
+            self.links
+                .send_message(target_link, &LinkMessage::Query(Query { hop_limit: 0, ..query }));
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Instant,
+        sender: Address,
+        id: QueryId,
+        target: Address,
+    ) {
+        // Taking the neighbour lets one reply pass per query, so replies cannot loop.
+        let Some(previous) = self.search.seen_queries.get_mut(now, &id).map(Option::take) else {
+            return;
+        };
+        match previous.and_then(|previous| self.links.find_radio_link(previous)) {
+            Some(link) => self.links.send_message(link, &LinkMessage::Reply { id, target }),
+            None => drop(self.search.recent_targets.remove(now, &target)),
+        }
+        self.add_host_route(now, target, sender, SEARCHED_ROUTE_LIFETIME);
+    }
+}

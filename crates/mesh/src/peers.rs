@@ -1,0 +1,125 @@
+//! What a node knows about the nodes that it exchanges messages with.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+
+use crate::expiring_map::ExpiringMap;
+use crate::id::KioskId;
+
+const MAX_CORRESPONDENT_COUNT: usize = 4096;
+/// How long the location of a node other than a channel peer is remembered.
+const CORRESPONDENT_LIFETIME: Duration = Duration::from_secs(3600);
+/// For this long, a location seen in a packet is preferred to a locator from the caller.
+const FRESH_LOCATION_AGE: Duration = Duration::from_secs(60);
+/// How long a report that a node is unreachable is believed.
+const UNREACHABLE_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Whereabouts {
+    kiosk: Option<KioskId>,
+    heard_at: Option<Instant>,
+    /// The radio links that the node's last relayed packet crossed.
+    pub hop_count: Option<u8>,
+    /// When a packet to the node was last reported unreachable, unless it was heard since.
+    failed_at: Option<Instant>,
+    /// The home kiosk of this node that was last announced to the peer.
+    announced_kiosk: Option<KioskId>,
+}
+
+impl Whereabouts {
+    /// The kiosk to address, given the caller's `locator`.
+    pub fn select_kiosk(&self, now: Instant, locator: Option<KioskId>) -> Option<KioskId> {
+        let is_fresh = self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE);
+        if is_fresh { self.kiosk.or(locator) } else { locator.or(self.kiosk) }
+    }
+
+    pub fn is_unreachable(&self, now: Instant) -> bool {
+        self.failed_at.is_some_and(|at| now - at < UNREACHABLE_TIME)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    channel_peers: BTreeMap<Address, (NodeKind, Whereabouts)>,
+    correspondents: ExpiringMap<Address, Whereabouts, MAX_CORRESPONDENT_COUNT>,
+}
+
+impl Peers {
+    pub fn add(&mut self, address: Address, kind: NodeKind) {
+        self.channel_peers.entry(address).or_insert((kind, Whereabouts::default())).0 = kind;
+    }
+
+    pub fn remove(&mut self, address: Address) {
+        self.channel_peers.remove(&address);
+    }
+
+    /// The channel peers that were not yet told that this node is at `kiosk`. They now count as told.
+    pub fn take_uninformed(&mut self, kiosk: Option<KioskId>) -> Vec<Address> {
+        let peers = self.channel_peers.iter_mut().map(|(address, peer)| (*address, &mut peer.1));
+        let mut uninformed = Vec::new();
+        for (address, peer) in peers.filter(|(_, peer)| peer.announced_kiosk != kiosk) {
+            peer.announced_kiosk = kiosk;
+            uninformed.push(address);
+        }
+        uninformed
+    }
+
+    pub fn is_kiosk(&self, address: Address) -> bool {
+        self.channel_peers.get(&address).is_some_and(|(kind, _)| *kind == NodeKind::Kiosk)
+    }
+
+    pub fn get(&self, now: Instant, address: Address) -> Whereabouts {
+        let peer = self.channel_peers.get(&address).map(|(_, whereabouts)| whereabouts);
+        peer.or_else(|| self.correspondents.get(now, &address)).copied().unwrap_or_default()
+    }
+
+    /// Records that `address` is reachable, at `kiosk` if given. Returns whether it was reported
+    /// unreachable before.
+    pub fn record_success(
+        &mut self,
+        now: Instant,
+        address: Address,
+        kiosk: Option<KioskId>,
+        hop_count: Option<u8>,
+    ) -> bool {
+        let old = self.get(now, address);
+        let (kiosk, heard_at) =
+            if kiosk.is_some() { (kiosk, Some(now)) } else { (old.kiosk, old.heard_at) };
+        let hop_count = hop_count.or(old.hop_count);
+        self.set(now, address, Whereabouts { kiosk, heard_at, hop_count, failed_at: None, ..old });
+        old.failed_at.is_some()
+    }
+
+    pub fn record_failure(&mut self, now: Instant, address: Address) {
+        self.set(now, address, Whereabouts { failed_at: Some(now), ..self.get(now, address) });
+    }
+
+    pub fn clear_failure(&mut self, now: Instant, address: Address) {
+        if self.get(now, address).failed_at.is_some() {
+            self.record_success(now, address, None, None);
+        }
+    }
+
+    /// Clears the failure of each channel peer for which `is_reachable`, and returns those peers.
+    pub fn clear_failures(&mut self, is_reachable: impl Fn(Address) -> bool) -> Vec<Address> {
+        let failed = self.channel_peers.iter_mut().filter(|(_, peer)| peer.1.failed_at.is_some());
+        let recovered = failed.filter(|(address, _)| is_reachable(**address));
+        recovered.filter_map(|(address, peer)| peer.1.failed_at.take().map(|_| *address)).collect()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        let peer_bytes = self.channel_peers.len() * size_of::<(Address, NodeKind, Whereabouts)>();
+        peer_bytes + self.correspondents.get_size_bytes()
+    }
+
+    fn set(&mut self, now: Instant, address: Address, whereabouts: Whereabouts) {
+        match self.channel_peers.get_mut(&address) {
+            Some(peer) => peer.1 = whereabouts,
+            None => {
+                self.correspondents.insert(now, address, whereabouts, now + CORRESPONDENT_LIFETIME)
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What a phone tells the kiosks about its location.
+//!
+//! Every move costs a registration and up to two forwarding pointers, all local. The resolvers,
+//! which may be across town, hear only of the *anchor*: a kiosk at which the phone has stayed, or
+//! the first one after several moves.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use crate::id::KioskId;
+use crate::wire::control::{Binding, Registration, Version};
+
+/// Kiosks other than the anchor that a phone visits before it publishes a new anchor.
+const MAX_UNPUBLISHED_KIOSK_COUNT: usize = 4;
+/// The stay after which the home kiosk becomes the anchor.
+const DWELL_TIME: Duration = Duration::from_secs(180);
+/// The shortest interval at which a stationary phone renews its registration.
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(20 * 60);
+
+#[derive(Debug)]
+pub(crate) struct Registrant {
+    address: Address,
+    version: Version,
+    /// Differs between phones, so that those which boot together do not refresh together.
+    refresh_interval: Duration,
+    current: Option<Registration>,
+    anchor: Option<KioskId>,
+    unpublished_kiosks: Vec<KioskId>,
+    /// When to publish the home kiosk, moved or not.
+    publish_at: Instant,
+    refresh_at: Instant,
+    is_attached: bool,
+}
+
+impl Registrant {
+    pub fn new(address: Address, boot: u8) -> Self {
+        Self {
+            address,
+            version: Version { boot, sequence: 0 },
+            refresh_interval: REFRESH_INTERVAL + REFRESH_INTERVAL * u32::from(boot) / 256,
+            current: None,
+            anchor: None,
+            unpublished_kiosks: Vec::new(),
+            publish_at: Instant(0),
+            refresh_at: Instant(0),
+            is_attached: false,
+        }
+    }
+
+    /// The latest home kiosk, even if the phone has since lost its route.
+    pub fn get_last_kiosk(&self) -> Option<KioskId> {
+        self.current.map(|registration| registration.binding.kiosk)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.is_attached.then_some(self.publish_at)
+    }
+
+    pub fn detach(&mut self) {
+        self.is_attached = false;
+    }
+
+    /// The registration to send to the home kiosk `kiosk` now.
+    pub fn register(&mut self, now: Instant, kiosk: KioskId) -> Registration {
+        self.is_attached = true;
+        let previous = self.get_last_kiosk().filter(|previous| *previous != kiosk);
+        if let Some(current) = self.current.filter(|_| previous.is_none() && now < self.publish_at)
+        {
+            return current;
+        }
+        if self.anchor != Some(kiosk) && !self.unpublished_kiosks.contains(&kiosk) {
+            self.unpublished_kiosks.push(kiosk);
+        }
+        let should_publish =
+            now >= self.publish_at || self.unpublished_kiosks.len() > MAX_UNPUBLISHED_KIOSK_COUNT;
+        let anchor = self.anchor.filter(|anchor| *anchor != kiosk && Some(*anchor) != previous);
+        if should_publish {
+            self.anchor = Some(kiosk);
+            self.unpublished_kiosks.clear();
+            self.refresh_at = now + self.refresh_interval;
+        }
+        let is_anchor = self.anchor == Some(kiosk);
+        self.publish_at =
+            if is_anchor { self.refresh_at } else { self.refresh_at.min(now + DWELL_TIME) };
+        self.version.sequence = self.version.sequence.wrapping_add(1);
+        let binding = Binding { phone: self.address, kiosk, version: self.version };
+        *self.current.insert(Registration {
+            binding,
+            former_kiosks: [previous, anchor],
+            should_publish,
+        })
+    }
+}

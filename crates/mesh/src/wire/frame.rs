@@ -1,0 +1,152 @@
+//! Frame headers and records.
+
+use bytes::{Buf, BufMut};
+
+use super::{WireError, encode_flag};
+use crate::Priority;
+
+const VERSION: u8 = 1;
+const VERSION_SHIFT: u8 = 5;
+const HAS_SEQUENCE: u8 = 1;
+const HAS_SESSION: u8 = 2;
+const HAS_SELECTIVE_ACKS: u8 = 4;
+const IS_RETRANSMISSION: u8 = 8;
+const IS_RTT_SAMPLE: u8 = 16;
+
+pub(crate) const MAX_HEADER_BYTES: usize = 6;
+pub(crate) const RECORD_HEADER_BYTES: usize = 2;
+pub(crate) const MAX_RECORD_BYTES: usize = 0x7ff;
+
+/// What a node has received on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Acknowledgement {
+    /// Every earlier frame has arrived.
+    pub next_sequence: u8,
+    /// Bit `i` is set if frame `next_sequence + 1 + i` has arrived.
+    pub selective_bits: u8,
+    /// Whether this is the immediate answer to a first transmission, and so measures a round trip.
+    pub is_rtt_sample: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FrameHeader {
+    pub acknowledgement: Acknowledgement,
+    /// Absent in a frame that only acknowledges.
+    pub sequence: Option<u8>,
+    /// The sender's random session number; present in the first frame of a session.
+    pub session: Option<u16>,
+    pub is_retransmission: bool,
+}
+
+impl FrameHeader {
+    /// The frame that consists of this header and `records`.
+    pub fn encode(&self, records: &[u8]) -> Vec<u8> {
+        let Acknowledgement { next_sequence, selective_bits, is_rtt_sample } = self.acknowledgement;
+        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + records.len());
+        bytes.push(
+            VERSION << VERSION_SHIFT
+                | encode_flag(self.sequence.is_some(), HAS_SEQUENCE)
+                | encode_flag(self.session.is_some(), HAS_SESSION)
+                | encode_flag(selective_bits != 0, HAS_SELECTIVE_ACKS)
+                | encode_flag(self.is_retransmission, IS_RETRANSMISSION)
+                | encode_flag(is_rtt_sample, IS_RTT_SAMPLE),
+        );
+        bytes.push(next_sequence);
+        if selective_bits != 0 {
+            bytes.push(selective_bits);
+        }
+        bytes.extend(self.sequence);
+        if let Some(session) = self.session {
+            bytes.put_u16(session);
+        }
+        bytes.extend_from_slice(records);
+        bytes
+    }
+
+    /// Splits a frame into its header and its records.
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, &[u8]), WireError> {
+        let flags = bytes.try_get_u8()?;
+        if flags >> VERSION_SHIFT != VERSION {
+            return Err(WireError::UnsupportedVersion(flags >> VERSION_SHIFT));
+        }
+        let is_set = |mask| flags & mask != 0;
+        let acknowledgement = Acknowledgement {
+            next_sequence: bytes.try_get_u8()?,
+            selective_bits: if is_set(HAS_SELECTIVE_ACKS) { bytes.try_get_u8()? } else { 0 },
+            is_rtt_sample: is_set(IS_RTT_SAMPLE),
+        };
+        let header = Self {
+            acknowledgement,
+            sequence: is_set(HAS_SEQUENCE).then(|| bytes.try_get_u8()).transpose()?,
+            session: is_set(HAS_SESSION).then(|| bytes.try_get_u16()).transpose()?,
+            is_retransmission: is_set(IS_RETRANSMISSION),
+        };
+        Ok((header, bytes))
+    }
+}
+
+/// A sequence of messages on a link. Fragments of different streams interleave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stream {
+    Packets(Priority),
+    /// Messages for the neighbour itself.
+    Link,
+}
+
+impl Stream {
+    pub const ALL: [Stream; 5] = [
+        Stream::Packets(Priority::Resolve),
+        Stream::Packets(Priority::Lock),
+        Stream::Packets(Priority::Discovery),
+        Stream::Packets(Priority::Upkeep),
+        Stream::Link,
+    ];
+
+    pub fn get_index(self) -> usize {
+        match self {
+            Stream::Packets(priority) => priority as usize,
+            Stream::Link => 4,
+        }
+    }
+
+    pub fn is_payment(self) -> bool {
+        matches!(self, Stream::Packets(priority) if priority.is_payment())
+    }
+}
+
+/// One fragment of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Record<'a> {
+    pub stream: Stream,
+    pub is_first: bool,
+    pub is_last: bool,
+    /// At most [`MAX_RECORD_BYTES`].
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.reserve(RECORD_HEADER_BYTES + self.bytes.len());
+        output.put_u16(
+            (self.stream.get_index() as u16) << 13
+                | u16::from(self.is_first) << 12
+                | u16::from(self.is_last) << 11
+                | self.bytes.len() as u16,
+        );
+        output.extend_from_slice(self.bytes);
+    }
+
+    /// Decodes the first record of `input` and advances `input` past it.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Self, WireError> {
+        let header = input.try_get_u16()?;
+        let stream_index = (header >> 13) as u8;
+        let stream = Stream::ALL.get(usize::from(stream_index));
+        let length = usize::from(header) & MAX_RECORD_BYTES;
+        Ok(Self {
+            stream: *stream.ok_or(WireError::UnknownStream(stream_index))?,
+            is_first: header & 1 << 12 != 0,
+            is_last: header & 1 << 11 != 0,
+            bytes: input.split_off(..length).ok_or(WireError::Truncated)?,
+        })
+    }
+}

@@ -1,0 +1,66 @@
+//! The wire format: a frame holds records, a record is a fragment of one stream's message, and a
+//! message is a link message or a packet. docs/mesh.md describes the layout.
+
+pub(crate) mod control;
+pub(crate) mod frame;
+pub(crate) mod packet;
+#[cfg(test)]
+mod tests;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Why bytes from a neighbour were refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// The frame has a format version that this node does not implement.
+    #[error("unsupported frame version {0}")]
+    UnsupportedVersion(u8),
+    /// The bytes end inside a field.
+    #[error("the frame or message is truncated")]
+    Truncated,
+    /// A record names a stream that does not exist.
+    #[error("unknown stream {0}")]
+    UnknownStream(u8),
+    /// A message, or a list in it, exceeds its limit.
+    #[error("length {length} exceeds the limit of {limit}")]
+    TooLong {
+        /// The received length.
+        length: usize,
+        /// The largest accepted length.
+        limit: usize,
+    },
+    /// A control message or a header field does not decode.
+    #[error("malformed control message or header field")]
+    Malformed,
+}
+
+impl From<bytes::TryGetError> for WireError {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self::Truncated
+    }
+}
+
+pub(crate) fn check_length(length: usize, limit: usize) -> Result<(), WireError> {
+    if length > limit { Err(WireError::TooLong { length, limit }) } else { Ok(()) }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(value).expect("wire types serialize into a vector without error")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
+    postcard::from_bytes_exact(bytes).map_err(|_| WireError::Malformed)
+}
+
+/// Decodes a value from the start of `bytes` and advances `bytes` past it.
+fn decode_prefix<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, WireError> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| WireError::Malformed)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// `mask` if `is_set`, else zero.
+fn encode_flag(is_set: bool, mask: u8) -> u8 {
+    if is_set { mask } else { 0 }
+}

@@ -1,0 +1,273 @@
+//! Packets: the messages that nodes forward.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use meshpay_base::{Address, Instant};
+use serde::{Deserialize, Serialize};
+
+use super::control::Control;
+use super::{WireError, check_length, decode_prefix, encode, encode_flag};
+use crate::id::{Edge, KioskId, ShortId};
+use crate::{MAX_PAYLOAD_BYTES, Priority};
+
+pub(crate) const MAX_FAILED_EDGE_COUNT: usize = 16;
+pub(crate) const MAX_ROUTE_LENGTH: usize = 255;
+/// The largest value of the two-bit counters in [`Progress`].
+pub(crate) const MAX_REDIRECT_COUNT: u8 = 3;
+/// The largest encoded packet.
+pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
+const TYPICAL_HEADER_BYTES: usize = 32;
+
+const IS_CONTROL: u8 = 0x10;
+const CARRY: u8 = 0x20;
+const HAS_TOPIC: u8 = 0x40;
+const HAS_DETOUR: u8 = 0x80;
+const IS_DESCENDING: u8 = 0x10;
+const IS_BOUNCED: u8 = 0x20;
+const IS_REPORTED: u8 = 0x40;
+
+/// The source or the destination of a packet. At least one field is present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Endpoint {
+    /// Absent in control traffic between kiosks.
+    pub address: Option<Address>,
+    /// The node itself if it is a kiosk, else the next kiosk that may know a path to it.
+    pub kiosk: Option<KioskId>,
+}
+
+impl From<KioskId> for Endpoint {
+    fn from(kiosk: KioskId) -> Self {
+        Self { address: None, kiosk: Some(kiosk) }
+    }
+}
+
+impl Endpoint {
+    pub fn new(address: Address, kiosk: Option<KioskId>) -> Self {
+        Self { address: Some(address), kiosk }
+    }
+
+    /// The address, unless the endpoint is known to be a kiosk.
+    pub fn get_phone(self) -> Option<Address> {
+        self.address.filter(|address| self.kiosk != Some(KioskId::from(*address)))
+    }
+
+    /// Appends the fields that the reader cannot derive, and returns the two-bit form.
+    fn encode(self, output: &mut Vec<u8>) -> u8 {
+        let Some(address) = self.address else {
+            output.put_u32(self.kiosk.map_or(0, |kiosk| kiosk.0));
+            return 0;
+        };
+        output.put_slice(&address.0);
+        match self.kiosk {
+            None => 1,
+            Some(kiosk) if kiosk == address.into() => 2,
+            Some(kiosk) => {
+                output.put_u32(kiosk.0);
+                3
+            }
+        }
+    }
+
+    fn decode(form: u8, input: &mut &[u8]) -> Result<Self, WireError> {
+        if form == 0 {
+            return Ok(KioskId(input.try_get_u32()?).into());
+        }
+        let mut address = Address([0; 6]);
+        input.try_copy_to_slice(&mut address.0)?;
+        let kiosk = match form {
+            1 => None,
+            2 => Some(address.into()),
+            _ => Some(KioskId(input.try_get_u32()?)),
+        };
+        Ok(Self::new(address, kiosk))
+    }
+}
+
+/// How far a packet has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Progress {
+    pub hop_count: u8,
+    /// The last kiosk's distance to the target kiosk. It falls at every kiosk, so no loop forms.
+    pub distance: u8,
+    /// How many resolvers the packet was sent to.
+    pub lookup_count: u8,
+    /// How many location records it followed since the last resolver.
+    pub redirect_count: u8,
+    /// It follows host routes to its destination.
+    pub is_descending: bool,
+    /// It met a broken host route and returns to a kiosk.
+    pub is_bounced: bool,
+    /// The source was told that the packet found no route.
+    pub is_reported: bool,
+}
+
+/// Routing state of a packet that left the shortest path of the kiosk map, or crosses a bridge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    /// The bridge that the packet is crossing.
+    pub bridge: Option<Edge>,
+    /// The kiosks to visit, the next one last.
+    pub route: Vec<ShortId>,
+    /// Edges of the map that the packet found unusable.
+    pub failed_edges: Vec<Edge>,
+}
+
+impl Detour {
+    pub fn has_failed(&self, edge: Edge) -> bool {
+        self.failed_edges.iter().any(|failed| failed.has_same_ends(edge))
+    }
+
+    /// Records `edge` as failed. Returns false if the list is full.
+    pub fn add_failure(&mut self, edge: Edge) -> bool {
+        if !self.has_failed(edge) && self.failed_edges.len() < MAX_FAILED_EDGE_COUNT {
+            self.failed_edges.push(edge);
+        }
+        self.has_failed(edge)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Packet {
+    pub priority: Priority,
+    pub destination: Endpoint,
+    pub source: Endpoint,
+    /// Whether `payload` is a [`Control`] message for the mesh itself.
+    pub is_control: bool,
+    pub carry: bool,
+    pub topic: Option<u32>,
+    pub expires_at: Instant,
+    pub progress: Progress,
+    pub detour: Detour,
+    pub payload: Vec<u8>,
+    /// When this node first found no route for the packet. Not transmitted.
+    pub held_since: Option<Instant>,
+}
+
+impl Packet {
+    pub fn new(
+        priority: Priority,
+        source: Endpoint,
+        destination: Endpoint,
+        expires_at: Instant,
+        payload: Vec<u8>,
+    ) -> Self {
+        Self {
+            priority,
+            destination,
+            source,
+            is_control: false,
+            carry: false,
+            topic: None,
+            expires_at,
+            progress: Progress { distance: u8::MAX, ..Progress::default() },
+            detour: Detour::default(),
+            payload,
+            held_since: None,
+        }
+    }
+
+    /// The control message in the payload, if the packet holds a valid one.
+    pub fn get_control(&self) -> Option<Control> {
+        self.is_control.then(|| super::decode(&self.payload).ok()).flatten()
+    }
+
+    /// The size that queues and stores account for.
+    pub fn get_size_bytes(&self) -> usize {
+        TYPICAL_HEADER_BYTES + self.payload.len()
+    }
+
+    /// Whether `self`, which this node has just created, makes `queued` obsolete.
+    pub fn supersedes(&self, queued: &Packet) -> bool {
+        self.topic.is_some()
+            && self.topic == queued.topic
+            && self.source.address == queued.source.address
+            && self.destination.address == queued.destination.address
+    }
+
+    /// Sends the packet toward another kiosk.
+    pub fn set_target(&mut self, kiosk: KioskId) {
+        self.destination.kiosk = Some(kiosk);
+        self.progress.distance = u8::MAX;
+        self.detour.route.clear();
+    }
+
+    pub fn encode(&self, now: Instant) -> Vec<u8> {
+        let progress = self.progress;
+        let has_detour = self.detour != Detour::default();
+        let mut bytes = Vec::with_capacity(self.get_size_bytes());
+        bytes.extend_from_slice(&[
+            encode_flag(self.is_control, IS_CONTROL)
+                | encode_flag(self.carry, CARRY)
+                | encode_flag(self.topic.is_some(), HAS_TOPIC)
+                | encode_flag(has_detour, HAS_DETOUR),
+            progress.lookup_count
+                | progress.redirect_count << 2
+                | encode_flag(progress.is_descending, IS_DESCENDING)
+                | encode_flag(progress.is_bounced, IS_BOUNCED)
+                | encode_flag(progress.is_reported, IS_REPORTED),
+            progress.hop_count,
+            progress.distance,
+            encode_lifetime(self.expires_at - now),
+        ]);
+        let forms = self.destination.encode(&mut bytes) | self.source.encode(&mut bytes) << 2;
+        bytes[0] |= forms;
+        if let Some(topic) = self.topic {
+            bytes.extend(encode(&topic));
+        }
+        if has_detour {
+            bytes.extend(encode(&self.detour));
+        }
+        bytes.extend_from_slice(&self.payload);
+        bytes
+    }
+
+    pub fn decode(now: Instant, priority: Priority, mut input: &[u8]) -> Result<Self, WireError> {
+        let mut fixed = [0; 5];
+        input.try_copy_to_slice(&mut fixed)?;
+        let [flags, state, hop_count, distance, lifetime] = fixed;
+        let destination = Endpoint::decode(flags & 3, &mut input)?;
+        let source = Endpoint::decode(flags >> 2 & 3, &mut input)?;
+        let topic = (flags & HAS_TOPIC != 0).then(|| decode_prefix(&mut input)).transpose()?;
+        let detour: Detour =
+            if flags & HAS_DETOUR != 0 { decode_prefix(&mut input)? } else { Detour::default() };
+        check_length(detour.route.len(), MAX_ROUTE_LENGTH)?;
+        check_length(detour.failed_edges.len(), MAX_FAILED_EDGE_COUNT)?;
+        check_length(input.len(), MAX_PAYLOAD_BYTES)?;
+        let expires_at = now + decode_lifetime(lifetime);
+        Ok(Self {
+            is_control: flags & IS_CONTROL != 0,
+            carry: flags & CARRY != 0,
+            topic,
+            progress: Progress {
+                hop_count,
+                distance,
+                lookup_count: state & 3,
+                redirect_count: state >> 2 & 3,
+                is_descending: state & IS_DESCENDING != 0,
+                is_bounced: state & IS_BOUNCED != 0,
+                is_reported: state & IS_REPORTED != 0,
+            },
+            detour,
+            ..Self::new(priority, source, destination, expires_at, input.to_vec())
+        })
+    }
+}
+
+/// The unit of the lifetime field, a float with four bits each of exponent and mantissa. It covers
+/// 0.25 s to 35 hours in steps of at most 6.25%.
+const LIFETIME_UNIT_MS: u64 = 250;
+
+/// The code nearest to `lifetime`, so that forwarding without delay keeps the code unchanged.
+fn encode_lifetime(lifetime: Duration) -> u8 {
+    let lifetime_ms = lifetime.min(decode_lifetime(u8::MAX)).as_millis() as u64;
+    let unit_count = ((lifetime_ms + LIFETIME_UNIT_MS / 2) / LIFETIME_UNIT_MS).max(1);
+    let shift = unit_count.ilog2().saturating_sub(4);
+    let mantissa = (unit_count + (1 << shift >> 1)) >> shift;
+    (u64::from(shift) * 16 + mantissa) as u8
+}
+
+fn decode_lifetime(code: u8) -> Duration {
+    let shift = (code >> 4).saturating_sub(1);
+    Duration::from_millis((u64::from(code - shift * 16) << shift) * LIFETIME_UNIT_MS)
+}

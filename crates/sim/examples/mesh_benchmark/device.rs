@@ -1,0 +1,134 @@
+//! A device that runs only the mesh, and passes each chain's message on to the chain's next node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_emulator::model::LinkEventKind;
+use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_scenario::NodeId;
+use meshpay_sim::engine::{Context, Device, Input};
+
+const PAYLOAD_BYTES: usize = 240;
+
+/// The messages of one payment, each sent once when the previous one arrives.
+pub struct Chain {
+    /// Message `i` goes from `nodes[i]` to `nodes[i + 1]`.
+    pub nodes: Vec<NodeId>,
+    pub start_us: i64,
+    pub deadline_us: i64,
+    pub is_counter: bool,
+}
+
+/// Message `step` of chain `chain_index`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Step {
+    pub chain_index: usize,
+    pub step: usize,
+}
+
+pub enum Command {
+    Send(Step),
+    Announce,
+}
+
+pub struct Arrival {
+    pub step: Step,
+    pub hop_count: u64,
+}
+
+pub struct MeshDevice {
+    pub config: MeshConfig,
+    pub peers: Vec<(NodeId, NodeKind)>,
+    pub chains: Arc<Vec<Chain>>,
+    pub mesh: Option<Mesh>,
+    pub arrived: Vec<Step>,
+}
+
+pub fn get_address(node: NodeId) -> Address {
+    let [a, b, c, d] = node.to_le_bytes();
+    Address([a, b, c, d, 0, 0])
+}
+
+impl MeshDevice {
+    fn boot(&mut self, context: &Context<'_, Command, Arrival>) {
+        let mut seed = [0; 32];
+        seed[..4].copy_from_slice(&context.get_node().to_le_bytes());
+        seed[8..16].copy_from_slice(&context.get_time_us().to_le_bytes());
+        let mesh =
+            self.mesh.insert(Mesh::new(self.config.clone(), seed, context.get_now().monotonic));
+        self.peers.iter().for_each(|&(peer, kind)| mesh.add_peer(get_address(peer), kind));
+    }
+}
+
+fn build_message(
+    chains: &[Chain],
+    Step { chain_index, step }: Step,
+    time_us: i64,
+) -> Option<Message> {
+    let chain = &chains[chain_index];
+    let mut payload = vec![0; PAYLOAD_BYTES];
+    payload[..4].copy_from_slice(&(chain_index as u32).to_le_bytes());
+    payload[4] = step as u8;
+    Some(Message {
+        destination: get_address(*chain.nodes.get(step + 1)?),
+        locator: None,
+        priority: Priority::Lock,
+        lifetime: Duration::from_micros(u64::try_from(chain.deadline_us - time_us).ok()?),
+        carry: !chain.is_counter,
+        topic: None,
+        payload,
+    })
+}
+
+impl Device for MeshDevice {
+    type Command = Command;
+    type Report = Arrival;
+
+    fn handle_input(&mut self, context: &mut Context<'_, Command, Arrival>, input: Input<Command>) {
+        match input {
+            Input::PowerOn => return self.boot(context),
+            Input::PowerLoss(_) => self.mesh = None,
+            _ => {}
+        }
+        let Some(mesh) = &mut self.mesh else { return };
+        let (now, time_us) = (context.get_now().monotonic, context.get_time_us());
+        let earlier_hop_count = mesh.get_statistics().delivered_hop_count;
+        match input {
+            Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
+                mesh.handle_link_up(now, link, kind, mtu_bytes as usize);
+            }
+            Input::Link(link, LinkEventKind::Down) => mesh.handle_link_down(now, link),
+            Input::Link(link, LinkEventKind::Frame(bytes)) => mesh.handle_frame(now, link, &bytes),
+            Input::Link(link, LinkEventKind::Drained) => mesh.handle_link_drained(now, link, 1),
+            Input::Timeout => mesh.handle_timeout(now),
+            Input::Command(Command::Announce) => mesh.announce_location(now),
+            Input::Command(Command::Send(step)) => {
+                build_message(&self.chains, step, time_us)
+                    .into_iter()
+                    .for_each(|m| mesh.send(now, m));
+            }
+            Input::PowerOn | Input::PowerLoss(_) => {}
+        }
+        while let Some(event) = mesh.poll_event() {
+            let Event::Delivered { payload, .. } = event else { continue };
+            let chain_index = u32::from_le_bytes([payload[0], payload[1], payload[2], payload[3]]);
+            let step = Step { chain_index: chain_index as usize, step: payload[4].into() };
+            if !self.arrived.contains(&step) {
+                self.arrived.push(step);
+                let hop_count = mesh.get_statistics().delivered_hop_count - earlier_hop_count;
+                context.send_report(Arrival { step, hop_count });
+                let next =
+                    build_message(&self.chains, Step { step: step.step + 1, ..step }, time_us);
+                next.into_iter().for_each(|message| mesh.send(now, message));
+            }
+        }
+        while let Some(frame) = mesh.poll_frame(now) {
+            context.send_frame(frame.link, frame.bytes, frame.payment_byte_count);
+        }
+    }
+
+    fn get_next_deadline(&self) -> Option<Instant> {
+        self.mesh.as_ref()?.get_next_deadline()
+    }
+}
