@@ -1,0 +1,123 @@
+//! The lock bound in path order and in any order.
+
+use meshpay_checker::Rule::LockBound;
+use meshpay_history::LockChange::Released;
+use meshpay_history::{FaultKind, StateCause};
+
+use crate::history::*;
+
+/// Gives `pairs` consecutive contacts of `contact_s` from 100 s on.
+fn build_contacts(pairs: [[u32; 2]; 3], contact_s: f64) -> History {
+    let mut history = History::new_overdue();
+    for (start_s, [node_a, node_b]) in [100.0, 200.0, 300.0].into_iter().zip(pairs) {
+        history.set_time(start_s).push_contact(node_a, node_b, start_s + contact_s);
+    }
+    history
+}
+
+const PATH_ORDER: [[u32; 2]; 3] = [[PAYER, PAYEE], [RELAY, PAYEE], [PAYER, RELAY]];
+
+#[test]
+fn lock_open_after_contacts_in_path_order_is_a_violation() {
+    let mut history = build_contacts(PATH_ORDER, 10.0);
+    let verdict =
+        history.set_time(400.0).release_locks().close_channels().assert_violations(&[LockBound]);
+    assert_eq!(
+        (verdict.locks.open_past_deadline_count, verdict.locks.path_order_met_count),
+        (2, 1)
+    );
+}
+
+#[test]
+fn contacts_too_short_for_an_exchange_do_not_count() {
+    let mut history = build_contacts(PATH_ORDER, 9.9);
+    let verdict = history.set_time(400.0).release_locks().close_channels().assert_violations(&[]);
+    assert_eq!(verdict.locks.any_order_direct_met_count, 2);
+}
+
+#[test]
+fn contacts_in_another_order_lower_only_the_any_order_share() {
+    let mut history = build_contacts([[PAYER, RELAY], [RELAY, PAYEE], [PAYER, PAYEE]], 10.0);
+    let verdict = history.set_time(400.0).release_locks().close_channels().assert_violations(&[]);
+    assert_eq!(
+        (verdict.locks.path_order_met_count, verdict.locks.any_order_direct_met_count),
+        (2, 0)
+    );
+}
+
+#[test]
+fn contact_of_a_paused_or_partitioned_node_does_not_count() {
+    let cases = [
+        (FaultKind::Pause, &[][..]),
+        (FaultKind::Partition, &[]),
+        (FaultKind::ClockSkew, &[LockBound]),
+    ];
+    for (kind, expected) in cases {
+        let mut history = History::new_overdue();
+        history.resolve_lock(1, Released).set_time(100.0).push_contact(PAYER, RELAY, 115.0);
+        history.set_time(105.0).push_fault(RELAY, kind, 1.0);
+        history
+            .set_time(200.0)
+            .resolve_lock(0, Released)
+            .close_channels()
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn completed_versions_prove_an_exchange_over_the_mesh() {
+    for (version_count, expected) in [(2, &[][..]), (3, &[LockBound])] {
+        let mut history = History::new_overdue();
+        history.resolve_lock(1, Released).set_time(100.0);
+        for _ in 0..version_count {
+            history.advance_end(0, 0).advance_end(0, 1);
+        }
+        history
+            .set_time(200.0)
+            .resolve_lock(0, Released)
+            .close_channels()
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn restarted_relay_needs_its_next_channel_first() {
+    for (has_next_contact, expected) in [(false, &[][..]), (true, &[LockBound])] {
+        let mut history = History::new_overdue();
+        history.resolve_lock(1, Released).set_time(50.0).restart_node(RELAY, FaultKind::Reboot);
+        if has_next_contact {
+            history.push_contact(RELAY, PAYEE, 70.0);
+        }
+        history.set_time(100.0).push_contact(PAYER, RELAY, 150.0).report_state(
+            0,
+            1,
+            StateCause::Resumed,
+        );
+        history
+            .set_time(200.0)
+            .resolve_lock(0, Released)
+            .close_channels()
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn reboot_after_the_due_time_excuses_nothing() {
+    let mut history = build_contacts(PATH_ORDER, 10.0);
+    history.set_time(350.0).restart_node(PAYEE, FaultKind::Reboot).report_state(
+        1,
+        1,
+        StateCause::Resumed,
+    );
+    history.set_time(400.0).release_locks().close_channels().assert_violations(&[LockBound]);
+}
+
+#[test]
+fn lock_open_after_the_drain_is_a_violation_unless_a_dishonest_node_froze_it() {
+    History::new_overdue().close_channels().assert_violations(&[LockBound]);
+    let mut history = History::new_locked(&[PAYEE]);
+    history
+        .push_reply(meshpay_history::PaymentStatus::Failed, None)
+        .close_channels()
+        .assert_violations(&[]);
+}

@@ -1,0 +1,7 @@
+//! Each rule against a history that breaks it, and against the nearest history that does not.
+
+mod channels;
+mod history;
+mod input;
+mod lock_bound;
+mod payments;

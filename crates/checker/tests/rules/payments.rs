@@ -1,0 +1,180 @@
+//! Receipts, statuses, deadlines and money.
+
+use meshpay_checker::Rule::*;
+use meshpay_history::LockChange::{Released, Settled};
+use meshpay_history::PaymentStatus::{Committed, Failed, Recovering, Saved};
+use meshpay_history::{Entry, FaultKind, StateCause};
+
+use crate::history::*;
+
+#[test]
+fn saved_payment_keeps_every_promise() {
+    let verdict = History::new_saved().close_channels().assert_violations(&[]);
+    assert!(verdict.promises.iter().take(4).all(|promise| promise.check_count > 0));
+    assert_eq!((verdict.locks.judged_count, verdict.locks.path_order_met_count), (2, 2));
+}
+
+#[test]
+fn missing_forged_or_mismatched_receipt_is_a_violation() {
+    let receipts = [
+        (None, "no receipt"),
+        (Some("mpr1garbage".to_owned()), "does not decode"),
+        (Some(build_receipt(RELAY, AMOUNT)), "signature"),
+        (Some(build_receipt(PAYEE, AMOUNT - 1)), "amount"),
+    ];
+    for (receipt, expected) in receipts {
+        let mut history = History::new_saved();
+        let verdict =
+            history.push_reply(Saved, receipt).close_channels().assert_violations(&[ValidReceipt]);
+        assert!(verdict.violations[0].message.contains(expected), "{verdict}");
+    }
+}
+
+#[test]
+fn failed_after_saved_is_a_violation() {
+    let mut history = History::new_saved();
+    history.push_reply(Failed, None).close_channels();
+    history.assert_violations(&[FinalStatus, PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn committed_may_fail_only_after_the_payers_disk_loss() {
+    for (kind, expected) in [(FaultKind::Reboot, &[FinalStatus][..]), (FaultKind::EmptyDisk, &[])] {
+        let mut history = History::new_locked(&[]);
+        history.push_reply(Committed, None).restart_node(PAYER, kind);
+        history.report_state(0, 0, StateCause::Resumed).release_locks().push_reply(Failed, None);
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn refund_of_a_saved_payment_is_a_violation() {
+    let mut history = History::new_locked(&[]);
+    history.save_payment().release_locks().close_channels();
+    history.assert_violations(&[SavedIsSettled, NodeBalance]);
+}
+
+#[test]
+fn underpaid_payee_is_a_violation() {
+    let mut history = History::new(&[]);
+    history.add_lock(0, AMOUNT + FEE).add_lock(1, AMOUNT - 1).save_payment();
+    history.resolve_lock(1, Settled).resolve_lock(0, Settled).close_channels();
+    history.assert_violations(&[SavedIsSettled, NodeBalance]);
+}
+
+#[test]
+fn settlement_of_a_failed_payment_is_a_violation() {
+    let mut history = History::new_overdue();
+    history.resolve_lock(1, Settled).resolve_lock(0, Settled).close_channels();
+    history.assert_violations(&[PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn clock_refund_upstream_of_a_settlement_is_a_violation() {
+    let mut history = History::new_overdue();
+    history.resolve_lock(0, Released).resolve_lock(1, Settled).close_channels();
+    history.assert_violations(&[AtomicOutcome, RelayCovered, NodeBalance]);
+}
+
+#[test]
+fn forwarding_more_than_the_incoming_lock_is_a_violation() {
+    let mut history = History::new(&[]);
+    history.add_lock(0, AMOUNT + FEE).add_lock(1, AMOUNT + FEE + 1).save_payment();
+    history.resolve_lock(1, Settled).resolve_lock(0, Settled).close_channels();
+    history.assert_violations(&[RelayCovered, NodeBalance]);
+}
+
+#[test]
+fn dishonest_relay_may_lose_its_own_money() {
+    let mut history = History::new_locked(&[RELAY]);
+    history.resolve_lock(1, Settled).save_payment().resolve_lock(0, Released).close_channels();
+    assert_eq!(history.assert_violations(&[]).locks.exempt_count, 2);
+}
+
+#[test]
+fn ledger_must_cover_a_relay_whose_dishonest_payer_left_the_lock_open() {
+    for (relay_cents, expected) in [(BALANCE + AMOUNT + FEE, &[][..]), (BALANCE, &[NodeBalance])] {
+        let mut history = History::new_locked(&[PAYER]);
+        history.resolve_lock(1, Settled).close_channels().push_payout(0, relay_cents);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn answer_after_the_deadline_is_a_violation() {
+    for (delay_s, expected) in [(0.01, &[][..]), (0.011, &[AnswerByDeadline])] {
+        let mut history = History::new(&[]);
+        history.set_time(DEADLINE_S + delay_s).push_reply(Failed, None);
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn paused_payer_answers_once_it_runs_and_partitioned_payer_on_time() {
+    let cases = [
+        (FaultKind::Pause, 61.0, &[][..]),
+        (FaultKind::Pause, 66.0, &[AnswerByDeadline]),
+        (FaultKind::Partition, 61.0, &[AnswerByDeadline]),
+    ];
+    for (kind, answer_s, expected) in cases {
+        let mut history = History::new(&[]);
+        history.push_fault(PAYER, kind, 60.0).set_time(answer_s).push_reply(Failed, None);
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn recovering_needs_a_power_loss_and_is_counted() {
+    for (has_rebooted, expected) in [(true, &[][..]), (false, &[AnswerByDeadline])] {
+        let mut history = History::new(&[]);
+        if has_rebooted {
+            history.restart_node(PAYER, FaultKind::Reboot);
+        }
+        history.push_reply(Recovering, None).set_time(100.0).push_reply(Failed, None);
+        let verdict = history.close_channels().assert_violations(expected);
+        assert_eq!(
+            (verdict.recovering_at_deadline_count, verdict.committed_at_deadline_count),
+            (1, 0)
+        );
+    }
+}
+
+#[test]
+fn payment_without_a_final_status_after_the_drain_is_a_violation() {
+    let mut history = History::new(&[]);
+    let verdict = history
+        .push_reply(Committed, None)
+        .close_channels()
+        .assert_violations(&[FinishedAfterDrain]);
+    assert_eq!(verdict.committed_at_deadline_count, 1);
+}
+
+#[test]
+fn history_without_a_drain_is_incomplete() {
+    History::new_saved().assert_violations(&[FinishedAfterDrain]);
+}
+
+#[test]
+fn payment_without_a_request_can_only_fail() {
+    let mut history = History::new_saved();
+    history
+        .push(Entry::Paid { index: 1, amount: 5 })
+        .close_channels()
+        .assert_violations(&[SavedIsSettled]);
+}
+
+#[test]
+fn disk_loss_of_payer_and_payee_is_listed_apart() {
+    let mut history = History::new_saved();
+    history.restart_node(PAYER, FaultKind::EmptyDisk).restart_node(PAYEE, FaultKind::StaleDisk);
+    let verdict = history.push_reply(Failed, None).close_channels().assert_violations(&[]);
+    assert_eq!(verdict.outside_guarantee_count, 3);
+    assert!(verdict.to_string().contains("payer 0 and payee 2 lost their disks"), "{verdict}");
+}
+
+#[test]
+fn disk_loss_of_the_payer_alone_excuses_nothing() {
+    let mut history = History::new_saved();
+    history.restart_node(PAYER, FaultKind::EmptyDisk).push_reply(Failed, None).close_channels();
+    history.assert_violations(&[FinalStatus, PaidAtMostOnce, NodeBalance]);
+}
