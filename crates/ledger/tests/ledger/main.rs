@@ -1,0 +1,7 @@
+//! Tests of the ledger's rules and of its server.
+
+mod close;
+mod fixture;
+mod open;
+mod properties;
+mod server;

@@ -1,0 +1,195 @@
+//! The server and the client, over a loopback socket.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+use meshpay_ledger::limits::MAX_REQUEST_BYTES;
+use meshpay_ledger::wire::{Response, WIRE_VERSION};
+use meshpay_ledger::{
+    Client, ClientError, Ledger, RequestError, Server, ServerConfig, ServerError, key_file,
+};
+use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
+use meshpay_protocol::ledger::{Action, LedgerStatus};
+use meshpay_protocol::state::SignedState;
+use meshpay_protocol::{Amount, Identity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+
+use crate::fixture::*;
+use crate::open::build_ring;
+
+fn build_config(data_directory: &Path) -> ServerConfig {
+    ServerConfig {
+        data_directory: data_directory.to_owned(),
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        has_test_controls: true,
+        accepts_clock_jump: false,
+    }
+}
+
+struct RunningServer {
+    address: SocketAddr,
+    client: Client,
+    operator: Identity,
+    shutdown: oneshot::Sender<()>,
+    task: JoinHandle<Result<(), ServerError>>,
+}
+
+impl RunningServer {
+    async fn start(config: ServerConfig) -> Self {
+        let server = Server::bind(config.clone()).await.unwrap();
+        let (address, (shutdown, signal)) = (server.get_address(), oneshot::channel());
+        Self {
+            address,
+            client: Client::new(address).with_timeout(Duration::from_secs(300)),
+            operator: key_file::load(&config.data_directory).unwrap(),
+            shutdown,
+            task: tokio::spawn(server.run_until(async { signal.await.unwrap_or_default() })),
+        }
+    }
+
+    async fn stop(self) {
+        self.shutdown.send(()).unwrap();
+        self.task.await.unwrap().unwrap();
+    }
+
+    async fn send_bytes(&self, request: &[u8]) -> Response {
+        let mut stream = tokio::net::TcpStream::connect(self.address).await.unwrap();
+        stream.write_all(request).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).await.unwrap();
+        decode_versioned(WIRE_VERSION, &response).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_rejected<T: std::fmt::Debug>(result: Result<T, ClientError>, expected: &RequestError) {
+    assert!(
+        matches!(&result, Err(ClientError::Rejected(error)) if error == expected),
+        "{result:?}"
+    );
+}
+
+/// The copy is taken while the server runs, as a crash would leave it.
+#[tokio::test]
+async fn answered_requests_and_the_time_survive_a_crash() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let server = RunningServer::start(build_config(directories[0].path())).await;
+    let town = build_ring(3);
+    let lists = town.provision_remotely(&server.client, &server.operator).await.unwrap();
+    let (holder, opening) = (&town.nodes[0].0, town.build_opening(&town.channels[0]));
+    let action =
+        Action::Submit { channel: opening.to_channel_id(), evidence: SignedState::new(&opening) };
+    let later = lists[0].ledger_time + Duration::from_secs(1_000_000);
+    server.client.advance_clock(&server.operator, later).await.unwrap();
+    let before = server.client.visit(sign_visit(holder, vec![action])).await.unwrap().body;
+    for name in ["ledger.key", "ledger.redb"] {
+        std::fs::copy(directories[0].path().join(name), directories[1].path().join(name)).unwrap();
+    }
+    server.stop().await;
+
+    let server = RunningServer::start(build_config(directories[1].path())).await;
+    let after = server.client.visit(sign_visit(holder, vec![])).await.unwrap().body;
+    assert_eq!(after.channels, before.channels);
+    assert!(after.time >= before.time && before.time >= later);
+    let LedgerStatus::Disputed { ends_at, .. } = after.channels[0].status else { panic!() };
+    server.client.advance_clock(&server.operator, ends_at).await.unwrap();
+    let closed = server.client.visit(sign_visit(holder, vec![])).await.unwrap().body;
+    assert_eq!(closed.balance, Amount(30));
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn concurrent_repeated_deposits_are_credited_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = RunningServer::start(build_config(directory.path())).await;
+    let mut calls = JoinSet::new();
+    for id in (0..100).chain(0..100) {
+        let (client, operator) = (server.client.clone(), server.operator.clone());
+        let deposit = build_deposit(id, &create_identity(1), 3);
+        calls.spawn(async move { client.deposit(&operator, deposit).await.unwrap() });
+    }
+    assert_eq!(calls.join_all().await.into_iter().max(), Some(Amount(300)));
+    assert_eq!(server.client.audit(&server.operator).await.unwrap().supply, Amount(300));
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn commands_need_the_ledger_key_and_controls_need_the_flag() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = ServerConfig { has_test_controls: false, ..build_config(directory.path()) };
+    let server = RunningServer::start(config).await;
+    let (client, stranger) = (&server.client, create_identity(1));
+    let deposit = build_deposit(1, &stranger, 5);
+    assert_rejected(client.deposit(&stranger, deposit).await, &RequestError::NotOperator);
+    let disabled = RequestError::TestControlsDisabled;
+    assert_rejected(client.advance_clock(&server.operator, Timestamp(u64::MAX)).await, &disabled);
+    assert_rejected(client.set_reachable(&server.operator, false).await, &disabled);
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn unreachable_ledger_answers_no_visit() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = RunningServer::start(build_config(directory.path())).await;
+    let visit = sign_visit(&create_identity(1), vec![]);
+    server.client.set_reachable(&server.operator, false).await.unwrap();
+    assert_rejected(server.client.visit(visit.clone()).await, &RequestError::Unreachable);
+    server.client.set_reachable(&server.operator, true).await.unwrap();
+    assert!(server.client.visit(visit).await.unwrap().verify());
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_requests_get_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = RunningServer::start(build_config(directory.path())).await;
+    for request in [&[][..], &[WIRE_VERSION], &[WIRE_VERSION + 1, 0], &[WIRE_VERSION, 9, 9]] {
+        assert!(matches!(server.send_bytes(request).await, Err(RequestError::Malformed(_))));
+    }
+    let oversized = vec![0; 2 * MAX_REQUEST_BYTES];
+    assert_eq!(server.send_bytes(&oversized).await, Err(RequestError::TooLarge));
+    assert!(server.client.audit(&server.operator).await.unwrap().is_balanced());
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn database_needs_its_own_key_and_one_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, key_path) = (build_config(directory.path()), directory.path().join("ledger.key"));
+    let server = RunningServer::start(config.clone()).await;
+    server.client.audit(&server.operator).await.unwrap();
+    assert_eq!(std::fs::metadata(&key_path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(key_file::create(directory.path(), &[1; 32]).is_err());
+    assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::Database { .. })));
+    server.stop().await;
+
+    std::fs::remove_file(key_path).unwrap();
+    assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::KeyFile(_))));
+    key_file::create(directory.path(), &[1; 32]).unwrap();
+    assert!(matches!(Server::bind(config).await, Err(ServerError::ForeignDatabase { .. })));
+}
+
+#[tokio::test]
+async fn start_after_a_clock_jump_needs_the_flag() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = key_file::create(directory.path(), &[1; 32]).unwrap();
+    let (key, header_at_epoch) = Ledger::new(identity).take_changes().remove(0);
+    let database = redb::Database::create(directory.path().join("ledger.redb")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let mut table =
+        transaction.open_table(redb::TableDefinition::<&[u8], &[u8]>::new("records")).unwrap();
+    table.insert(&encode(&key)[..], &encode_versioned(1, &header_at_epoch)[..]).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+    drop(database);
+
+    let config = build_config(directory.path());
+    assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::ClockJump { .. })));
+    assert!(Server::bind(ServerConfig { accepts_clock_jump: true, ..config }).await.is_ok());
+}
