@@ -2,11 +2,15 @@
 //! `docs/protocol.md` by their ids.
 
 mod amount;
+mod channel;
 pub mod codec;
+mod engine;
+pub mod envelope;
 mod keys;
 pub mod ledger;
 pub mod limits;
 mod lock;
+pub mod message;
 mod records;
 pub mod state;
 mod store;
@@ -15,8 +19,14 @@ pub mod text;
 mod view;
 
 pub use amount::{Amount, FeePolicy};
+pub use channel::UpdateError;
+pub use engine::{
+    Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, LockOffer, Outgoing,
+    RequestError, Topic, ViewError,
+};
 pub use keys::{Identity, NodeKey, Signature};
 pub use lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
+pub use message::Message;
 pub use records::{
     Activity, FailureReason, HistoryEntry, InvoiceRecord, InvoiceStatus, Order, Path, Payment,
     PaymentStatus,

@@ -77,9 +77,21 @@ impl Lock {
         })
     }
 
-    /// The payer's signed terms and its locator, if `reader` is the payer or the payee and the
-    /// lock agrees with the terms in hash, amount and deadline (P4).
-    pub fn open_terms(&self, reader: &Identity) -> Option<(Terms, Vec<u8>)> {
+    /// The payer's signed terms and its locator, if `payee` is the lock's payee and the lock agrees
+    /// with the terms in hash, amount and deadline (P4).
+    pub fn open_terms(&self, payee: &Identity) -> Option<(Terms, Vec<u8>)> {
+        let (terms, offer) = self.open_offer(payee)?;
+        (terms.payee == payee.key()
+            && terms.payer.verify(&self.condition.terms_hash, &offer.signature))
+        .then_some((terms, offer.payer_locator))
+    }
+
+    /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
+    pub fn open_own_terms(&self, payer: &Identity) -> Option<Terms> {
+        self.open_offer(payer).map(|(terms, _)| terms).filter(|terms| terms.payer == payer.key())
+    }
+
+    fn open_offer(&self, reader: &Identity) -> Option<(Terms, Offer)> {
         let (payer, sealed) = self.payload.split_first_chunk()?;
         let (payer, payee) = (NodeKey(*payer), self.condition.payee);
         let other = if reader.key() == payee { &payer } else { &payee };
@@ -94,9 +106,7 @@ impl Lock {
             amount: self.amount.checked_sub(self.sum_fees())?,
             deadline: self.deadline,
         };
-        let terms_hash = terms.to_digest();
-        (terms_hash == self.condition.terms_hash && payer.verify(&terms_hash, &offer.signature))
-            .then_some((terms, offer.payer_locator))
+        (terms.to_digest() == self.condition.terms_hash).then_some((terms, offer))
     }
 
     /// The fees of the remaining route.

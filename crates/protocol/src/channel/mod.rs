@@ -1,0 +1,319 @@
+//! One end of one channel: its durable copy, its session and the operations that wait for a list.
+
+mod replica;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use meshpay_base::{Address, Instant};
+pub use replica::UpdateError;
+pub(crate) use replica::{LockEvent, LockStep, Merge, Replica, ReplicaRecord};
+use serde::{Deserialize, Serialize};
+pub(crate) use session::{Echo, Session};
+
+use crate::amount::Amount;
+use crate::ledger::{Claim, LedgerStatus, ListedChannel};
+use crate::limits::MAX_LOCK_COUNT;
+use crate::lock::{ChannelId, Lock, ReleaseReason};
+use crate::message::{Handshake, Message};
+use crate::state::{BootNonce, Operation, OperationList, Party, Side, SideState};
+use crate::terms::{Condition, Proof};
+
+/// Whether this end wants the channel closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum CloseIntent {
+    None,
+    Cooperative,
+    Unilateral,
+}
+
+/// How this end resolves an incoming lock.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Resolution {
+    Settle(Proof),
+    Release(ReleaseReason),
+}
+
+/// A lock that waits for the pending list to be countersigned. It is not signed, so it can still
+/// be withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct QueuedLock {
+    pub lock: Arc<Lock>,
+    pub expires_at: Instant,
+}
+
+/// What this end owes its peer at the next flush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Transmission {
+    None,
+    Update,
+    Snapshot,
+}
+
+/// A lock as far as this end knows.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KnownLock<'a> {
+    pub index: u64,
+    pub lock: &'a Arc<Lock>,
+    /// Present once the lock is paid.
+    pub proof: Option<&'a Proof>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Channel {
+    pub id: ChannelId,
+    pub peer_address: Address,
+    pub listing: Arc<ListedChannel>,
+    pub replica: Replica,
+    pub close_intent: CloseIntent,
+    pub session: Session,
+    pub is_resumed: bool,
+    /// Whether the durable record is out of date.
+    pub is_dirty: bool,
+    pub transmission: Transmission,
+    /// Since when the pending list has waited for its countersignature.
+    pub pending_since: Option<Instant>,
+    pub queued_locks: Vec<QueuedLock>,
+    /// By index of the incoming lock. An entry applies only to a lock with the same condition.
+    pub resolutions: BTreeMap<u64, (Condition, Resolution)>,
+    pub needs_fence: bool,
+}
+
+impl Channel {
+    pub fn new(
+        listing: Arc<ListedChannel>,
+        replica: Replica,
+        close_intent: CloseIntent,
+        session: Session,
+    ) -> Self {
+        Self {
+            id: replica.opening.to_channel_id(),
+            peer_address: replica.opening.parties[replica.side.opposite()].key.to_address(),
+            listing,
+            replica,
+            close_intent,
+            session,
+            is_resumed: false,
+            is_dirty: false,
+            transmission: Transmission::None,
+            pending_since: None,
+            queued_locks: Vec::new(),
+            resolutions: BTreeMap::new(),
+            needs_fence: false,
+        }
+    }
+
+    pub fn peer(&self) -> &Party {
+        &self.replica.opening.parties[self.peer_side()]
+    }
+
+    pub fn peer_side(&self) -> Side {
+        self.replica.side.opposite()
+    }
+
+    pub fn own_state(&self) -> &SideState {
+        &self.replica.state.sides[self.replica.side]
+    }
+
+    pub fn peer_state(&self) -> &SideState {
+        &self.replica.state.sides[self.peer_side()]
+    }
+
+    /// Whether only the ledger can change the channel now (L4).
+    pub fn is_frozen(&self) -> bool {
+        self.listing.status != LedgerStatus::Open || self.close_intent == CloseIntent::Unilateral
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.listing.status, LedgerStatus::Closed(_))
+    }
+
+    /// Whether either end has asked for a close.
+    pub fn is_closing(&self) -> bool {
+        self.close_intent != CloseIntent::None
+            || self.replica.state.sides.iter().any(|side| side.is_closing)
+    }
+
+    /// Whether a new lock may wait for a list, now or after the resume.
+    pub fn accepts_locks(&self) -> bool {
+        !self.is_frozen() && !self.is_closing()
+    }
+
+    /// Whether the peer owes this end a message.
+    pub fn expects_reply(&self) -> bool {
+        !self.is_frozen() && (!self.is_resumed || self.replica.is_pending())
+    }
+
+    /// The locks of `offerer` that are open or paid: by the ledger's outcome if there is one (L6),
+    /// else by the committed state.
+    pub fn iter_locks(&self, offerer: Side) -> impl Iterator<Item = KnownLock<'_>> {
+        let (outcome, state) = match &self.listing.status {
+            LedgerStatus::Closed(outcome) => (&outcome.locks[..], None),
+            _ => (&[][..], Some(&self.replica.state.sides[offerer].locks)),
+        };
+        let on_ledger = outcome.iter().filter(move |entry| entry.offerer == offerer);
+        let on_ledger = on_ledger.filter_map(|entry| {
+            let proof = match &entry.claim {
+                Claim::Pending => None,
+                Claim::Paid(proof) => Some(proof),
+                Claim::Refunded => return None,
+            };
+            Some(KnownLock { index: entry.index, lock: &entry.lock, proof })
+        });
+        on_ledger.chain(state.into_iter().flatten().map(|(index, entry)| KnownLock {
+            index: *index,
+            lock: &entry.lock,
+            proof: entry.proof.as_ref(),
+        }))
+    }
+
+    /// The outgoing locks that are not in the committed state yet: signed or queued.
+    pub fn iter_uncommitted_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+        let signed = self.replica.iter_pending_adds().filter(|_| !self.is_closed());
+        signed.map(|(_, lock)| lock).chain(self.queued_locks.iter().map(|queued| &queued.lock))
+    }
+
+    /// Every outgoing lock that is or may become open.
+    pub fn iter_unresolved_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+        let open = self.iter_locks(self.replica.side).filter(|known| known.proof.is_none());
+        open.map(|known| known.lock).chain(self.iter_uncommitted_locks())
+    }
+
+    /// The first outgoing lock that satisfies `predicate`, as its proof if it is paid.
+    pub fn find_outgoing(&self, predicate: impl Fn(&Lock) -> bool) -> Option<Option<&Proof>> {
+        let known = self.iter_locks(self.replica.side).find(|known| predicate(known.lock));
+        let uncommitted =
+            || self.iter_uncommitted_locks().any(|lock| predicate(lock)).then_some(None);
+        known.map(|known| known.proof).or_else(uncommitted)
+    }
+
+    /// What a new lock can take.
+    pub fn get_spendable(&self) -> Amount {
+        let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).sum();
+        self.own_state().balance.saturating_sub(reserved)
+    }
+
+    /// How this end resolves the open incoming lock `index`, if it has decided.
+    pub fn get_resolution(&self, index: u64) -> Option<Resolution> {
+        let signed =
+            self.replica.get_pending_operations().iter().find_map(|operation| match operation {
+                Operation::Settle { index: other, proof } if *other == index => {
+                    Some(Resolution::Settle(proof.clone()))
+                }
+                Operation::Release { index: other, reason } if *other == index => {
+                    Some(Resolution::Release(*reason))
+                }
+                _ => None,
+            });
+        signed.or_else(|| self.resolutions.get(&index).map(|(_, resolution)| resolution.clone()))
+    }
+
+    /// Whether the peer, or the ledger in its stead, has signed that the incoming lock `index` is
+    /// resolved. Holding the peer's concurrent list is not enough.
+    pub fn is_resolution_countersigned(&self, index: u64) -> bool {
+        if self.is_closed() {
+            let mut locks = self.iter_locks(self.peer_side());
+            return !locks.any(|known| known.index == index && known.proof.is_none());
+        }
+        let signed = &self.replica.record.evidence.state.sides[self.peer_side()];
+        index < signed.next_lock_index && signed.get_open_lock(index).is_none()
+    }
+
+    /// Whether the ledger refunded the incoming lock `index`.
+    pub fn has_refunded(&self, index: u64) -> bool {
+        let LedgerStatus::Closed(outcome) = &self.listing.status else { return false };
+        let mut incoming = outcome.locks.iter().filter(|entry| entry.offerer == self.peer_side());
+        incoming.any(|entry| entry.index == index && entry.claim == Claim::Refunded)
+    }
+
+    /// Whether the peer countersigned a list from the boot `nonce` (S5).
+    pub fn is_fenced(&self, nonce: BootNonce) -> bool {
+        self.replica.record.evidence.state.sides[self.replica.side].fence == Some(nonce)
+    }
+
+    /// Whether this end may sign a new list (C1, S2).
+    pub fn can_propose(&self) -> bool {
+        self.is_resumed && !self.is_frozen() && self.replica.record.pending_list.is_none()
+    }
+
+    /// Moves the waiting operations into a list that is valid on the committed state. The settled
+    /// locks in `droppable` are dropped only along with other operations, which saves an exchange.
+    pub fn take_list(&mut self, droppable: &BTreeSet<u64>, nonce: BootNonce) -> OperationList {
+        let mut list = Vec::new();
+        for (index, (condition, resolution)) in std::mem::take(&mut self.resolutions) {
+            if self
+                .peer_state()
+                .get_open_lock(index)
+                .is_some_and(|lock| lock.condition == condition)
+            {
+                list.push(match resolution {
+                    Resolution::Settle(proof) => Operation::Settle { index, proof },
+                    Resolution::Release(reason) => Operation::Release { index, reason },
+                });
+            }
+        }
+        let free_slot_count = MAX_LOCK_COUNT - (self.own_state().locks.len() - droppable.len());
+        let add_count = free_slot_count.min(self.queued_locks.len());
+        list.extend(self.queued_locks.drain(..add_count).map(|queued| Operation::Add(queued.lock)));
+        if self.needs_fence && self.own_state().fence != Some(nonce) {
+            list.push(Operation::Fence(nonce));
+        }
+        if self.is_closing() && !self.own_state().is_closing {
+            list.push(Operation::Close);
+        }
+        if !list.is_empty() {
+            list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
+        }
+        list
+    }
+
+    /// Removes the queued locks that have expired or that the channel can no longer add.
+    pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, crate::ReleaseCause)> {
+        use crate::ReleaseCause::{NoLiquidity, UnknownPeer, Unreachable};
+        let accepts_locks = self.accepts_locks();
+        let signed = self.replica.iter_pending_adds().map(|(_, lock)| lock.amount).sum();
+        let mut spendable = self.own_state().balance.saturating_sub(signed);
+        let mut removed = Vec::new();
+        self.queued_locks.retain(|queued| {
+            let cause = match spendable.checked_sub(queued.lock.amount) {
+                _ if !accepts_locks => UnknownPeer,
+                _ if queued.expires_at <= now => Unreachable,
+                None => NoLiquidity,
+                Some(rest) => {
+                    spendable = rest;
+                    return true;
+                }
+            };
+            removed.push((queued.lock.clone(), cause));
+            false
+        });
+        removed
+    }
+
+    /// Makes the next flush send at least `transmission`.
+    pub fn request_transmission(&mut self, transmission: Transmission) {
+        self.transmission = self.transmission.max(transmission);
+    }
+
+    /// The message that this end owes its peer. The replica must be signed.
+    pub fn take_message(&mut self) -> Option<Message> {
+        let transmission = std::mem::replace(&mut self.transmission, Transmission::None);
+        if transmission == Transmission::None || self.is_frozen() {
+            return None;
+        }
+        let tokens = self.session.get_tokens();
+        Some(match tokens {
+            Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
+                Message::Update { echo, update: self.replica.to_update() }
+            }
+            _ => Message::Handshake(Handshake {
+                channel: self.id,
+                token: tokens.map(|(token, _)| token),
+                echo: tokens.map(|(_, echo)| echo),
+                snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot())),
+                needs_snapshot: !self.is_resumed,
+            }),
+        })
+    }
+}

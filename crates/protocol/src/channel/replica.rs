@@ -1,0 +1,283 @@
+//! One end's copy of a channel, and how the peer's signatures advance it (C1, C3).
+//!
+//! ```text
+//! A: state n, pending [add]  --- (n, pending [add]) ------------------>  B commits n+1 with an
+//! A: commits n+1             <-- (n+1, last [], pending [settle]) -----  empty list of its own
+//! A: commits n+2             --- (n+2, last []) ---------------------->  B commits n+2
+//! ```
+//!
+//! Each message has one signature, over the sender's committed state and pending list.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Digest;
+use crate::keys::{Identity, Signature};
+use crate::lock::{Lock, ReleaseReason};
+use crate::message::{Snapshot, Update};
+use crate::state::{
+    ChannelState, ListError, Opening, Operation, OperationList, Side, SignedState,
+    hash_signed_state,
+};
+use crate::terms::Proof;
+
+/// What an end stores. The committed state follows from it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ReplicaRecord {
+    /// The newest state that the peer signed.
+    pub evidence: SignedState,
+    /// This end's list that was merged with `evidence.list`; present exactly when that is.
+    pub last_list: Option<OperationList>,
+    pub pending_list: Option<OperationList>,
+    /// This end's signature of the committed state and `pending_list`.
+    pub signature: Option<Signature>,
+}
+
+/// Why a peer's message cannot be merged. An honest peer never causes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpdateError {
+    /// The version does not follow from this end's state.
+    #[error("version {received} does not follow version {held}")]
+    UnexpectedVersion { received: u64, held: u64 },
+    /// A signature does not cover the state that the message implies.
+    #[error("a signature does not match the state")]
+    InvalidSignature,
+    /// A list breaks the rules.
+    #[error(transparent)]
+    InvalidList(#[from] ListError),
+}
+
+/// A change of a lock in the committed state.
+#[derive(Clone, Debug)]
+pub(crate) struct LockEvent {
+    pub is_outgoing: bool,
+    pub index: u64,
+    pub lock: Arc<Lock>,
+    pub step: LockStep,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum LockStep {
+    Added,
+    Settled(Proof),
+    Released(ReleaseReason),
+}
+
+/// The result of merging a peer's message.
+#[derive(Debug, Default)]
+pub(crate) struct Merge {
+    /// Whether the record must be stored again.
+    pub is_changed: bool,
+    /// Whether this end replaced its copy with the peer's, skipping the events in between (C3).
+    pub is_adopted: bool,
+    pub events: Vec<LockEvent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Replica {
+    pub opening: Arc<Opening>,
+    pub side: Side,
+    pub record: ReplicaRecord,
+    pub state: ChannelState,
+    pub state_hash: Digest,
+    opening_hash: Digest,
+}
+
+impl ReplicaRecord {
+    pub fn new(opening: &Opening) -> Self {
+        let evidence = SignedState::new(opening);
+        Self { evidence, last_list: None, pending_list: None, signature: None }
+    }
+}
+
+impl Replica {
+    pub fn new(
+        opening: Arc<Opening>,
+        side: Side,
+        record: ReplicaRecord,
+    ) -> Result<Self, ListError> {
+        let state = match (&record.evidence.list, &record.last_list) {
+            (Some(peer_list), Some(list)) => {
+                record.evidence.state.advance(side, list, peer_list)?
+            }
+            _ => record.evidence.state.clone(),
+        };
+        let (opening_hash, state_hash) = (opening.to_digest(), state.to_digest());
+        Ok(Self { opening, side, record, state, state_hash, opening_hash })
+    }
+
+    /// Whether the peer has not yet signed the result of one of this end's operations.
+    pub fn is_pending(&self) -> bool {
+        self.record.pending_list.is_some()
+            || self.record.last_list.as_ref().is_some_and(|list| !list.is_empty())
+    }
+
+    /// Makes `list`, which must be valid, this end's one list for the next version.
+    pub fn propose(&mut self, list: OperationList) {
+        assert!(self.record.pending_list.is_none(), "an end signs one list per version");
+        debug_assert_eq!(self.state.validate(self.side, &list), Ok(()));
+        self.record.pending_list = Some(list);
+        self.record.signature = None;
+    }
+
+    /// Signs the committed state and the pending list, if they changed since the last signature.
+    pub fn sign(&mut self, identity: &Identity) {
+        let list = self.record.pending_list.as_ref();
+        if self.record.signature.is_none() && (self.state.version > 0 || list.is_some()) {
+            let digest = hash_signed_state(&self.opening_hash, self.side, &self.state_hash, list);
+            self.record.signature = Some(identity.sign(&digest));
+        }
+    }
+
+    pub fn to_update(&self) -> Update {
+        Update {
+            version: self.state.version,
+            last_list: self.record.last_list.clone(),
+            pending_list: self.record.pending_list.clone(),
+            signature: self.record.signature,
+        }
+    }
+
+    pub fn to_snapshot(&self) -> Snapshot {
+        Snapshot { evidence: self.record.evidence.clone(), update: self.to_update() }
+    }
+
+    /// Merges `update` completely or not at all. An older update changes nothing.
+    pub fn merge_update(&mut self, update: &Update) -> Result<Merge, UpdateError> {
+        let (held, peer) = (self.state.version, self.side.opposite());
+        let is_duplicate = update.version == self.record.evidence.state.version
+            && update.signature == self.record.evidence.signature
+            && update.pending_list == self.record.evidence.list;
+        let mut merge = Merge::default();
+        if update.version < held || is_duplicate {
+            return Ok(merge);
+        }
+        let (base, base_hash, own_list) = match (&self.record.pending_list, &update.last_list) {
+            _ if update.version == held => {
+                (self.state.clone(), self.state_hash, self.record.pending_list.clone())
+            }
+            (Some(list), Some(peer_list)) if update.version - 1 == held => {
+                self.state.validate(peer, peer_list)?;
+                let next = self.advance(&self.state, list, peer_list, &mut merge.events)?;
+                let next_hash = next.to_digest();
+                (next, next_hash, None)
+            }
+            _ => return Err(UpdateError::UnexpectedVersion { received: update.version, held }),
+        };
+        let peer_list = update.pending_list.as_ref();
+        let digest = hash_signed_state(&self.opening_hash, peer, &base_hash, peer_list);
+        let peer_key = self.opening.parties[peer].key;
+        if !update.signature.is_some_and(|signature| peer_key.verify(&digest, &signature)) {
+            return Err(UpdateError::InvalidSignature);
+        }
+        if let Some(peer_list) = peer_list {
+            base.validate(peer, peer_list)?;
+            let list = own_list.unwrap_or_default();
+            self.state = self.advance(&base, &list, peer_list, &mut merge.events)?;
+            self.state_hash = self.state.to_digest();
+            (self.record.last_list, self.record.pending_list) = (Some(list), None);
+        } else {
+            (self.state, self.state_hash) = (base.clone(), base_hash);
+            (self.record.last_list, self.record.pending_list) = (None, own_list);
+        }
+        if self.state.version != held {
+            self.record.signature = None;
+        }
+        self.record.evidence =
+            SignedState { state: base, list: peer_list.cloned(), signature: update.signature };
+        merge.is_changed = true;
+        Ok(merge)
+    }
+
+    /// Merges the peer's whole copy, and adopts it where this end's copy is old or forked (C3).
+    pub fn merge_snapshot(&mut self, snapshot: &Snapshot) -> Result<Merge, UpdateError> {
+        let Snapshot { evidence, update } = snapshot;
+        if let Ok(merge) = self.merge_update(update) {
+            return Ok(merge);
+        }
+        if !evidence.verify(&self.opening, self.side) {
+            return Err(UpdateError::InvalidSignature);
+        }
+        // This end's earlier self held `evidence`. Continuing from there checks the peer's lists
+        // and signature like any other update.
+        let mut adopted = self.clone();
+        adopted.state = evidence.state.clone();
+        adopted.state_hash = evidence.state.to_digest();
+        adopted.record = ReplicaRecord::new(&self.opening);
+        adopted.record.pending_list.clone_from(&evidence.list);
+        if update.version != evidence.state.version + u64::from(evidence.list.is_some()) {
+            let (received, held) = (update.version, evidence.state.version);
+            return Err(UpdateError::UnexpectedVersion { received, held });
+        }
+        adopted.merge_update(update)?;
+        if update.version > self.state.version || self.has_signed_two_lists(evidence) {
+            *self = adopted;
+            return Ok(Merge { is_changed: true, is_adopted: true, events: Vec::new() });
+        }
+        // The peer signed two lists, so it adopts this end's copy.
+        Ok(Merge::default())
+    }
+
+    /// Whether `signed`, which bears this end's signature and leads to a different state of the
+    /// committed version, shows that this end is the one that forked.
+    fn has_signed_two_lists(&self, signed: &SignedState) -> bool {
+        let own = &self.record;
+        own.last_list.is_some()
+            && (signed.list != own.last_list || signed.state != own.evidence.state)
+    }
+
+    /// Advances `base` and appends what happened to each lock to `events`.
+    fn advance(
+        &self,
+        base: &ChannelState,
+        own_list: &[Operation],
+        peer_list: &[Operation],
+        events: &mut Vec<LockEvent>,
+    ) -> Result<ChannelState, ListError> {
+        let next = base.advance(self.side, own_list, peer_list)?;
+        for (signer, list) in [(self.side, own_list), (self.side.opposite(), peer_list)] {
+            let is_outgoing = signer == self.side;
+            events.extend(iter_adds(base, signer, list).map(|(index, lock)| LockEvent {
+                is_outgoing,
+                index,
+                lock: lock.clone(),
+                step: LockStep::Added,
+            }));
+            for operation in list {
+                let (index, step) = match operation {
+                    Operation::Settle { index, proof } => {
+                        (*index, LockStep::Settled(proof.clone()))
+                    }
+                    Operation::Release { index, reason } => (*index, LockStep::Released(*reason)),
+                    _ => continue,
+                };
+                let lock = base.sides[signer.opposite()].locks[&index].lock.clone();
+                events.push(LockEvent { is_outgoing: !is_outgoing, index, lock, step });
+            }
+        }
+        Ok(next)
+    }
+
+    /// The operations of the pending list.
+    pub fn get_pending_operations(&self) -> &[Operation] {
+        self.record.pending_list.as_deref().unwrap_or_default()
+    }
+
+    /// The locks that the pending list adds, with the indices that they will have.
+    pub fn iter_pending_adds(&self) -> impl Iterator<Item = (u64, &Arc<Lock>)> {
+        iter_adds(&self.state, self.side, self.get_pending_operations())
+    }
+}
+
+fn iter_adds<'a>(
+    base: &ChannelState,
+    signer: Side,
+    list: &'a [Operation],
+) -> impl Iterator<Item = (u64, &'a Arc<Lock>)> + use<'a> {
+    let locks = list.iter().filter_map(|operation| match operation {
+        Operation::Add(lock) => Some(lock),
+        _ => None,
+    });
+    (base.sides[signer].next_lock_index..).zip(locks)
+}

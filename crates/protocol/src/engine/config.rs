@@ -1,0 +1,68 @@
+//! The settings of an [`Engine`](crate::Engine).
+
+use meshpay_base::NodeKind;
+use serde::{Deserialize, Serialize};
+
+use crate::amount::FeePolicy;
+
+/// The settings of an engine.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct EngineConfig {
+    pub kind: NodeKind,
+    pub fees: FeePolicy,
+    /// Whether the engine emits [`Effect::History`](crate::Effect::History).
+    pub record_history: bool,
+    pub experiments: Experiments,
+}
+
+/// Departures from the protocol, for measurements and tests. All are off by default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Experiments {
+    /// Turns P10 off: the payee shows "paid" and sends the receipt without waiting for the last
+    /// hop. That saves one exchange on the last channel, but lets a dishonest payer reverse "paid"
+    /// when the payee loses its disk. Turn it on only to measure the cost of P10
+    /// (`journal/countersignature-before-receipt.md`).
+    pub confirm_before_countersignature: bool,
+    /// A deliberate bug. The field does not exist in a release build.
+    #[cfg(debug_assertions)]
+    pub defect: Option<Defect>,
+}
+
+/// Deliberate bugs, which show that the checks can fail. A release build cannot enable them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    /// Effects are released before their commit is durable.
+    NoFsync,
+    /// A relay releases its incoming lock at the deadline, whatever became of the outgoing one.
+    RefundOnClock,
+    /// A booted node signs on top of whatever its disk holds.
+    NoResume,
+    /// A relay releases a recovered lock without a fence.
+    NoFence,
+    /// An offerer drops a settled lock before the upstream channel has countersigned.
+    EarlyDrop,
+    /// A booted payer reports an undecided payment as failed without asking the payee.
+    FailAfterBoot,
+    /// A payer never gives up.
+    IgnoreDeadline,
+    /// A payer commits on the accept of a recovered invoice lock.
+    CommitOnRecoveredAccept,
+    /// A payer reports `saved` when it commits, with a receipt that it signed itself.
+    SaveWithoutReceipt,
+    /// An end never answers the peer's pending list.
+    NoCountersignature,
+}
+
+impl EngineConfig {
+    #[cfg(debug_assertions)]
+    pub(crate) fn has_defect(&self, defect: Defect) -> bool {
+        self.experiments.defect == Some(defect)
+    }
+
+    #[cfg(not(debug_assertions))]
+    pub(crate) fn has_defect(&self, _: Defect) -> bool {
+        false
+    }
+}

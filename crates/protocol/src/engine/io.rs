@@ -1,0 +1,117 @@
+//! What the engine needs from its caller, and what it asks of it.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Now};
+use meshpay_history::NodeEvent;
+
+use crate::amount::Amount;
+use crate::keys::NodeKey;
+use crate::lock::{ChannelId, LockReference, ReleaseCause};
+use crate::message::Message;
+use crate::records::Payment;
+use crate::store::{Store, StoreError};
+use crate::terms::{PaymentId, Receipt};
+use crate::view::Refusal;
+
+/// The surroundings of one call.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Now,
+    pub store: &'a dyn Store,
+    pub admission: &'a dyn Admission,
+}
+
+/// Decides whether to offer a lock. No answer can cost money: it only trades refused payments
+/// against stuck locks.
+pub trait Admission {
+    /// How long the lock may wait unsigned for its turn on the channel, or why it is refused.
+    fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause>;
+}
+
+/// A lock that this node could offer, and the condition of its channel.
+#[derive(Clone, Copy, Debug)]
+pub struct LockOffer {
+    pub peer: Address,
+    pub amount: Amount,
+    /// Whether this node is the payer.
+    pub is_own: bool,
+    /// The channels after this one.
+    pub remaining_hop_count: usize,
+    /// Until the lock's deadline, by this node's clock.
+    pub time_left: Duration,
+    pub is_resumed: bool,
+    /// For how long the pending list has waited for its countersignature; zero without one.
+    pub pending_duration: Duration,
+    /// The unresolved locks that this node offered on the channel.
+    pub open_lock_count: usize,
+    /// Those of them that are past their deadline.
+    pub overdue_lock_count: usize,
+}
+
+/// Names a message that is retransmitted until it is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    /// This end's update or resume.
+    Channel(ChannelId),
+    /// The payer's secret or request to close.
+    Payment(PaymentId),
+    /// The payee's accept of a lock.
+    Accept(LockReference),
+    /// The question whether this node has a channel with another (S9).
+    ChannelQuery(Address),
+}
+
+/// A message to send.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outgoing {
+    pub receiver: Address,
+    /// Absent only in a [`Message::ChannelQuery`] to a node that a route names.
+    pub receiver_key: Option<NodeKey>,
+    /// Where the receiver was; may be empty.
+    pub locator: Vec<u8>,
+    pub message: Message,
+    /// When present, call [`Engine::retransmit`](crate::Engine::retransmit) after a timeout.
+    pub topic: Option<Topic>,
+}
+
+impl Outgoing {
+    pub(crate) fn new(receiver: Address, receiver_key: Option<NodeKey>, message: Message) -> Self {
+        Self { receiver, receiver_key, locator: Vec::new(), message, topic: None }
+    }
+}
+
+/// Something to do or to know. Every write made before it is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    /// Send a message.
+    Send(Box<Outgoing>),
+    /// A payment of this node has a new status.
+    Payment(Box<Payment>),
+    /// An attempt was released. The node before `route[hop_index]` refused it: the payer for index
+    /// 0, and the payee for `route.len()`.
+    AttemptFailed { id: PaymentId, route: Vec<Address>, hop_index: usize, cause: ReleaseCause },
+    /// A payment to this node is paid.
+    Received(Box<Receipt>),
+    /// The balances or the phase of the channel with this peer changed.
+    ChannelChanged(Address),
+    /// A channel was resumed with a boot of the peer that this boot had not talked to.
+    PeerResumed(Address),
+    /// [`Engine::prepare_visit`](crate::Engine::prepare_visit) has an action that should not wait.
+    LedgerVisitNeeded,
+    /// The marker of [`Engine::add_barrier`](crate::Engine::add_barrier).
+    Barrier(u64),
+    /// An entry for the run's history.
+    History(Box<NodeEvent>),
+}
+
+/// Why a client's request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// The request had no effect.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The engine must be dropped.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

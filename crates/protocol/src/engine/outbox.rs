@@ -1,0 +1,129 @@
+//! Holds every effect back until the writes made before it are durable.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Effect;
+use crate::codec::{decode_versioned, encode, encode_versioned};
+use crate::keys::NodeKey;
+use crate::ledger::ChannelList;
+use crate::lock::ChannelId;
+use crate::store::{Store, StoreError, WriteBatch};
+use crate::terms::{InvoiceId, PaymentId};
+
+const RECORD_VERSION: u8 = 1;
+
+/// The key of a stored record. Its encoding starts with the index of the variant, so new variants
+/// go last.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) enum Key {
+    /// The key of the node that wrote the store.
+    Owner,
+    Channel(ChannelId),
+    ActivePayment(PaymentId),
+    FinalPayment(PaymentId),
+    Invoice(InvoiceId),
+    Sale(NodeKey, PaymentId),
+    /// The sequence number in big-endian order, so that keys sort by it.
+    History([u8; 8]),
+}
+
+impl Key {
+    pub fn for_history(sequence: u64) -> Self {
+        Self::History(sequence.to_be_bytes())
+    }
+}
+
+/// Writes and the effects that wait for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Transaction {
+    batch: WriteBatch,
+    effects: Vec<Effect>,
+}
+
+/// The only way out of the engine. An effect moves from `open` to `committing` to `durable`, and
+/// only `durable` can be read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Outbox {
+    open: Transaction,
+    committing: Option<Transaction>,
+    durable: VecDeque<Effect>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, effect: Effect) {
+        self.open.effects.push(effect);
+    }
+
+    pub fn put<T: Serialize>(&mut self, key: Key, value: &T) {
+        self.open.batch.records.insert(encode(&key), Some(encode_versioned(RECORD_VERSION, value)));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.open.batch.records.insert(encode(&key), None);
+    }
+
+    pub fn put_channel_list(&mut self, list: ChannelList) {
+        self.open.batch.channel_list = Some(list);
+    }
+
+    /// Reads `key`, with the writes that are not durable yet.
+    pub fn get<T: DeserializeOwned>(
+        &self,
+        store: &dyn Store,
+        key: Key,
+    ) -> Result<Option<T>, StoreError> {
+        let key = encode(&key);
+        let mut transactions = std::iter::once(&self.open).chain(&self.committing);
+        let value = match transactions.find_map(|transaction| transaction.batch.records.get(&key)) {
+            Some(value) => value.clone(),
+            None => store.get(&key)?,
+        };
+        value.map(|value| decode_record(key, &value)).transpose()
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.committing.is_some()
+    }
+
+    /// Closes the open transaction. Without writes its effects are released at once.
+    pub fn begin_commit(&mut self) -> Option<WriteBatch> {
+        assert!(!self.is_committing(), "one commit runs at a time");
+        let transaction = std::mem::take(&mut self.open);
+        if transaction.batch.is_empty() {
+            self.durable.extend(transaction.effects);
+            return None;
+        }
+        Some(self.committing.insert(transaction).batch.clone())
+    }
+
+    pub fn finish_commit(&mut self) {
+        self.durable.extend(self.committing.take().expect("a commit is in progress").effects);
+    }
+
+    /// The bug of [`Defect::NoFsync`](super::Defect::NoFsync).
+    pub fn release_before_commit(&mut self) {
+        self.durable.extend(self.committing.iter_mut().flat_map(|open| open.effects.drain(..)));
+    }
+
+    pub fn pop(&mut self) -> Option<Effect> {
+        self.durable.pop_front()
+    }
+}
+
+/// The last `limit` durable records from `start` up to, and without, `end`, in descending order.
+pub(crate) fn scan_records<T: DeserializeOwned>(
+    store: &dyn Store,
+    start: Key,
+    end: Key,
+    limit: usize,
+) -> Result<Vec<T>, StoreError> {
+    let entries = store.scan_backward(&encode(&start), &encode(&end), limit)?;
+    entries.into_iter().map(|(key, value)| decode_record(key, &value)).collect()
+}
+
+fn decode_record<T: DeserializeOwned>(key: Vec<u8>, value: &[u8]) -> Result<T, StoreError> {
+    decode_versioned(RECORD_VERSION, value).map_err(|cause| StoreError::Corrupt { key, cause })
+}

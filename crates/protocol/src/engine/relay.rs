@@ -1,0 +1,264 @@
+//! Offering locks, and tying each forwarded lock to its incoming one (P3, P7, P8, S4, S5).
+
+use std::sync::Arc;
+
+use meshpay_base::Address;
+
+use super::{Context, Defect, Engine, LockOffer};
+use crate::channel::{Channel, QueuedLock, Resolution};
+use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_LOCK_COUNT};
+use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
+use crate::store::StoreError;
+use crate::terms::Proof;
+
+/// The slots of one outgoing channel that locks from one incoming channel may hold.
+const MAX_LOCK_COUNT_PER_SENDER: usize = MAX_LOCK_COUNT * 3 / 4;
+
+/// Whether a lock that this node does not see on its channels with a peer can still exist.
+enum Absence {
+    /// It cannot.
+    Proven,
+    /// A list that was signed before the boot may still be on some disk (S5).
+    NeedsFence(ChannelId),
+    /// The channel list may lack a channel with the peer (S9).
+    NeedsChannel,
+    /// A resume or the ledger's outcome will tell.
+    Undecided,
+}
+
+impl Engine {
+    /// Forwards, or else releases, a lock that arrived for the first time (P3).
+    pub(super) fn forward_lock(
+        &mut self,
+        context: Context<'_>,
+        reference: LockReference,
+        incoming: &Lock,
+        hop: Hop,
+    ) {
+        let amount = incoming.amount.saturating_sub(hop.fee);
+        let result = self.check_deadline(context, incoming).and_then(|()| {
+            if amount.0 == 0 || hop.fee < self.config.fees.compute_fee(amount) {
+                return Err(ReleaseCause::Fee(self.config.fees));
+            }
+            let route = incoming.route[1..].to_vec();
+            let outgoing = Lock { amount, route, reference: Some(reference), ..incoming.clone() };
+            self.offer_lock(context, hop.node, Arc::new(outgoing))
+        });
+        if let Err(cause) = result {
+            self.release_lock(reference, incoming, cause);
+        }
+    }
+
+    /// Bounds the deadline of a new lock on both sides (P3, L5).
+    pub(super) fn check_deadline(
+        &self,
+        context: Context<'_>,
+        lock: &Lock,
+    ) -> Result<(), ReleaseCause> {
+        if lock.deadline <= context.now.wall.max(self.ledger.time) {
+            Err(ReleaseCause::Expired)
+        } else if lock.deadline > context.now.wall + MAX_DEADLINE_DISTANCE {
+            Err(ReleaseCause::DeadlineTooFar)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Queues `lock` for the next list on the channel with `peer`.
+    pub(super) fn offer_lock(
+        &mut self,
+        context: Context<'_>,
+        peer: Address,
+        lock: Arc<Lock>,
+    ) -> Result<(), ReleaseCause> {
+        let channel = self.get_newest_channel(peer).filter(|channel| channel.accepts_locks());
+        let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
+        check_capacity(channel, &lock)?;
+        let now = context.now;
+        let time_left = lock.deadline - now.wall;
+        let unresolved = || channel.iter_unresolved_locks();
+        let wait = context.admission.admit(&LockOffer {
+            peer,
+            amount: lock.amount,
+            is_own: lock.reference.is_none(),
+            remaining_hop_count: lock.route.len(),
+            time_left,
+            is_resumed: channel.is_resumed,
+            pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
+            open_lock_count: unresolved().count(),
+            overdue_lock_count: unresolved().filter(|open| open.deadline <= now.wall).count(),
+        })?;
+        let expires_at = now.monotonic + wait.min(time_left);
+        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at });
+        Ok(())
+    }
+
+    /// Gives up an outgoing lock that was never signed.
+    pub(super) fn withdraw_lock(&mut self, context: Context<'_>, lock: &Lock, cause: ReleaseCause) {
+        self.handle_outgoing_released(context, lock, make_reason(cause, lock.route.len() + 1));
+    }
+
+    pub(super) fn handle_outgoing_settled(
+        &mut self,
+        context: Context<'_>,
+        lock: &Lock,
+        proof: Proof,
+    ) -> Result<(), StoreError> {
+        match lock.reference {
+            Some(reference) => self.resolve_lock(reference, lock, Resolution::Settle(proof)),
+            None => self.save_settled_payment(context, lock, &proof)?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_outgoing_released(
+        &mut self,
+        context: Context<'_>,
+        lock: &Lock,
+        reason: ReleaseReason,
+    ) {
+        match lock.reference {
+            Some(reference) => self.resolve_lock(reference, lock, Resolution::Release(reason)),
+            None => self.handle_attempt_released(context, lock, reason),
+        }
+    }
+
+    /// Releases the incoming `lock` at `reference` for a cause that this node found.
+    pub(super) fn release_lock(
+        &mut self,
+        reference: LockReference,
+        lock: &Lock,
+        cause: ReleaseCause,
+    ) {
+        self.resolve_lock(
+            reference,
+            lock,
+            Resolution::Release(make_reason(cause, lock.route.len())),
+        );
+    }
+
+    /// Queues the resolution of the incoming lock at `reference`, which has the condition of
+    /// `lock`. The channel may be unknown or old: its resume derives the resolution again.
+    pub(super) fn resolve_lock(
+        &mut self,
+        reference: LockReference,
+        lock: &Lock,
+        resolution: Resolution,
+    ) {
+        if !self.channels.contains_key(&reference.channel) {
+            return;
+        }
+        let channel = self.touch(reference.channel);
+        channel.resolutions.entry(reference.index).or_insert((lock.condition, resolution));
+        if channel.is_frozen() {
+            self.outbox.push(super::Effect::LedgerVisitNeeded);
+        }
+    }
+
+    /// Every open incoming lock that names a next hop and has no resolution yet.
+    fn list_relayed_locks(&self) -> Vec<(LockReference, Arc<Lock>)> {
+        let locks = self.channels.values().flat_map(|channel| {
+            let open = channel.iter_locks(channel.peer_side()).filter(|known| {
+                known.proof.is_none()
+                    && !known.lock.route.is_empty()
+                    && !channel.resolutions.contains_key(&known.index)
+            });
+            open.map(|known| {
+                (LockReference { channel: channel.id, index: known.index }, known.lock.clone())
+            })
+        });
+        locks.collect()
+    }
+
+    /// Resolves the relayed locks whose outcome shows in the next channel's state, where no event
+    /// told of it: after a boot, or after a close. It never forwards one (S4).
+    pub(super) fn review_relayed_locks(&mut self) {
+        let mut unknown_peers = std::collections::BTreeSet::new();
+        for (reference, lock) in self.list_relayed_locks() {
+            let peer = lock.route[0].node;
+            let is_forward = |other: &Lock| other.reference == Some(reference);
+            let forward =
+                self.iter_channels_with(peer).find_map(|next| next.find_outgoing(is_forward));
+            match forward.map(|proof| proof.cloned()) {
+                Some(Some(proof)) => self.resolve_lock(reference, &lock, Resolution::Settle(proof)),
+                Some(None) => {}
+                None if self.is_old_copy(reference.channel) => {}
+                None => match self.judge_absence(peer) {
+                    Absence::Proven => self.release_lock(reference, &lock, ReleaseCause::Restarted),
+                    Absence::NeedsFence(id) => self.touch(id).needs_fence = true,
+                    Absence::NeedsChannel => drop(unknown_peers.insert(peer)),
+                    Absence::Undecided => {}
+                },
+            }
+        }
+        let queried_peers = std::mem::replace(&mut self.queried_peers, unknown_peers.clone());
+        for peer in unknown_peers.difference(&queried_peers) {
+            self.send_channel_query(*peer);
+        }
+    }
+
+    /// Whether channel `id` may show a lock as open that was resolved long ago.
+    fn is_old_copy(&self, id: ChannelId) -> bool {
+        let channel = &self.channels[&id];
+        !channel.is_resumed && !channel.is_closed()
+    }
+
+    fn judge_absence(&self, peer: Address) -> Absence {
+        let is_synchronized = self.ledger.is_synchronized;
+        let mut channels = self.iter_channels_with(peer);
+        let Some(newest) = channels.next_back() else {
+            return if is_synchronized { Absence::Proven } else { Absence::NeedsChannel };
+        };
+        let closed_count = channels.filter(|channel| channel.is_closed()).count();
+        if closed_count != newest.replica.opening.generation as usize {
+            Absence::Undecided
+        } else if newest.is_closed() {
+            if is_synchronized { Absence::Proven } else { Absence::NeedsChannel }
+        } else if !newest.is_resumed {
+            Absence::Undecided
+        } else if newest.is_fenced(self.boot_nonce) || self.config.has_defect(Defect::NoFence) {
+            Absence::Proven
+        } else {
+            Absence::NeedsFence(newest.id)
+        }
+    }
+
+    /// The bug of [`Defect::RefundOnClock`].
+    pub(super) fn release_overdue_locks(&mut self, context: Context<'_>) {
+        for (reference, lock) in self.list_relayed_locks() {
+            if lock.deadline <= context.now.wall {
+                self.release_lock(reference, &lock, ReleaseCause::Expired);
+            }
+        }
+    }
+}
+
+fn make_reason(cause: ReleaseCause, remaining_hop_count: usize) -> ReleaseReason {
+    ReleaseReason {
+        cause,
+        remaining_hop_count: u8::try_from(remaining_hop_count).unwrap_or(u8::MAX),
+    }
+}
+
+/// Checks the funds and slots of `channel`. Locks from one incoming channel never take all slots,
+/// and take more than three quarters of the funds only as a single lock.
+fn check_capacity(channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
+    let spendable = channel.get_spendable();
+    if spendable < lock.amount {
+        return Err(ReleaseCause::NoLiquidity);
+    }
+    if channel.iter_unresolved_locks().count() >= MAX_LOCK_COUNT {
+        return Err(ReleaseCause::TooManyLocks);
+    }
+    let Some(source) = lock.reference.map(|reference| reference.channel) else { return Ok(()) };
+    let from_source = || {
+        let locks = channel.iter_unresolved_locks();
+        locks.filter(|open| open.reference.is_some_and(|reference| reference.channel == source))
+    };
+    let held: u64 = from_source().map(|open| open.amount.0).sum();
+    let exceeds_share = held > 0 && 4 * (held + lock.amount.0) > 3 * (held + spendable.0);
+    if exceeds_share || from_source().count() >= MAX_LOCK_COUNT_PER_SENDER {
+        return Err(ReleaseCause::TooManyLocks);
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! What the engine shows of its channels. None of it is necessarily durable yet.
+
+use meshpay_base::{Address, Timestamp};
+
+use super::Engine;
+use crate::amount::Amount;
+use crate::channel::Channel;
+use crate::codec::encode;
+use crate::keys::NodeKey;
+use crate::ledger::LedgerStatus;
+use crate::lock::{ChannelId, Lock};
+use crate::state::ChannelState;
+use crate::view::{ChannelPhase, ChannelView, LockView, LockWait};
+
+impl Engine {
+    /// Every channel, closed ones too.
+    pub fn iter_channels(&self) -> impl Iterator<Item = ChannelView> {
+        self.channels.values().map(describe_channel)
+    }
+
+    /// The channel `id`.
+    pub fn get_channel(&self, id: ChannelId) -> Option<ChannelView> {
+        self.channels.get(&id).map(describe_channel)
+    }
+
+    /// The newest channel with `peer`.
+    pub fn get_channel_with(&self, peer: Address) -> Option<ChannelView> {
+        self.get_newest_channel(peer).map(describe_channel)
+    }
+
+    /// The committed state of channel `id`.
+    pub fn get_channel_state(&self, id: ChannelId) -> Option<&ChannelState> {
+        self.channels.get(&id).map(|channel| &channel.replica.state)
+    }
+
+    /// The key of the channel peer `peer`.
+    pub fn get_peer_key(&self, peer: Address) -> Option<NodeKey> {
+        self.get_newest_channel(peer).map(|channel| channel.peer().key)
+    }
+
+    /// The last time that the ledger signed, and the account's balance then.
+    pub fn get_account(&self) -> (Timestamp, Amount) {
+        (self.ledger.time, self.ledger.account_balance)
+    }
+
+    /// The size of the largest stored channel.
+    pub fn get_max_channel_bytes(&self) -> usize {
+        self.channels
+            .values()
+            .map(|channel| encode(&channel.replica.record).len())
+            .max()
+            .unwrap_or(0)
+    }
+}
+
+fn describe_channel(channel: &Channel) -> ChannelView {
+    let side = channel.replica.side;
+    let phase = match &channel.listing.status {
+        LedgerStatus::Closed(outcome) => ChannelPhase::Closed {
+            own_payout: outcome.payouts[side],
+            peer_payout: outcome.payouts[side.opposite()],
+        },
+        LedgerStatus::Disputed { ends_at, .. } => ChannelPhase::Disputed { ends_at: *ends_at },
+        LedgerStatus::Open if channel.is_closing() => ChannelPhase::Closing,
+        LedgerStatus::Open if channel.is_resumed => ChannelPhase::Open,
+        LedgerStatus::Open => ChannelPhase::Resuming,
+    };
+    let committed = [side, side.opposite()].into_iter().flat_map(|offerer| {
+        let open = channel.iter_locks(offerer).filter(|known| known.proof.is_none());
+        open.map(move |known| describe_lock(channel, offerer == side, known.index, known.lock))
+    });
+    let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
+    let signed: Vec<_> =
+        signed.map(|(index, lock)| describe_lock(channel, true, index, lock)).collect();
+    ChannelView {
+        id: channel.id,
+        peer: channel.peer().key,
+        peer_kind: channel.peer().kind,
+        phase,
+        version: channel.replica.state.version,
+        own_balance: channel
+            .own_state()
+            .balance
+            .saturating_sub(signed.iter().map(|lock| lock.amount).sum()),
+        peer_balance: channel.peer_state().balance,
+        is_pending: !channel.is_frozen() && channel.replica.is_pending(),
+        locks: committed.chain(signed).collect(),
+    }
+}
+
+fn describe_lock(channel: &Channel, is_outgoing: bool, index: u64, lock: &Lock) -> LockView {
+    let wait = match lock.route.first() {
+        _ if channel.is_frozen() => LockWait::Ledger,
+        _ if is_outgoing || channel.get_resolution(index).is_some() => LockWait::Peer,
+        Some(hop) => LockWait::NextHop(hop.node),
+        None => LockWait::Payer,
+    };
+    let (hash, amount, deadline) = (lock.condition.hash, lock.amount, lock.deadline);
+    LockView { is_outgoing, index, hash, amount, deadline, wait }
+}

@@ -1,0 +1,126 @@
+//! The messages between two nodes, before encryption.
+
+use meshpay_base::{Address, define_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Digest, hash};
+use crate::keys::{NodeKey, Signature};
+use crate::ledger::Certificate;
+use crate::lock::ChannelId;
+use crate::state::{OperationList, SignedState};
+use crate::terms::{InvoiceId, PaymentId, Receipt, Secret, SecretHash};
+
+define_bytes! {
+    /// What a peer must echo before its content is accepted (S1).
+    Token, 8
+}
+
+/// One message. Any of them may be lost, duplicated, reordered or delayed without bound.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    /// Between the resumed ends of a channel.
+    Update { echo: Token, update: Update },
+    /// Between the ends of a channel after either has booted.
+    Handshake(Handshake),
+    /// Asks for the certificates of the channels between sender and receiver (S9).
+    ChannelQuery,
+    /// Answers [`Message::ChannelQuery`].
+    Certificate(Box<Certificate>),
+    /// Payee to payer: a lock for this attempt is open (P4). `signature` is of [`hash_accept`].
+    Accept { payment_id: PaymentId, hash: SecretHash, is_recovered: bool, signature: Signature },
+    /// Payer to payee: the attempt that arrives from `last_hop` is committed (P5).
+    Secret { payment_id: PaymentId, secret: Secret, last_hop: Address },
+    /// Payer to payee: the attempt is not committed and never will be (P5).
+    Abort { payment_id: PaymentId, hash: SecretHash },
+    /// Payer to payee: say whether the payment was paid, and if not, never take it (S6).
+    ClosePayment { payment_id: PaymentId, payer_locator: Vec<u8> },
+    /// Payee to payer: the payment is paid (P6).
+    Receipt(CompactReceipt),
+    /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6).
+    /// `signature` is of [`hash_refusal`].
+    Refusal { payment_id: PaymentId, hash: Option<SecretHash>, signature: Signature },
+}
+
+/// The sender's position in a channel (C1).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Update {
+    /// The version of the sender's committed state.
+    pub version: u64,
+    /// The sender's list for `version`, until the receiver has signed that state.
+    pub last_list: Option<OperationList>,
+    /// The sender's list for `version + 1`.
+    pub pending_list: Option<OperationList>,
+    /// Of the committed state and `pending_list`; absent only at version 0 without a list.
+    pub signature: Option<Signature>,
+}
+
+impl Update {
+    /// Whether the sender retransmits until the receiver has signed the result of its lists.
+    pub fn expects_reply(&self) -> bool {
+        self.pending_list.is_some() || self.last_list.as_ref().is_some_and(|list| !list.is_empty())
+    }
+}
+
+/// A token, and how many sessions its issuer had before it. The count orders delayed tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub epoch: u64,
+    pub token: Token,
+}
+
+/// A step of the resume (S1 to S3).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handshake {
+    pub channel: ChannelId,
+    /// Absent while the sender does not know the receiver's boot nonce.
+    pub token: Option<IssuedToken>,
+    pub echo: Option<Token>,
+    /// Present only once the sender accepts nothing more from the receiver's earlier boots.
+    pub snapshot: Option<Box<Snapshot>>,
+    /// Whether the sender has not resumed.
+    pub needs_snapshot: bool,
+}
+
+/// Everything that the sender holds of a channel (S3).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The newest state that the receiver signed.
+    pub evidence: SignedState,
+    pub update: Update,
+}
+
+/// A receipt without the two keys, which its sender and receiver know.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CompactReceipt {
+    pub payment_id: PaymentId,
+    pub invoice_id: Option<InvoiceId>,
+    pub hash: SecretHash,
+    pub amount: crate::Amount,
+    pub deadline: meshpay_base::Timestamp,
+    pub signature: Signature,
+}
+
+impl CompactReceipt {
+    /// Drops the keys of `receipt`.
+    pub fn new(receipt: &Receipt) -> Self {
+        let crate::Terms { payment_id, invoice_id, hash, amount, deadline, .. } = receipt.terms;
+        Self { payment_id, invoice_id, hash, amount, deadline, signature: receipt.signature }
+    }
+
+    /// Restores the keys. The result is not verified.
+    pub fn expand(self, payer: NodeKey, payee: NodeKey) -> Receipt {
+        let Self { payment_id, invoice_id, hash, amount, deadline, signature } = self;
+        let terms = crate::Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline };
+        Receipt { terms, signature }
+    }
+}
+
+/// What a payee signs to accept the attempt with `terms_hash`.
+pub fn hash_accept(terms_hash: &Digest, is_recovered: bool) -> Digest {
+    hash("accept", &(terms_hash, is_recovered))
+}
+
+/// What a payee signs to refuse one attempt, or without `attempt` the whole payment.
+pub fn hash_refusal(payer: &NodeKey, id: &PaymentId, attempt: Option<&SecretHash>) -> Digest {
+    hash("refusal", &(payer, id, attempt))
+}
