@@ -1,6 +1,8 @@
 //! The `meshpay` command.
 
 mod check;
+mod cluster;
+mod demo;
 mod emulator;
 mod ledger;
 mod node;
@@ -25,6 +27,8 @@ enum Command {
     Wallet(wallet::Command),
     Node(node::Args),
     Check(check::Args),
+    Cluster(cluster::Args),
+    Demo(demo::Args),
     Emulator(emulator::Args),
     Ledger(ledger::Args),
     /// Generate, import and measure scenarios
@@ -32,10 +36,13 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    meshpay_cluster::bind_to_runner()?;
     match command {
         Command::Wallet(command) => wallet::run(command),
         Command::Node(args) => node::run(args),
         Command::Check(args) => check::run(args),
+        Command::Cluster(args) => cluster::run(args),
+        Command::Demo(args) => demo::run(args),
         Command::Emulator(args) => emulator::run(args),
         Command::Ledger(args) => ledger::run(args),
         Command::Scenario(args) => scenario::run(args),

@@ -1,0 +1,99 @@
+//! Child processes that never outlive their runner.
+
+use std::fs::OpenOptions;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
+
+/// Holds the runner's process id in the environment of its children.
+const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
+
+/// If a cluster runner started this process, makes the kernel kill it when that runner dies. This
+/// also ends a stopped process. It has no effect outside Linux.
+pub fn bind_to_runner() -> Result<()> {
+    let Ok(runner_pid) = std::env::var(RUNNER_VARIABLE) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let is_runner_alive = std::os::unix::process::parent_id().to_string() == runner_pid;
+    anyhow::ensure!(is_runner_alive, "the cluster runner (process {runner_pid}) has ended");
+    Ok(())
+}
+
+/// Raises the limit of open files to the hard limit, for one connection per payee and payment.
+pub(crate) fn raise_file_limit() {
+    let mut limit = rustix::process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // Small scenarios fit the default limit, and a large one names the cause when it fails.
+    let _ = rustix::process::setrlimit(Resource::Nofile, limit);
+}
+
+/// Returns a command that runs `subcommand` of this executable and appends its diagnostics to
+/// `log_path`. It has its own process group, so that Ctrl-C reaches only the runner.
+pub(crate) fn build_command(subcommand: &str, log_path: &Path) -> Result<Command> {
+    let log = OpenOptions::new().create(true).append(true).open(log_path);
+    let mut command = Command::new(std::env::current_exe()?);
+    command
+        .arg(subcommand)
+        .env(RUNNER_VARIABLE, std::process::id().to_string())
+        .process_group(0)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(log.with_context(|| format!("cannot open {}", log_path.display()))?);
+    Ok(command)
+}
+
+/// Returns the last line of the log at `log_path`, with the path.
+pub(crate) fn describe_log(log_path: &Path) -> String {
+    let text = std::fs::read_to_string(log_path).unwrap_or_default();
+    format!("{} ends with: {}", log_path.display(), text.lines().next_back().unwrap_or("nothing"))
+}
+
+/// A child that is killed and reaped when the value is dropped.
+pub(crate) struct Process(pub Child);
+
+impl Process {
+    /// Starts `command`. The kernel kills the child when the calling *thread* ends, so this must
+    /// not be called inside `spawn_blocking`.
+    pub fn spawn(command: &mut Command) -> Result<Self> {
+        let context = format!("cannot start {:?}", command.get_program());
+        Ok(Self(command.spawn().context(context)?))
+    }
+
+    /// Returns the exit status if the child has ended.
+    pub fn poll_exit(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    /// Sends `signal` unless the child has ended, after which its id may name another process.
+    pub fn send_signal(&mut self, signal: Signal) {
+        if self.poll_exit().is_none() {
+            let _ = rustix::process::kill_process(Pid::from_child(&self.0), signal);
+        }
+    }
+
+    /// Returns whether every thread of the child has stopped, or the child has ended.
+    pub fn is_stopped(&self) -> bool {
+        let options = WaitIdOptions::STOPPED
+            | WaitIdOptions::EXITED
+            | WaitIdOptions::NOHANG
+            | WaitIdOptions::NOWAIT;
+        !matches!(rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.0)), options), Ok(None))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Returns the resident memory that process `pid` shares with no other, on Linux.
+pub(crate) fn read_private_bytes(pid: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let private_lines = text.lines().filter(|line| line.starts_with("Private_"));
+    private_lines.map(|line| Some(line.split_whitespace().nth(1)?.parse::<u64>().ok()? << 10)).sum()
+}

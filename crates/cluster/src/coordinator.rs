@@ -1,0 +1,296 @@
+//! Starts a run and follows it through the storm.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::{join_all, try_join_all};
+use meshpay_emulator::process::{Command, get_unix_us};
+use meshpay_history::{Entry, Record, Time};
+use meshpay_scenario::{NodeId, SECOND_US, Scenario};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::clock::Clock;
+use crate::control::{self, Assignment, Progress, Refusal, Request, call_share};
+use crate::services::{Emulator, Ledger};
+use crate::share::{Directories, Share, lock_directory, remove_path};
+
+/// The time that `Start` has to reach every process.
+const START_DELAY_US: u64 = SECOND_US / 2;
+/// How long a share may be unreachable when the run needs its answer.
+const SHARE_TIMEOUT: Duration = Duration::from_secs(300);
+/// After this long without an answer, a request is sent again.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long to wait for an answer that the run can do without.
+const OPTIONAL_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOCK_SAMPLE_COUNT: usize = 8;
+
+/// Where the nodes run.
+#[derive(Clone, Debug)]
+pub enum Placement {
+    /// On this machine, with every socket on the loopback interface.
+    Local,
+    /// In running shares, which reach this machine's ports under the name `host`.
+    Remote { share_addresses: Vec<String>, host: String, emulator_port: u16, ledger_port: u16 },
+}
+
+/// The parameters of a run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The directory that the scenario was loaded from.
+    pub scenario_directory: PathBuf,
+    /// Receives the result files, and holds the processes' files in `processes`.
+    pub output_directory: PathBuf,
+    /// Decides the keys and which frames are lost.
+    pub seed: u64,
+    /// Where the nodes run.
+    pub placement: Placement,
+    /// Whether clients offer the scenario's payments.
+    pub has_clients: bool,
+}
+
+/// The shares of one run.
+#[derive(Clone, Default)]
+pub(crate) struct Shares {
+    pub addresses: Vec<String>,
+}
+
+/// Calls the share at `address` until it answers or [`SHARE_TIMEOUT`] has passed.
+async fn call_with_retries<T: DeserializeOwned>(address: &str, request: &Request) -> Result<T> {
+    let deadline = Instant::now() + SHARE_TIMEOUT;
+    loop {
+        let result = timeout(CALL_TIMEOUT, call_share(address, request)).await;
+        match result.with_context(|| format!("share at {address}")).flatten() {
+            Err(error) if !error.is::<Refusal>() && Instant::now() < deadline => {
+                sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+impl Shares {
+    pub async fn call_all<T: DeserializeOwned>(&self, request: &Request) -> Result<Vec<T>> {
+        try_join_all(self.addresses.iter().map(|it| call_with_retries(it, request))).await
+    }
+
+    pub async fn call_owner<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &Request,
+    ) -> Result<T> {
+        let address = &self.addresses[control::get_share_index(node, self.addresses.len())];
+        call_with_retries(address, request).await
+    }
+
+    /// Returns the answers that arrive soon.
+    async fn call_reachable<T: DeserializeOwned>(&self, request: &Request) -> Vec<T> {
+        let calls =
+            self.addresses.iter().map(|it| timeout(OPTIONAL_CALL_TIMEOUT, call_share(it, request)));
+        join_all(calls).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// Gives every client the static address of every remote payee.
+    async fn exchange_addresses(&self) -> Result<()> {
+        let lists: Vec<BTreeMap<NodeId, String>> = self.call_all(&Request::ListAddresses).await?;
+        self.call_all::<()>(&Request::SaveAddresses(lists.into_iter().flatten().collect())).await?;
+        Ok(())
+    }
+}
+
+/// Returns how far the share's clock is ahead of this machine's, by the shortest round trip.
+async fn measure_clock_offset_us(address: &str) -> Result<i64> {
+    let mut best = (i64::MAX, 0);
+    for _ in 0..CLOCK_SAMPLE_COUNT {
+        let sent_us = get_unix_us();
+        let share_us: i64 = call_with_retries(address, &Request::GetTime).await?;
+        let received_us = get_unix_us();
+        best = best.min((received_us - sent_us, share_us - sent_us.midpoint(received_us)));
+    }
+    Ok(best.1)
+}
+
+/// The coordinator of one run. Call the steps in the order of their definition, and
+/// [`release_shares`](Self::release_shares) after the last or after an error. Dropping the value
+/// and its runtime kills every process on this machine.
+pub struct Cluster {
+    pub(crate) scenario: Arc<Scenario>,
+    pub(crate) options: Options,
+    pub(crate) shares: Shares,
+    pub(crate) ledger: Ledger,
+    pub(crate) emulator: Emulator,
+    pub(crate) clock: Clock,
+    /// The coordinator's own records.
+    pub(crate) records: Vec<Record>,
+    run_id: i64,
+    _lock: File,
+}
+
+impl Options {
+    /// Returns where the ledger, the emulator and the local share keep their files.
+    pub fn get_directories(&self) -> Directories {
+        let directory = self.output_directory.join("processes");
+        Directories { data: directory.clone(), logs: directory }
+    }
+}
+
+impl Cluster {
+    /// Starts the ledger and the emulator, in place of an earlier run in the output directory.
+    pub async fn start_services(scenario: Arc<Scenario>, options: Options) -> Result<Self> {
+        let _lock = lock_directory(&options.output_directory)?;
+        let directory = options.get_directories().data;
+        let is_foreign = directory.exists() && !directory.join("ledger.log").exists();
+        anyhow::ensure!(!is_foreign, "{} exists and is not from a run", directory.display());
+        remove_path(fs::remove_dir_all, &directory)?;
+        fs::create_dir(&directory)?;
+        File::create(directory.join("ledger.log"))?;
+        let (ip, emulator_port, ledger_port) = match options.placement {
+            Placement::Local => (Ipv4Addr::LOCALHOST, 0, 0),
+            Placement::Remote { emulator_port, ledger_port, .. } => {
+                (Ipv4Addr::UNSPECIFIED, emulator_port, ledger_port)
+            }
+        };
+        let (emulator, ledger) = tokio::try_join!(
+            Emulator::start(
+                &options.scenario_directory,
+                options.seed,
+                (ip, emulator_port).into(),
+                &directory
+            ),
+            Ledger::start(&scenario, options.seed, (ip, ledger_port).into(), &directory),
+        )?;
+        let addresses = match &options.placement {
+            Placement::Local => vec![start_local_share(&scenario, &options).await?.to_string()],
+            Placement::Remote { share_addresses, .. } => share_addresses.clone(),
+        };
+        let (shares, run_id) = (Shares { addresses }, get_unix_us());
+        let clock = Clock { storm_start_unix_us: i64::MAX };
+        Ok(Self {
+            scenario,
+            options,
+            shares,
+            ledger,
+            emulator,
+            clock,
+            records: Vec::new(),
+            run_id,
+            _lock,
+        })
+    }
+
+    /// Opens the channels, starts every node, and starts the clock at the pre-storm period.
+    pub async fn start_nodes(&mut self) -> Result<()> {
+        let addresses = &self.shares.addresses;
+        let offsets_us =
+            try_join_all(addresses.iter().map(|it| measure_clock_offset_us(it))).await?;
+        let mut lists = vec![BTreeMap::new(); addresses.len()];
+        for (node, list) in (0..).zip(self.ledger.open_channels().await?) {
+            lists[control::get_share_index(node, addresses.len())].insert(node, list);
+        }
+        let assignment = self.build_assignment();
+        let prepare_share = |(share_index, channel_lists): (usize, _)| {
+            let assignment = Assignment { share_index, ..assignment.clone() };
+            let request = Request::Prepare { assignment, channel_lists };
+            async move { call_share::<()>(&addresses[share_index], &request).await }
+        };
+        try_join_all(lists.into_iter().enumerate().map(prepare_share)).await?;
+        self.shares.exchange_addresses().await?;
+
+        let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
+        let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);
+        self.clock = Clock { storm_start_unix_us };
+        self.emulator.send_command(&Command::Start { storm_start_unix_us })?;
+        try_join_all(addresses.iter().zip(offsets_us).map(|(address, offset_us)| async move {
+            let clock = Clock { storm_start_unix_us: storm_start_unix_us + offset_us };
+            call_with_retries::<()>(address, &Request::Start(clock)).await
+        }))
+        .await?;
+        Ok(())
+    }
+
+    fn build_assignment(&self) -> Assignment {
+        let host = match &self.options.placement {
+            Placement::Local => "127.0.0.1",
+            Placement::Remote { host, .. } => host,
+        };
+        Assignment {
+            run_id: self.run_id,
+            scenario_digest: control::compute_digest(&self.scenario),
+            seed: self.options.seed,
+            share_index: 0,
+            share_addresses: self.shares.addresses.clone(),
+            emulator_address: format!("{host}:{}", self.emulator.address.port()),
+            ledger_address: format!("{host}:{}", self.ledger.address.port()),
+            has_clients: self.options.has_clients,
+        }
+    }
+
+    /// Waits for time 0. Shortly before it, clients save the payees' addresses again, which by then
+    /// hold routes; at time 0 the ledger becomes unreachable.
+    pub async fn start_storm(&mut self) -> Result<()> {
+        let pre_storm_us = self.scenario.settings.pre_storm_us;
+        if pre_storm_us > 0 {
+            self.clock.sleep_until(Time(0).subtract_us(pre_storm_us / 20)).await;
+            self.shares.exchange_addresses().await?;
+        }
+        self.clock.sleep_until(Time(0)).await;
+        self.ledger.set_reachable(false).await
+    }
+
+    /// Waits until `time`, or until the end of the storm if that is earlier. Returns whether the
+    /// storm goes on.
+    pub async fn wait_in_storm(&mut self, time: Time) -> Result<bool> {
+        let end = Time::from_us(self.scenario.settings.duration_us);
+        self.clock.sleep_until(time.min(end)).await;
+        self.emulator.check_process()?;
+        Ok(self.clock.get_time() < end)
+    }
+
+    /// Returns the time from the start of the storm.
+    pub fn get_time(&self) -> Time {
+        self.clock.get_time()
+    }
+
+    /// Returns the port of the ledger.
+    pub fn get_ledger_port(&self) -> u16 {
+        self.ledger.address.port()
+    }
+
+    /// Returns the sum over the shares that answer soon, and how many do not.
+    pub async fn get_progress(&self) -> (Progress, usize) {
+        let answers: Vec<Progress> = self.shares.call_reachable(&Request::GetProgress).await;
+        let missing_count = self.shares.addresses.len() - answers.len();
+        (answers.into_iter().sum(), missing_count)
+    }
+
+    /// Sends SIGKILL to `node`, outside the scenario's faults, and restarts it after `downtime`.
+    pub async fn crash_node(&mut self, node: NodeId, downtime: Duration) -> Result<()> {
+        self.emulator.send_command(&Command::PowerOff { node })?;
+        let request = Request::CrashNode { node, downtime_ms: downtime.as_millis() as u64 };
+        self.shares.call_owner(node, &request).await
+    }
+
+    pub(crate) fn record_entry(&mut self, entry: Entry) {
+        self.records.push(Record { time: self.clock.get_time(), entry });
+    }
+
+    /// Makes every reachable share kill its nodes and end.
+    pub async fn release_shares(&self) {
+        self.shares.call_reachable::<()>(&Request::Exit { run_id: self.run_id }).await;
+    }
+}
+
+async fn start_local_share(scenario: &Arc<Scenario>, options: &Options) -> Result<SocketAddr> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let address = listener.local_addr()?;
+    let share = Share::open(scenario.clone(), options.get_directories()).await?;
+    tokio::spawn(share.serve_requests(listener, std::future::pending::<()>()));
+    Ok(address)
+}

@@ -1,0 +1,20 @@
+//! Runs a scenario as real processes: a ledger, a link emulator and one process per node.
+//!
+//! A [`Cluster`] is the coordinator. It starts the ledger and the emulator, and assigns the nodes
+//! to one or more [`Share`]s, which start them, apply their faults and act as their clients. On one
+//! machine the only share runs inside the coordinator's process. `docs/cluster.md` is the manual.
+
+mod child;
+mod clock;
+mod control;
+mod coordinator;
+mod drain;
+mod results;
+mod services;
+mod share;
+
+pub use child::bind_to_runner;
+pub use control::Progress;
+pub use coordinator::{Cluster, Options, Placement};
+pub use results::Outcome;
+pub use share::{Directories, Share};

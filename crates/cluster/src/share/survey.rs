@@ -1,0 +1,118 @@
+//! Calls that go to every node of a share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use meshpay_daemon::ClientError;
+use meshpay_daemon::model::{Channel, ChannelPhase};
+use meshpay_history::{Entry, Time};
+use meshpay_scenario::{Method, NodeId};
+use meshpay_sim::plan::SAMPLE_INTERVAL_US;
+
+use super::log::Line;
+use super::node::{Node, Phase};
+use super::{Run, Site};
+use crate::control::Activity;
+
+/// Samples run beside the payments, so they use one node at a time.
+const SAMPLE_CONCURRENCY: usize = 1;
+const CONCURRENCY: usize = 32;
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Site {
+    /// Returns the result of `call` for each node that is running and answers.
+    async fn survey_nodes<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        concurrency: usize,
+        call: impl Fn(Arc<Node>) -> F,
+    ) -> BTreeMap<NodeId, T> {
+        let nodes: Vec<_> = self.nodes.values().cloned().collect();
+        let call = &call;
+        let answers = stream::iter(nodes).map(|node| async move {
+            (node.get_phase() == Phase::Running).then_some(())?;
+            Some((node.id, tokio::time::timeout(CALL_TIMEOUT, call(node)).await.ok()?.ok()?))
+        });
+        answers.buffer_unordered(concurrency).filter_map(std::future::ready).collect().await
+    }
+
+    pub(super) async fn list_addresses(&self) -> Result<BTreeMap<NodeId, String>> {
+        let payments = self.scenario.payments.iter().filter(|it| it.method == Method::Address);
+        let payees: BTreeSet<_> = payments.map(|payment| payment.payee).collect();
+        let mut addresses = BTreeMap::new();
+        for node in payees.iter().filter_map(|payee| self.nodes.get(payee)) {
+            let info = node.client.get_info().await;
+            addresses.insert(node.id, info.with_context(|| format!("node {}", node.id))?.address);
+        }
+        Ok(addresses)
+    }
+
+    pub(super) async fn get_activity(&self) -> Activity {
+        let infos = self
+            .survey_nodes(CONCURRENCY, |node| async move { node.client.get_info().await })
+            .await;
+        let statistics = infos.values().map(|info| info.statistics);
+        let busy_channel_count: usize = statistics.clone().map(|it| it.busy_channel_count).sum();
+        Activity {
+            busy_count: self.nodes.len() - infos.len() + busy_channel_count,
+            commit_count: statistics.map(|it| it.commit_count).sum(),
+        }
+    }
+
+    pub(super) async fn list_channels(&self) -> BTreeMap<NodeId, Vec<Channel>> {
+        self.survey_nodes(CONCURRENCY, |node| async move { node.client.list_channels().await })
+            .await
+    }
+
+    /// Advances every close by one step, and returns how many nodes have a channel left.
+    pub(super) async fn close_channels(&self) -> usize {
+        let are_closed = self.survey_nodes(CONCURRENCY, |node| async move {
+            let channels = node.client.list_channels().await?;
+            for channel in channels.iter().filter(|it| it.phase == ChannelPhase::Open) {
+                node.client.close_channel(channel.id, false).await?;
+            }
+            if channels.iter().any(|channel| channel.phase == ChannelPhase::Closing) {
+                node.client.visit_ledger().await?;
+            }
+            Ok(channels.iter().all(|channel| channel.phase == ChannelPhase::Closed))
+        });
+        self.nodes.len() - are_closed.await.values().filter(|is_closed| **is_closed).count()
+    }
+
+    pub(super) fn list_originated_bytes(&self) -> Vec<(NodeId, u64)> {
+        let state = self.log.lock_state();
+        state.originated_bytes.iter().map(|((node, _), byte_count)| (*node, *byte_count)).collect()
+    }
+}
+
+impl Run {
+    /// Samples every node at each [`SAMPLE_INTERVAL_US`] and at the end of the storm.
+    pub(super) async fn sample_nodes(self: Arc<Self>) {
+        let duration_us = self.scenario.settings.duration_us;
+        let times_us = (1..=duration_us.div_ceil(SAMPLE_INTERVAL_US))
+            .map(|count| duration_us.min(count * SAMPLE_INTERVAL_US));
+        let start = self.clock.get_time();
+        for time in times_us.map(Time::from_us).filter(|time| *time > start) {
+            self.clock.sleep_until(time).await;
+            self.survey_nodes(SAMPLE_CONCURRENCY, |node| self.sample_node(node)).await;
+        }
+    }
+
+    async fn sample_node(&self, node: Arc<Node>) -> Result<(), ClientError> {
+        let Some((boot_unix_us, memory_bytes)) = node.inspect_process() else { return Ok(()) };
+        let statistics = node.client.get_info().await?.statistics;
+        let byte_count = statistics.payment_message_bytes;
+        self.log.append_line(Line::Traffic { node: node.id, boot_unix_us, byte_count });
+        self.record_entry(Entry::Sample {
+            node: node.id,
+            routing_state_bytes: (statistics.mesh_state_bytes + statistics.routing_state_bytes)
+                as u64,
+            known_channel_count: statistics.known_channel_count as u64,
+            channel_state_bytes: None,
+            memory_bytes,
+        });
+        Ok(())
+    }
+}

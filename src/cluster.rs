@@ -1,0 +1,297 @@
+//! `meshpay cluster`: runs a scenario as real processes.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meshpay_cluster::{Cluster, Directories, Options, Outcome, Placement, Share};
+use meshpay_history::Time;
+use meshpay_scenario::{SECOND_US, Scenario};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+const PROGRESS_INTERVAL_US: u64 = 10 * SECOND_US;
+/// The shell's convention for a command that SIGINT ended.
+const INTERRUPTED_EXIT_CODE: u8 = 130;
+/// The time that an interrupted run has to reap its processes.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Run a scenario as real processes: a ledger, a link emulator and one process per node
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Offer the payments in real time, close the channels, and write and check the results
+    Run(RunArgs),
+    /// Keep a town running for use with the wallet commands, until Ctrl-C
+    Up(UpArgs),
+    /// Run this machine's part of the nodes for a `cluster run --share` on another machine
+    Share(ShareArgs),
+}
+
+#[derive(clap::Args)]
+struct RunArgs {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// The directory for the result files
+    #[arg(long = "out", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Decides the keys and which frames are lost [default: the scenario's seed]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Keep the processes' homes and logs after a successful run too
+    #[arg(long)]
+    keep: bool,
+    /// Run the nodes in these `cluster share` processes instead of on this machine
+    #[arg(long = "share", value_name = "HOST:PORT", value_delimiter = ',', requires = "host")]
+    share_addresses: Vec<String>,
+    /// The name or IPv4 address under which the shares reach this machine
+    #[arg(long, requires = "share_addresses")]
+    host: Option<String>,
+    /// The emulator's UDP port for the shares [default: a free one]
+    #[arg(long, value_name = "PORT", requires = "host")]
+    emulator_port: Option<u16>,
+    /// The ledger's TCP port for the shares [default: a free one]
+    #[arg(long, value_name = "PORT", requires = "host")]
+    ledger_port: Option<u16>,
+}
+
+#[derive(clap::Args)]
+struct UpArgs {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// The directory for the nodes' homes; an earlier town in it is replaced
+    #[arg(long = "out", value_name = "DIR", default_value = "out/town")]
+    output_directory: PathBuf,
+    /// Also offer the scenario's payments
+    #[arg(long)]
+    payments: bool,
+}
+
+#[derive(clap::Args)]
+struct ShareArgs {
+    /// The scenario directory, with the same content as the coordinator's
+    scenario: PathBuf,
+    /// The TCP address for the coordinator and the other shares; it has no authentication
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7420")]
+    listen: SocketAddr,
+    /// The directory for the nodes' homes; a run that was interrupted in it is resumed
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The directory for the logs, which must survive a power loss [default: the data directory]
+    #[arg(long = "log-dir", value_name = "DIR")]
+    log_directory: Option<PathBuf>,
+}
+
+/// Runs the subcommand.
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.command {
+        Command::Run(args) => run_scenario(args),
+        Command::Up(args) => keep_town_running(args),
+        Command::Share(args) => run_in_runtime(serve_share(args)),
+    }
+}
+
+fn run_in_runtime(future: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
+}
+
+/// Installs the handlers, and returns a future that completes on SIGINT or SIGTERM.
+fn listen_for_interrupt() -> Result<impl Future<Output = ()>> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+        }
+    })
+}
+
+/// Starts a cluster's services and runs `steps`. Every process has ended when this returns, also
+/// after an error or an interrupt.
+pub fn drive_cluster(
+    scenario: Arc<Scenario>,
+    options: Options,
+    steps: impl AsyncFnOnce(&mut Cluster) -> Result<ExitCode>,
+) -> Result<ExitCode> {
+    run_in_runtime(async {
+        let mut interrupt = std::pin::pin!(listen_for_interrupt()?);
+        let interrupted = Ok(ExitCode::from(INTERRUPTED_EXIT_CODE));
+        let mut cluster = tokio::select! {
+            cluster = Cluster::start_services(scenario, options) => cluster?,
+            () = &mut interrupt => return interrupted,
+        };
+        let result = tokio::select! {
+            result = steps(&mut cluster) => result,
+            () = &mut interrupt => interrupted,
+        };
+        cluster.release_shares().await;
+        result
+    })
+}
+
+fn run_scenario(args: RunArgs) -> Result<ExitCode> {
+    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let placement = args.host.map_or(Placement::Local, |host| Placement::Remote {
+        share_addresses: args.share_addresses,
+        host,
+        emulator_port: args.emulator_port.unwrap_or(0),
+        ledger_port: args.ledger_port.unwrap_or(0),
+    });
+    let options = Options {
+        scenario_directory: args.scenario,
+        output_directory: args.output_directory,
+        seed: args.seed.unwrap_or(scenario.settings.seed),
+        placement,
+        has_clients: true,
+    };
+    let process_directory = options.get_directories().data;
+    let exit_code = drive_cluster(scenario.clone(), options, async |cluster| {
+        start_town(cluster, &scenario).await?;
+        cluster.start_storm().await?;
+        follow_storm(cluster, &scenario).await?;
+        drain_town(cluster).await?;
+        eprintln!(
+            "{:>10}  closing {} channels",
+            format_time(cluster.get_time()),
+            scenario.channels.len()
+        );
+        cluster.close_channels().await?;
+        eprintln!("{:>10}  checking the history", format_time(cluster.get_time()));
+        let outcome = cluster.write_results().await?;
+        println!("{}", outcome.report);
+        Ok(print_process_figures(&outcome))
+    })?;
+    if exit_code == ExitCode::SUCCESS && !args.keep {
+        std::fs::remove_dir_all(&process_directory)
+            .with_context(|| format!("cannot remove {}", process_directory.display()))?;
+    }
+    Ok(exit_code)
+}
+
+/// Formats `time` in seconds, with one decimal.
+pub fn format_time(time: Time) -> String {
+    format!("{:.1} s", time.to_seconds())
+}
+
+async fn start_town(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> {
+    let (node_count, channel_count) = (scenario.nodes.len(), scenario.channels.len());
+    eprintln!("Opening {channel_count} channels and starting {node_count} nodes.");
+    cluster.start_nodes().await?;
+    let duration = format_time(Time::from_us(scenario.settings.duration_us));
+    eprintln!(
+        "{:>10}  all nodes run; the storm lasts from 0 to {duration}",
+        format_time(cluster.get_time())
+    );
+    Ok(())
+}
+
+async fn follow_storm(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> {
+    let mut failure_count = 0;
+    while cluster.wait_in_storm(cluster.get_time().add_us(PROGRESS_INTERVAL_US)).await? {
+        let time = format_time(cluster.get_time());
+        let (progress, missing_count) = cluster.get_progress().await;
+        let missing = format!("; {missing_count} shares do not answer");
+        eprintln!(
+            "{time:>10}  {} saved, {} failed and {} open of {} payments{}",
+            progress.saved_count,
+            progress.failed_count,
+            progress.open_payments.len(),
+            scenario.payments.len(),
+            if missing_count > 0 { &missing } else { "" }
+        );
+        if let Some(failure) =
+            progress.failures.last().filter(|_| progress.failures.len() > failure_count)
+        {
+            failure_count = progress.failures.len();
+            eprintln!("{time:>10}  {failure_count} process failures, such as: {failure}");
+        }
+    }
+    Ok(())
+}
+
+async fn drain_town(cluster: &mut Cluster) -> Result<()> {
+    cluster.start_drain().await?;
+    let mut next_report = Time(0);
+    let report = |time: Time, payment_count, busy_count| {
+        if time >= next_report {
+            next_report = time.add_us(PROGRESS_INTERVAL_US);
+            let time = format_time(time);
+            eprintln!(
+                "{time:>10}  drain: {payment_count} open payments, {busy_count} busy channel ends"
+            );
+        }
+    };
+    cluster.finish_drain(report).await
+}
+
+/// Prints what the report of a simulation lacks, and returns the run's exit code.
+pub fn print_process_figures(outcome: &Outcome) -> ExitCode {
+    let performance = &outcome.performance;
+    let [p50_ms, p99_ms, max_ms] =
+        [performance.lag_p50_us, performance.lag_p99_us, performance.lag_max_us]
+            .map(|lag_us| lag_us as f64 / 1000.0);
+    println!(
+        "Emulator: {} frames, at most {} a second; lag p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, max {max_ms:.1} ms",
+        performance.frame_count, performance.peak_frames_per_s
+    );
+    if let Some(failure) = outcome.failures.first() {
+        eprintln!("error: {} process failures; the first: {failure}", outcome.failures.len());
+    }
+    if outcome.is_success() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
+    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let options = Options {
+        scenario_directory: args.scenario,
+        output_directory: args.output_directory,
+        seed: scenario.settings.seed,
+        placement: Placement::Local,
+        has_clients: args.payments,
+    };
+    let home = options.get_directories().get_home_directory(0);
+    drive_cluster(scenario.clone(), options, async |cluster| {
+        start_town(cluster, &scenario).await?;
+        let last_node = scenario.nodes.len().saturating_sub(1);
+        println!(
+            "The town is up; Ctrl-C ends it. The ledger is at 127.0.0.1:{}.",
+            cluster.get_ledger_port()
+        );
+        println!(
+            "Nodes 0 to {last_node} have a home each, as in:\n  meshpay balance --home {}",
+            home.display()
+        );
+        cluster.start_storm().await?;
+        println!("The storm has started: only the radio works.");
+        while cluster.wait_in_storm(cluster.get_time().add_us(PROGRESS_INTERVAL_US)).await? {}
+        cluster.start_drain().await?;
+        cluster.restore_ledger().await?;
+        println!("The storm is over: channel peers are in range, and the ledger is back.");
+        std::future::pending().await
+    })
+}
+
+async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
+    let interrupt = listen_for_interrupt()?;
+    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let logs = args.log_directory.unwrap_or_else(|| args.data_directory.clone());
+    let listener = TcpListener::bind(args.listen).await;
+    let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
+    let share = Share::open(scenario, Directories { data: args.data_directory, logs }).await?;
+    println!("Listening on {}", listener.local_addr()?);
+    share.serve_requests(listener, interrupt).await;
+    Ok(ExitCode::SUCCESS)
+}

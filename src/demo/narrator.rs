@@ -1,0 +1,142 @@
+//! Turns the demo's records into sentences.
+
+use std::collections::BTreeSet;
+
+use meshpay_base::Address;
+use meshpay_daemon::model::format_amount;
+use meshpay_history::{Entry, LockChange, NodeEvent, PaymentStatus, Record, Time};
+use meshpay_scenario::{NodeId, Scenario};
+
+use crate::cluster::format_time;
+
+pub struct Narrator<'a> {
+    scenario: &'a Scenario,
+    /// Indexed by node id.
+    addresses: Vec<Address>,
+    printed_lines: BTreeSet<(Time, String)>,
+}
+
+impl<'a> Narrator<'a> {
+    pub fn new(scenario: &'a Scenario, addresses: Vec<Address>) -> Self {
+        Self { scenario, addresses, printed_lines: BTreeSet::new() }
+    }
+
+    /// Prints what `history` and the contacts up to `now` hold, unless it was printed before.
+    pub fn print_news(&mut self, now: Time, history: &[Record]) {
+        let mut lines = self.describe_contacts();
+        lines.extend(
+            history.iter().filter_map(|it| Some((it.time, self.describe_entry(&it.entry)?))),
+        );
+        lines.sort_by_key(|(time, _)| *time);
+        for line in lines.into_iter().filter(|(time, _)| *time <= now) {
+            if self.printed_lines.insert(line.clone()) {
+                println!("{:>8}  {}", format_time(line.0), line.1);
+            }
+        }
+    }
+
+    fn get_name(&self, node: NodeId) -> &str {
+        &self.scenario.nodes[node as usize].name
+    }
+
+    fn find_name(&self, address: Address) -> Option<&str> {
+        Some(self.get_name(self.addresses.iter().position(|other| *other == address)? as NodeId))
+    }
+
+    fn describe_contacts(&self) -> Vec<(Time, String)> {
+        let mut lines = Vec::new();
+        for contact in self.scenario.iter_contacts() {
+            let pair =
+                format!("{} and {}", self.get_name(contact.node_a), self.get_name(contact.node_b));
+            for (time_us, change) in
+                [(contact.start_us, "come into"), (contact.end_us, "go out of")]
+            {
+                if (1..self.scenario.settings.duration_us).contains(&time_us) {
+                    lines.push((Time::from_us(time_us), format!("  radio: {pair} {change} range")));
+                }
+            }
+        }
+        lines
+    }
+
+    fn describe_entry(&self, entry: &Entry) -> Option<String> {
+        Some(match entry {
+            &Entry::Request { payer, payee, amount, deadline, is_repeat: false, .. } => format!(
+                "{} pays {} to the {}, with a deadline at {}",
+                self.get_name(payer),
+                format_amount(amount),
+                self.get_name(payee),
+                format_time(deadline)
+            ),
+            Entry::Reply { status: PaymentStatus::Saved, fee, .. } => {
+                let fee = format_amount(fee.unwrap_or(0));
+                format!("SAVED: the payer holds the signed receipt; the relays keep {fee}")
+            }
+            Entry::Reply { status: PaymentStatus::Failed, reason, .. } => {
+                format!("FAILED ({}): nothing is paid", reason.as_deref()?)
+            }
+            &Entry::Paid { amount, .. } => {
+                format!("  the payee's wallet shows {} paid", format_amount(amount))
+            }
+            Entry::Node { node, event } => self.describe_event(self.get_name(*node), event)?,
+            &Entry::Fault { node, .. } => format!("SIGKILL: the {} dies", self.get_name(node)),
+            &Entry::Restart { node } => {
+                format!("The {} restarts from its disk", self.get_name(node))
+            }
+            Entry::Drain => "The storm is over, and every channel closes on the ledger".into(),
+            _ => return None,
+        })
+    }
+
+    fn describe_event(&self, name: &str, event: &NodeEvent) -> Option<String> {
+        match event {
+            NodeEvent::Lock { peer, amount, change: LockChange::Signed, .. } => Some(format!(
+                "  lock: {name} -> {}, {}",
+                self.find_name(*peer)?,
+                format_amount(*amount)
+            )),
+            NodeEvent::Lock { amount, change: LockChange::Recovered, .. } => Some(format!(
+                "  {name} resumes a channel with a lock of {}",
+                format_amount(*amount)
+            )),
+            _ => None,
+        }
+    }
+
+    /// Prints each channel's balances as both ends see them, and what the ledger paid.
+    pub fn print_channels(&self, history: &[Record]) {
+        let format_pair = |pair: Option<[u64; 2]>| {
+            pair.map_or("none".into(), |pair| pair.map(format_amount).join(" / "))
+        };
+        let find_view = |end, other_end| {
+            history.iter().find_map(|record| match record.entry {
+                Entry::FinalView { node, peer, own_balance, peer_balance, .. }
+                    if (node, peer) == (end, other_end) =>
+                {
+                    Some([own_balance, peer_balance])
+                }
+                _ => None,
+            })
+        };
+        println!("\n{:<30}{:>16}{:>16}{:>16}", "channel", "first end", "second end", "ledger paid");
+        for channel in &self.scenario.channels {
+            let ends = (channel.node_a, channel.node_b);
+            let payouts = history.iter().find_map(|record| match record.entry {
+                Entry::Payout { node_a, node_b, payout_a, payout_b }
+                    if (node_a, node_b) == ends =>
+                {
+                    Some([payout_a, payout_b])
+                }
+                _ => None,
+            });
+            println!(
+                "{:<30}{:>16}{:>16}{:>16}",
+                format!("{} / {}", self.get_name(ends.0), self.get_name(ends.1)),
+                format_pair(find_view(ends.0, ends.1)),
+                format_pair(find_view(ends.1, ends.0).map(|[own, peer]| [peer, own])),
+                format_pair(payouts)
+            );
+        }
+        println!();
+    }
+}

@@ -1,0 +1,105 @@
+//! The demo's scenario.
+//!
+//! ```text
+//! channels:  Amina - harbour kiosk - market kiosk - Jonas - water vendor
+//!                         |
+//!                       fisher (at sea, out of everyone's range)
+//! ```
+//!
+//! The two kiosks are out of each other's range. Two passers-by without channels take turns at
+//! bridging them.
+
+use meshpay_scenario::{
+    Channel, Contact, Contacts, Method, Node, NodeId, NodeKind, Payment, SECOND_US, Scenario,
+    Settings, merge_contacts,
+};
+
+const RESIDENT: NodeId = 0;
+const HARBOUR_KIOSK: NodeId = 1;
+/// The relay that the demo kills.
+pub const MARKET_KIOSK: NodeId = 2;
+const NEIGHBOUR: NodeId = 3;
+const VENDOR: NodeId = 4;
+const FISHER: NodeId = 5;
+const FIRST_PASSER_BY: NodeId = 6;
+const SECOND_PASSER_BY: NodeId = 7;
+
+/// The payment that nothing but changing links disturbs.
+pub const PLAIN_PAYMENT: u32 = 0;
+/// The payment during which the relay is killed.
+pub const DISRUPTED_PAYMENT: u32 = 1;
+/// The payment whose payee nobody can reach.
+pub const UNREACHABLE_PAYMENT: u32 = 2;
+
+const DURATION_S: u64 = 34;
+
+pub fn build_scenario() -> Scenario {
+    let mut settings = Settings::new("demo", DURATION_S * SECOND_US);
+    settings.pre_storm_us = 4 * SECOND_US;
+    settings.fees.base_cents = 1;
+    // Slow enough for the demo to see a lock at the relay before the payment ends.
+    settings.link.latency_us = 40_000;
+    let nodes = [
+        (NodeKind::Phone, "Amina"),
+        (NodeKind::Kiosk, "harbour kiosk"),
+        (NodeKind::Kiosk, "market kiosk"),
+        (NodeKind::Phone, "Jonas"),
+        (NodeKind::Phone, "water vendor"),
+        (NodeKind::Phone, "fisher"),
+        (NodeKind::Phone, "cyclist"),
+        (NodeKind::Phone, "porter"),
+    ];
+    let nodes = nodes.map(|(kind, name)| Node { name: name.into(), ..Node::new(kind) });
+    let channels = [
+        (RESIDENT, HARBOUR_KIOSK),
+        (HARBOUR_KIOSK, MARKET_KIOSK),
+        (MARKET_KIOSK, NEIGHBOUR),
+        (NEIGHBOUR, VENDOR),
+        (HARBOUR_KIOSK, FISHER),
+    ]
+    .map(|(node_a, node_b)| Channel {
+        node_a,
+        node_b,
+        balance_a_cents: 5000,
+        balance_b_cents: 5000,
+    });
+    let payments = [
+        (5, VENDOR, 250, 20, Method::Invoice),
+        (11, VENDOR, 400, 22, Method::Invoice),
+        (24, FISHER, 900, 8, Method::Address),
+    ]
+    .map(|(time_s, payee, amount_cents, timeout_s, method)| Payment {
+        time_us: time_s * SECOND_US,
+        payer: RESIDENT,
+        payee,
+        amount_cents,
+        timeout_us: timeout_s * SECOND_US,
+        method,
+    });
+    Scenario {
+        channels: channels.into(),
+        contacts: Contacts::Stored(build_contacts()),
+        payments: payments.into(),
+        ..Scenario::new(settings, nodes.into())
+    }
+}
+
+fn build_contacts() -> Vec<Contact> {
+    let contacts = [
+        (RESIDENT, HARBOUR_KIOSK, 0, DURATION_S),
+        (MARKET_KIOSK, NEIGHBOUR, 0, DURATION_S),
+        (NEIGHBOUR, VENDOR, 0, DURATION_S),
+        (RESIDENT, VENDOR, 3, 23),
+        (HARBOUR_KIOSK, FIRST_PASSER_BY, 0, 5),
+        (MARKET_KIOSK, FIRST_PASSER_BY, 0, 5),
+        (HARBOUR_KIOSK, SECOND_PASSER_BY, 2, 26),
+        (MARKET_KIOSK, SECOND_PASSER_BY, 2, 26),
+    ];
+    let contacts = contacts.map(|(node_a, node_b, start_s, end_s)| Contact {
+        start_us: start_s * SECOND_US,
+        end_us: end_s * SECOND_US,
+        node_a,
+        node_b,
+    });
+    merge_contacts(contacts.into())
+}
