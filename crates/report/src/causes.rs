@@ -45,7 +45,6 @@ pub(crate) struct Diagnosis {
     pub cause: Cause,
     pub stage: Option<Stage>,
     /// The sender and the receiver of the longest wait.
-    #[expect(dead_code)]
     pub nodes: [NodeId; 2],
     /// The probe that can change `cause` to a radio cause.
     probe_index: Option<usize>,

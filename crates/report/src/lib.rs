@@ -5,6 +5,7 @@ mod causes;
 mod connectivity;
 mod error;
 mod figures;
+mod html;
 mod limits;
 mod options;
 mod recorder;

@@ -13,7 +13,7 @@ use meshpay_scenario::Scenario;
 
 use crate::figures::{Analysis, StateSamples};
 use crate::limits::{Limits, load_limits};
-use crate::{Error, HistoryFormat, Report, RunChecker, RunMeasurements, RunOptions, rows};
+use crate::{Error, HistoryFormat, Report, RunChecker, RunMeasurements, RunOptions, html, rows};
 
 const BATCH_RECORD_COUNT: usize = 4096;
 /// A runner that is this many batches ahead of the checker waits for it.
@@ -103,6 +103,8 @@ impl Recorder {
             serde_json::to_writer_pretty(&mut *file, &report)?;
             writeln!(file)
         })?;
+        let page = html::render_page(&analysis, &report);
+        write_file(&self.directory, "report.html", |file| file.write_all(page.as_bytes()))?;
         Ok(report)
     }
 
