@@ -7,6 +7,7 @@ mod emulator;
 mod ledger;
 mod node;
 mod scenario;
+mod sim;
 mod wallet;
 
 use std::process::ExitCode;
@@ -33,6 +34,7 @@ enum Command {
     Ledger(ledger::Args),
     /// Generate, import and measure scenarios
     Scenario(scenario::Args),
+    Sim(sim::Args),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -46,6 +48,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Emulator(args) => emulator::run(args),
         Command::Ledger(args) => ledger::run(args),
         Command::Scenario(args) => scenario::run(args),
+        Command::Sim(args) => sim::run(args),
     }
 }
 

@@ -3,4 +3,6 @@
 //! [`engine`] is generic over the simulated device. `docs/simulator.md` describes the rest.
 
 pub mod engine;
+pub mod fuzz;
 pub mod plan;
+pub mod town;

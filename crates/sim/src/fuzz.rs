@@ -1,0 +1,212 @@
+//! The fault search: runs random small towns under heavy faults, heals them, and demands that every
+//! promise is kept and that every channel converges. A seed replays its case exactly.
+
+mod case;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+use meshpay_checker::Verdict;
+use meshpay_history::{Entry, PaymentStatus, Record};
+use meshpay_report::{RunChecker, RunOptions};
+
+pub use self::case::{Case, generate_case};
+use crate::plan::{Setting, SettingError};
+use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
+
+/// Why a seed failed.
+#[derive(Debug)]
+pub enum Failure {
+    /// The checker found a breach. Every fault of a case is within the guarantee, so a breach that
+    /// the checker excuses counts too.
+    Violation(Box<Verdict>),
+    /// The town did not converge after it was healed.
+    Wedged(String),
+    /// A store was unusable, or the history was malformed.
+    Error(String),
+    /// A node or the simulator panicked.
+    Panic(String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Violation(verdict) => {
+                let count = verdict.violation_count + verdict.outside_guarantee_count;
+                let mut findings = verdict.violations.iter().chain(&verdict.outside_guarantee);
+                write!(formatter, "{count} violations")?;
+                findings.next().map_or(Ok(()), |finding| write!(formatter, ", first {finding}"))
+            }
+            Self::Wedged(cause) => write!(formatter, "no convergence: {cause}"),
+            Self::Error(cause) => write!(formatter, "error: {cause}"),
+            Self::Panic(message) => write!(formatter, "panic: {message}"),
+        }
+    }
+}
+
+/// How often each thing happened, by name. It shows what a search exercised.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(pub BTreeMap<String, u64>);
+
+impl Coverage {
+    /// Returns the sum of the counters whose names start with `prefix`.
+    pub fn sum_counts(&self, prefix: &str) -> u64 {
+        self.0.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, count)| count).sum()
+    }
+
+    fn add_count(&mut self, name: String, count: u64) {
+        *self.0.entry(name).or_default() += count;
+    }
+}
+
+/// The result of one seed.
+#[derive(Debug)]
+pub struct Outcome {
+    /// The seed.
+    pub seed: u64,
+    /// What the seed exercised.
+    pub coverage: Coverage,
+    /// `None` if the seed passed.
+    pub failure: Option<Failure>,
+}
+
+/// The result of a search.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// The seeds that ran.
+    pub seed_count: u64,
+    /// The sum over those seeds.
+    pub coverage: Coverage,
+    /// The seeds that failed.
+    pub failures: BTreeMap<u64, Failure>,
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in &self.coverage.0 {
+            writeln!(formatter, "{count:>12}  {name}")?;
+        }
+        let (fault_count, failure_count) =
+            (self.coverage.sum_counts("fault "), self.failures.len());
+        write!(
+            formatter,
+            "{} seeds, {fault_count} faults, {failure_count} seeds failed",
+            self.seed_count
+        )
+    }
+}
+
+struct CaseObserver {
+    checker: RunChecker,
+    coverage: Coverage,
+    /// The last status of each payment.
+    statuses: BTreeMap<u32, PaymentStatus>,
+}
+
+impl Observer for CaseObserver {
+    fn handle_record(&mut self, record: Record) {
+        use meshpay_history::NodeEvent::{Attempt, Lock};
+        let name = match &record.entry {
+            Entry::Fault { kind, .. } => Some(format!("fault {kind:?}")),
+            Entry::Reply { index, status, .. } => {
+                let is_new = self.statuses.insert(*index, *status) != Some(*status);
+                is_new.then(|| format!("payment {status:?}"))
+            }
+            Entry::Node { event: Lock { change, .. }, .. } => Some(format!("lock {change:?}")),
+            Entry::Node { event: Attempt { route, .. }, .. } => {
+                Some(format!("attempt over {} hops", route.len()))
+            }
+            _ => None,
+        };
+        if let Some(name) = name {
+            self.coverage.add_count(name, 1);
+        }
+        self.checker.push(&record);
+    }
+}
+
+/// Runs `case` and judges it.
+pub fn run_case(case: &Case) -> Outcome {
+    let seed = case.options.engine.seed;
+    let mut observer = CaseObserver {
+        checker: RunChecker::new(&case.scenario, &RunOptions { seed, ..RunOptions::default() }),
+        coverage: Coverage::default(),
+        statuses: BTreeMap::new(),
+    };
+    let result =
+        catch_unwind(AssertUnwindSafe(|| run_town(&case.scenario, &case.options, &mut observer)));
+    let CaseObserver { checker, mut coverage, .. } = observer;
+    coverage.add_count("partition".into(), case.partition_count);
+    coverage.add_count("seed on redb".into(), (case.options.disk == DiskOptions::Redb).into());
+    let failure = match result {
+        Ok(Ok(result)) => {
+            for (point, count) in CrashPoint::ALL.into_iter().zip(result.crash_counts.0) {
+                coverage.add_count(format!("crash aimed {point:?}"), count);
+            }
+            match checker.finish() {
+                Ok(verdict) => find_failure(case, &result, verdict),
+                Err(error) => Some(Failure::Error(error.to_string())),
+            }
+        }
+        Ok(Err(error)) => Some(Failure::Error(error.to_string())),
+        Err(payload) => {
+            let text = payload.downcast_ref::<String>().map(String::as_str);
+            let text = text.or_else(|| payload.downcast_ref::<&str>().copied());
+            Some(Failure::Panic(text.unwrap_or("no message").into()))
+        }
+    };
+    Outcome { seed, coverage, failure }
+}
+
+/// Judges a finished run of `case`.
+pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Option<Failure> {
+    if verdict.has_violation() || verdict.outside_guarantee_count > 0 {
+        Some(Failure::Violation(Box::new(verdict)))
+    } else if !result.busy_nodes.is_empty() {
+        Some(Failure::Wedged(format!(
+            "nodes {:?} have a busy channel after the drain",
+            result.busy_nodes
+        )))
+    } else if result.forced_close_count > 0 && !case.options.forces_closes {
+        Some(Failure::Wedged(format!(
+            "{} cooperative closes did not complete",
+            result.forced_close_count
+        )))
+    } else {
+        None
+    }
+}
+
+/// Runs the case of each of `seeds` on `thread_count` threads, and calls `handle_outcome` as each
+/// ends.
+pub fn search_seeds(
+    seeds: Range<u64>,
+    settings: &[Setting],
+    thread_count: usize,
+    handle_outcome: impl Fn(&Outcome) + Sync,
+) -> Result<Summary, SettingError> {
+    let state = Mutex::new((seeds, Summary::default()));
+    let lock_state = || state.lock().expect("the search state is only counted into");
+    let run_worker = || loop {
+        let Some(seed) = lock_state().0.next() else { return Ok(()) };
+        let outcome = run_case(&generate_case(seed, settings)?);
+        handle_outcome(&outcome);
+        let summary = &mut lock_state().1;
+        summary.seed_count += 1;
+        summary.failures.extend(outcome.failure.map(|failure| (seed, failure)));
+        for (name, count) in outcome.coverage.0 {
+            summary.coverage.add_count(name, count);
+        }
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..thread_count.max(1)).map(|_| scope.spawn(run_worker)).collect();
+        let join_worker = |worker: std::thread::ScopedJoinHandle<'_, Result<(), SettingError>>| {
+            worker.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+        };
+        workers.into_iter().try_for_each(join_worker)
+    })?;
+    Ok(std::mem::take(&mut lock_state().1))
+}

@@ -1,0 +1,304 @@
+//! The random towns of the fault search. Each seed also draws how hard each kind of fault is
+//! applied, so that no kind always masks another.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use meshpay_emulator::model::Impairments;
+use meshpay_scenario::{
+    Channel, Contact, Contacts, Fault, FaultKind, FeeSettings, LinkSettings, Method, Node, NodeId,
+    NodeKind, Payment, SECOND_US, Scenario, Settings, merge_contacts,
+};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::engine::EngineOptions;
+use crate::plan::{Setting, SettingError, build_node_config};
+use crate::town::{CrashPlan, DiskOptions, TownOptions, draw_log_uniform};
+
+const MAX_TIMEOUT_US: u64 = 90 * SECOND_US;
+const MAX_AMOUNT_CENTS: u64 = 2000;
+const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
+
+/// One run of the fault search.
+#[derive(Clone, Debug)]
+pub struct Case {
+    /// The town, its payments and its scheduled faults.
+    pub scenario: Scenario,
+    /// The seed, the aimed crashes, the disks and the radio impairments.
+    pub options: TownOptions,
+    /// How many times the contacts cut the town in two.
+    pub partition_count: u64,
+}
+
+/// Returns the case of `seed`, with `settings` applied to every node.
+pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingError> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let node_count = random.random_range(3..=10);
+    let duration_us = random.random_range(200..=600) * SECOND_US;
+    let mut generator = Generator { random, node_count, duration_us };
+
+    let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
+    scenario.channels = generator.draw_channels();
+    let can_lose_disk = generator.draw_disk_losers(&scenario.channels);
+    scenario.payments = generator.draw_payments(&can_lose_disk);
+    scenario.faults = generator.draw_faults(&scenario.payments, &can_lose_disk);
+    let mut contacts = generator.draw_contacts(&scenario);
+    let partition_count = generator.random.random_range(0..=3);
+    for _ in 0..partition_count {
+        contacts = generator.cut_contacts(contacts);
+    }
+    scenario.contacts = Contacts::Stored(merge_contacts(contacts));
+
+    use DiskOptions::{Memory, Redb, UncertainMemory};
+    let options = TownOptions {
+        engine: EngineOptions { seed, thread_count: 1, impairments: generator.draw_impairments() },
+        config: build_node_config(&scenario, settings)?,
+        disk: generator.choose_value(&[Redb, Memory, Memory, UncertainMemory, UncertainMemory]),
+        crash_plans: generator.draw_crash_plans(&can_lose_disk),
+        repeats_finished_payments: true,
+        forces_closes: generator.random.random_bool(0.1),
+    };
+    Ok(Case { scenario, options, partition_count })
+}
+
+struct Generator {
+    random: Xoshiro256PlusPlus,
+    node_count: NodeId,
+    duration_us: u64,
+}
+
+impl Generator {
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        values[self.random.random_range(0..values.len())]
+    }
+
+    fn draw_scale(&mut self, range: Range<u64>) -> u64 {
+        draw_log_uniform(&mut self.random, range)
+    }
+
+    fn draw_pair(&mut self) -> (NodeId, NodeId) {
+        let node = self.random.random_range(0..self.node_count);
+        (node, (node + self.random.random_range(1..self.node_count)) % self.node_count)
+    }
+
+    fn draw_settings(&mut self, seed: u64) -> Settings {
+        let mut settings = Settings::new(format!("fuzz-{seed}"), self.duration_us);
+        settings.seed = seed;
+        settings.pre_storm_us = self.choose_value(&[0, 10, 60, 60]) * SECOND_US;
+        settings.disk.fsync_us = self.choose_value(&[0, 5000, 5000, 40_000, 200_000]);
+        settings.link = LinkSettings {
+            rate_bps: self.choose_value(&[50_000, 250_000, 250_000]),
+            device_rate_bps: self.choose_value(&[None, None, Some(100_000)]),
+            mtu_bytes: self.choose_value(&[100, 182, 512, 512]),
+            latency_us: self.choose_value(&[0, 10_000, 10_000, 80_000]),
+            setup_us: self.choose_value(&[0, 100_000, SECOND_US, 3 * SECOND_US]),
+            loss_detect_us: self.choose_value(&[0, 2 * SECOND_US, 5 * SECOND_US]),
+            loss_rate: self.choose_value(&[0.0, 0.01, 0.05, 0.2]),
+            ..LinkSettings::default()
+        };
+        settings.fees = FeeSettings {
+            base_cents: self.choose_value(&[0, 1, 7]),
+            rate_ppm: self.choose_value(&[0, 1000, 30_000]),
+        };
+        settings
+    }
+
+    fn draw_impairments(&mut self) -> Impairments {
+        Impairments {
+            duplicate_rate: self.choose_value(&[0.0, 0.02, 0.2]),
+            reorder_rate: self.choose_value(&[0.0, 0.02, 0.2]),
+            max_extra_delay_us: self.choose_value(&[20_000, 300_000, 2_000_000]),
+        }
+    }
+
+    fn draw_nodes(&mut self) -> Vec<Node> {
+        let kiosk_share = self.choose_value(&[0.2, 0.5, 1.0]);
+        let mut draw_kind =
+            || if self.random.random_bool(kiosk_share) { NodeKind::Kiosk } else { NodeKind::Phone };
+        (0..self.node_count).map(|_| Node::new(draw_kind())).collect()
+    }
+
+    /// A chain gives long routes, and a few more channels give parallel attempts. A channel holds a
+    /// few payments, sometimes all on one side.
+    fn draw_channels(&mut self) -> Vec<Channel> {
+        let mut pairs: BTreeSet<_> = (1..self.node_count).map(|node| (node - 1, node)).collect();
+        for _ in 0..self.random.random_range(0..self.node_count) {
+            let (node_a, node_b) = self.draw_pair();
+            pairs.insert((node_a.min(node_b), node_a.max(node_b)));
+        }
+        let max_total_cents = self.choose_value(&[2, 5, 20]) * MAX_AMOUNT_CENTS;
+        let draw_channel = |(node_a, node_b)| {
+            let total_cents = self.random.random_range(max_total_cents / 4..max_total_cents);
+            let balance_a_cents =
+                total_cents * self.choose_value(&[0, 1, 3, 5, 5, 5, 7, 9, 10]) / 10;
+            Channel {
+                node_a,
+                node_b,
+                balance_a_cents,
+                balance_b_cents: total_cents - balance_a_cents,
+            }
+        };
+        pairs.into_iter().map(draw_channel).collect()
+    }
+
+    /// The guarantee excludes disk losses at both ends of a channel, so no two of these nodes share
+    /// one.
+    fn draw_disk_losers(&mut self, channels: &[Channel]) -> Vec<bool> {
+        let mut can_lose_disk = vec![false; self.node_count as usize];
+        let mut nodes: Vec<_> = (0..self.node_count).collect();
+        nodes.shuffle(&mut self.random);
+        let share = self.choose_value(&[0.0, 0.5, 1.0, 1.0]);
+        for node in nodes {
+            let is_adjacent = channels.iter().any(|channel| {
+                let ends = [channel.node_a, channel.node_b];
+                ends.contains(&node) && ends.iter().any(|&end| can_lose_disk[end as usize])
+            });
+            can_lose_disk[node as usize] = !is_adjacent && self.random.random_bool(share);
+        }
+        can_lose_disk
+    }
+
+    /// Payments come in bursts, so that they share channel versions. The guarantee excludes disk
+    /// losses at both payer and payee.
+    fn draw_payments(&mut self, can_lose_disk: &[bool]) -> Vec<Payment> {
+        let mut payments = Vec::new();
+        let mut time_us = 0;
+        for _ in 0..self.random.random_range(30..=70) {
+            time_us = match self.random.random_bool(0.4) {
+                true => (time_us + self.draw_scale(1..SECOND_US)).min(self.duration_us),
+                false => self.random.random_range(0..self.duration_us),
+            };
+            let (payer, payee) = self.draw_pair();
+            let payment = Payment {
+                time_us,
+                payer,
+                payee,
+                amount_cents: self.draw_scale(8..MAX_AMOUNT_CENTS),
+                timeout_us: self.draw_scale(2 * SECOND_US..MAX_TIMEOUT_US),
+                method: self.choose_value(&[Method::Invoice, Method::Address]),
+            };
+            if !(can_lose_disk[payer as usize] && can_lose_disk[payee as usize]) {
+                payments.push(payment);
+            }
+        }
+        payments
+    }
+
+    /// Half of the faults start soon after a payment does.
+    fn draw_faults(&mut self, payments: &[Payment], can_lose_disk: &[bool]) -> Vec<Fault> {
+        let mut faults = Vec::new();
+        let has_skew = self.random.random_bool(0.5);
+        for _ in 0..self.random.random_range(10..=70) {
+            let node = self.random.random_range(0..self.node_count);
+            let time_us = match !payments.is_empty() && self.random.random() {
+                true => self.choose_value(payments).time_us + self.draw_scale(1000..5 * SECOND_US),
+                false => self.random.random_range(0..self.duration_us),
+            };
+            let kind = match self.random.random_range(0..6) {
+                0 if has_skew => FaultKind::ClockSkew { offset_us: self.draw_skew_us() },
+                1 if can_lose_disk[node as usize] => FaultKind::EmptyDisk,
+                2 if can_lose_disk[node as usize] => {
+                    FaultKind::StaleDisk { age_us: self.draw_scale(10_000..self.duration_us) }
+                }
+                3 => FaultKind::Pause,
+                _ => FaultKind::Reboot,
+            };
+            let max_duration_us = self.choose_value(&[5, 5, 5, 150]) * SECOND_US;
+            faults.push(Fault {
+                time_us,
+                node,
+                kind,
+                duration_us: self.draw_scale(50_000..max_duration_us),
+            });
+        }
+        faults.sort_by_key(|fault| fault.time_us);
+        faults
+    }
+
+    /// From a second to a year in either direction, or back to 1970.
+    fn draw_skew_us(&mut self) -> i64 {
+        let offset_us = self.draw_scale(SECOND_US..YEAR_US).cast_signed();
+        let seconds_us = self.draw_scale(SECOND_US..MAX_TIMEOUT_US).cast_signed();
+        self.choose_value(&[
+            offset_us,
+            -offset_us,
+            seconds_us,
+            -seconds_us,
+            -60 * YEAR_US.cast_signed(),
+        ])
+    }
+
+    fn draw_crash_plans(&mut self, can_lose_disk: &[bool]) -> Vec<CrashPlan> {
+        let rate = self.choose_value(&[0.003, 0.01, 0.03]);
+        let rates = std::array::from_fn(|_| rate * self.choose_value(&[0.0, 1.0, 1.0, 3.0]));
+        let max_down_us = self.choose_value(&[1, 5, 30]) * SECOND_US;
+        let disk_loss_share = self.choose_value(&[0.3, 0.9]);
+        let build_plan = |&can_lose_disk| CrashPlan {
+            rates,
+            max_count: 40,
+            end_us: self.duration_us.cast_signed(),
+            max_down_us,
+            disk_loss_share: if can_lose_disk { disk_loss_share } else { 0.0 },
+        };
+        can_lose_disk.iter().map(build_plan).collect()
+    }
+
+    /// Most channel peers and some other pairs meet again and again. The two sides of a counter
+    /// payment meet as it starts.
+    fn draw_contacts(&mut self, scenario: &Scenario) -> Vec<Contact> {
+        let direct_share = self.choose_value(&[0.5, 1.0, 1.0]);
+        let channel_pairs =
+            scenario.channels.iter().map(|channel| (channel.node_a, channel.node_b));
+        let mut pairs: Vec<_> =
+            channel_pairs.filter(|_| self.random.random_bool(direct_share)).collect();
+        pairs.extend((0..self.node_count).map(|_| self.draw_pair()));
+        let max_up_us = self.choose_value(&[30, 600, 6000]) * SECOND_US;
+        let max_down_us = self.choose_value(&[2, 20, 100]) * SECOND_US;
+        let mut contacts = Vec::new();
+        for (node_a, node_b) in pairs {
+            let mut start_us = 0;
+            while start_us < self.duration_us {
+                let end_us = start_us + self.draw_scale(max_up_us / 30..max_up_us);
+                contacts.push(Contact { start_us, end_us, node_a, node_b });
+                start_us = end_us + self.draw_scale(100_000..max_down_us);
+            }
+        }
+        for payment in scenario.payments.iter().filter(|payment| payment.method == Method::Invoice)
+        {
+            let start_us =
+                payment.time_us.saturating_sub(scenario.settings.link.setup_us + SECOND_US);
+            let end_us = payment.time_us + self.draw_scale(50_000..MAX_TIMEOUT_US);
+            contacts.push(Contact {
+                start_us,
+                end_us,
+                node_a: payment.payer,
+                node_b: payment.payee,
+            });
+        }
+        contacts
+            .iter_mut()
+            .for_each(|contact| contact.end_us = contact.end_us.min(self.duration_us));
+        contacts
+    }
+
+    /// Removes the contacts between two random sides for a while, half of the time for longer than
+    /// any timeout.
+    fn cut_contacts(&mut self, contacts: Vec<Contact>) -> Vec<Contact> {
+        let sides: Vec<bool> = (0..self.node_count).map(|_| self.random.random()).collect();
+        let start_us = self.random.random_range(0..self.duration_us);
+        let min_us = self.choose_value(&[0, MAX_TIMEOUT_US]);
+        let end_us = start_us + min_us + self.draw_scale(SECOND_US..MAX_TIMEOUT_US);
+        let cut_contact = |contact: Contact| {
+            if sides[contact.node_a as usize] == sides[contact.node_b as usize] {
+                return vec![contact];
+            }
+            vec![
+                Contact { end_us: contact.end_us.min(start_us), ..contact },
+                Contact { start_us: contact.start_us.max(end_us), ..contact },
+            ]
+        };
+        contacts.into_iter().flat_map(cut_contact).collect()
+    }
+}

@@ -1,0 +1,385 @@
+//! Runs a scenario with real nodes, the real ledger rules and simulated wallet clients.
+//!
+//! A run has four phases: before the storm, the storm, the drain and the close. It produces history
+//! records and traffic counters, and judges nothing.
+
+mod clients;
+mod close;
+mod crash;
+mod disk;
+mod faulty_backend;
+mod machine;
+
+use std::collections::HashMap;
+
+use meshpay_emulator::model::FrameCounts;
+use meshpay_emulator::time_queue::TimeQueue;
+use meshpay_history::{Entry, PublicKey, Record, Time, Traffic};
+use meshpay_ledger::provision::{self, ChannelPlan};
+use meshpay_ledger::{Ledger, RequestError};
+use meshpay_node::api::Statistics;
+use meshpay_node::{Input, NodeConfig};
+use meshpay_protocol::ledger::{Signed, Visit};
+use meshpay_protocol::state::Opening;
+use meshpay_protocol::{Amount, Identity, NodeKey};
+use meshpay_scenario::{NodeId, SECOND_US, Scenario};
+
+use self::clients::{Clients, Task};
+pub(crate) use self::crash::draw_log_uniform;
+pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
+pub use self::disk::DiskOptions;
+use self::machine::{Machine, MachineSetup, Report};
+use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
+use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, SAMPLE_INTERVAL_US};
+
+/// From a node's ledger request to the answer.
+const LEDGER_ROUND_TRIP_US: i64 = 100_000;
+
+/// The most simulated time between two calls of [`Observer::handle_progress`].
+const PROGRESS_INTERVAL_US: i64 = 5 * SECOND_US.cast_signed();
+
+/// A drain whose channels keep changing ends this long after the last deadline.
+const MAX_DRAIN_US: u64 = 4 * DRAIN_TIMEOUT_US;
+
+/// How to run a scenario. The default has the disks and faults that the scenario describes.
+#[derive(Clone, Debug, Default)]
+pub struct TownOptions {
+    /// The seed, which also decides keys and node randomness, and the threads.
+    pub engine: EngineOptions,
+    /// The configuration of every node; see [`plan::build_node_config`].
+    pub config: NodeConfig,
+    /// The disk of every node.
+    pub disk: DiskOptions,
+    /// Crashes aimed at writes and messages, by node id. It may be shorter than the node list.
+    pub crash_plans: Vec<CrashPlan>,
+    /// Whether clients repeat every finished payment after the drain, which must change nothing.
+    pub repeats_finished_payments: bool,
+    /// Whether every channel is closed unilaterally instead of cooperatively.
+    pub forces_closes: bool,
+}
+
+/// The stage of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Channel peers and the ledger are reachable over the internet.
+    PreStorm,
+    /// The scenario's contacts, payments and faults.
+    Storm,
+    /// Channel peers are in range until nothing changes.
+    Drain,
+    /// The ledger is back and every channel closes.
+    Close,
+}
+
+/// Receives what a run produces, as it runs.
+pub trait Observer {
+    /// Takes the next history record. Records come in time order.
+    fn handle_record(&mut self, record: Record);
+
+    /// Learns that the run has reached `time_us`.
+    fn handle_progress(&mut self, _phase: Phase, _time_us: i64) {}
+}
+
+/// What a run measured besides its history.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TownResult {
+    /// The radio traffic of the storm.
+    pub traffic: Traffic,
+    /// The frames of the whole run.
+    pub frame_counts: FrameCounts,
+    /// The aimed crashes that happened.
+    pub crash_counts: CrashCounts,
+    /// The nodes with a channel that was still not resumed, countersigned or free of locks when
+    /// the drain gave up.
+    pub busy_nodes: Vec<NodeId>,
+    /// The channels that no cooperative close ended.
+    pub forced_close_count: usize,
+}
+
+/// Why a run stopped early.
+#[derive(Debug, thiserror::Error)]
+pub enum TownError {
+    /// The ledger refused the scenario's channels.
+    #[error("the ledger cannot open the scenario's channels: {0}")]
+    Provision(#[from] RequestError),
+    /// A node cannot use what it stored.
+    #[error("node {node} cannot use its store at {time}: {cause}")]
+    Store {
+        /// The node.
+        node: NodeId,
+        /// The true time.
+        time: Time,
+        /// The store's error.
+        cause: String,
+    },
+}
+
+/// Runs `scenario` from before the storm until every channel is closed.
+pub fn run_town(
+    scenario: &Scenario,
+    options: &TownOptions,
+    observer: &mut dyn Observer,
+) -> Result<TownResult, TownError> {
+    let mut town = Town::new(scenario, options, observer)?;
+    town.run_pre_storm()?;
+    let traffic = town.run_storm()?;
+    let busy_nodes = town.run_drain()?;
+    if options.repeats_finished_payments {
+        town.repeat_finished_payments()?;
+    }
+    let forced_close_count = town.close_channels(options.forces_closes)?;
+    let mut crash_counts = CrashCounts::default();
+    for node in town.iter_nodes() {
+        crash_counts += town.engine.visit_device(node, |machine| machine.get_crash_counts());
+    }
+    let frame_counts = town.engine.get_link_model().get_frame_counts();
+    Ok(TownResult { traffic, frame_counts, crash_counts, busy_nodes, forced_close_count })
+}
+
+/// Everything outside the nodes.
+struct Town<'a> {
+    scenario: &'a Scenario,
+    observer: &'a mut dyn Observer,
+    engine: Engine<'a, Machine>,
+    phase: Phase,
+    keys: Vec<NodeKey>,
+    nodes_by_key: HashMap<NodeKey, NodeId>,
+    /// In the order of the scenario's channels.
+    openings: Vec<Opening>,
+    ledger: Ledger,
+    clients: Clients,
+    tasks: TimeQueue<i64, Task>,
+    /// When a node last reported an event or a client last saw a new status.
+    last_change_us: i64,
+}
+
+impl<'a> Town<'a> {
+    fn new(
+        scenario: &'a Scenario,
+        options: &TownOptions,
+        observer: &'a mut dyn Observer,
+    ) -> Result<Self, TownError> {
+        let seed = options.engine.seed;
+        let identities = provision::derive_identities(seed, scenario.nodes.len() as u32);
+        let plan_channel = |channel: &meshpay_scenario::Channel| ChannelPlan {
+            nodes: [channel.node_a as usize, channel.node_b as usize],
+            deposits: [Amount(channel.balance_a_cents), Amount(channel.balance_b_cents)],
+        };
+        let layout = provision::Town {
+            nodes: identities
+                .into_iter()
+                .zip(scenario.nodes.iter().map(|node| node.kind))
+                .collect(),
+            channels: scenario.channels.iter().map(plan_channel).collect(),
+        };
+        let mut ledger = Ledger::new(Identity::from_seed(&provision::derive_ledger_seed(seed)));
+        let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
+        let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
+        let openings = layout.channels.iter().map(|plan| layout.build_opening(plan)).collect();
+        let keys: Vec<_> = layout.nodes.iter().map(|(identity, _)| identity.key()).collect();
+        let mut machines: Vec<_> = (layout.nodes.into_iter().zip(channel_lists).enumerate())
+            .map(|(node, ((identity, kind), channel_list))| {
+                Machine::new(MachineSetup {
+                    config: NodeConfig { kind, ..options.config.clone() },
+                    identity,
+                    channel_list,
+                    seed: meshpay_protocol::codec::hash("simulated-machine", &(seed, node as u64))
+                        .0,
+                    fsync_us: scenario.settings.disk.fsync_us,
+                    disk: options.disk,
+                    crash_plan: options.crash_plans.get(node).copied().unwrap_or_default(),
+                })
+            })
+            .collect();
+        for fault in &scenario.faults {
+            machines[fault.node as usize].expect_fault(fault);
+        }
+        Ok(Self {
+            scenario,
+            observer,
+            engine: Engine::new(scenario, options.engine, machines),
+            phase: Phase::PreStorm,
+            nodes_by_key: keys.iter().copied().zip(0..).collect(),
+            keys,
+            openings,
+            ledger,
+            clients: Clients::new(scenario),
+            tasks: TimeQueue::default(),
+            last_change_us: 0,
+        })
+    }
+
+    fn run_pre_storm(&mut self) -> Result<(), TownError> {
+        for node in self.iter_nodes() {
+            let key = self.keys[node as usize];
+            let (address, public_key) = (key.to_address(), PublicKey(key.0));
+            self.push_record(Entry::Identity { node, address, public_key, is_dishonest: false });
+        }
+        self.schedule_payments();
+        self.run_until(-1)
+    }
+
+    fn run_storm(&mut self) -> Result<Traffic, TownError> {
+        self.phase = Phase::Storm;
+        let duration_us = self.scenario.settings.duration_us;
+        let pre_storm_bytes = self.list_originated_bytes();
+        let sample_times = (SAMPLE_INTERVAL_US..duration_us).step_by(SAMPLE_INTERVAL_US as usize);
+        for time_us in sample_times.chain([duration_us]) {
+            self.run_until(time_us.cast_signed() - 1)?;
+            self.sample_nodes();
+        }
+        let mut traffic = self.engine.get_link_model().summarize_traffic(duration_us.cast_signed());
+        let byte_counts = self.list_originated_bytes().into_iter().zip(pre_storm_bytes);
+        for (node, (end_bytes, start_bytes)) in traffic.nodes.iter_mut().zip(byte_counts) {
+            node.originated_payment_bytes = end_bytes - start_bytes;
+        }
+        self.run_until(duration_us.cast_signed())?;
+        Ok(traffic)
+    }
+
+    /// Returns the nodes that are busy at its end.
+    fn run_drain(&mut self) -> Result<Vec<NodeId>, TownError> {
+        self.phase = Phase::Drain;
+        self.push_record(Entry::Drain);
+        let now_us = self.engine.get_now_us();
+        let setup_us = self.scenario.settings.link.setup_us.cast_signed();
+        for (node_a, node_b) in
+            plan::list_drain_pairs(self.scenario, self.clients.iter_open_indices())
+        {
+            self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
+            self.tasks.push(now_us + setup_us, Task::RecordContact { node_a, node_b });
+        }
+        self.run_until(now_us + setup_us)?;
+        self.run_until_quiet()
+    }
+
+    /// Runs until no payment is open and no channel is busy, or until nothing changes any more.
+    /// Returns the nodes that are busy then.
+    fn run_until_quiet(&mut self) -> Result<Vec<NodeId>, TownError> {
+        let deadlines = self.scenario.payments.iter().map(|payment| payment.get_deadline_us());
+        let start_us = deadlines.max().unwrap_or(0).cast_signed().max(self.engine.get_now_us());
+        loop {
+            self.run_for(DRAIN_QUIET_US)?;
+            let now_us = self.engine.get_now_us();
+            let is_timed_out = now_us - self.last_change_us.max(start_us)
+                > DRAIN_TIMEOUT_US.cast_signed()
+                || now_us - start_us > MAX_DRAIN_US.cast_signed();
+            let is_quiet = now_us - self.last_change_us >= DRAIN_QUIET_US.cast_signed();
+            if is_timed_out || (is_quiet && !self.clients.has_unfinished_payment()) {
+                let is_busy = |statistics: Statistics| statistics.busy_channel_count > 0;
+                let busy_nodes: Vec<_> = self
+                    .iter_nodes()
+                    .filter(|&node| self.get_statistics(node).is_some_and(is_busy))
+                    .collect();
+                if is_timed_out || busy_nodes.is_empty() {
+                    return Ok(busy_nodes);
+                }
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration_us: u64) -> Result<(), TownError> {
+        self.run_until(self.engine.get_now_us() + duration_us.cast_signed())
+    }
+
+    /// Runs the nodes and the clients up to and including `until_us`.
+    fn run_until(&mut self, until_us: i64) -> Result<(), TownError> {
+        loop {
+            let now_us = self.engine.get_now_us();
+            let mut stop_us = until_us.min(now_us + PROGRESS_INTERVAL_US);
+            while let Some((_, task)) = self.tasks.pop_until(now_us) {
+                self.run_task(task);
+                // A reply that needs no commit then costs no simulated time.
+                stop_us = now_us;
+            }
+            stop_us = stop_us.min(self.tasks.peek_key().unwrap_or(i64::MAX));
+            if self.engine.run_until_event(stop_us) {
+                while let Some(event) = self.engine.poll_event() {
+                    self.handle_event(event)?;
+                }
+            } else if stop_us == until_us
+                && self.tasks.peek_key().is_none_or(|due_us| due_us > until_us)
+            {
+                return Ok(());
+            } else {
+                self.observer.handle_progress(self.phase, stop_us);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event<Report>) -> Result<(), TownError> {
+        let Event { time_us, node, kind } = event;
+        match kind {
+            EventKind::Fault(fault) => {
+                self.push_record_at(time_us, plan::build_fault_entry(&fault));
+                if fault.kind.is_power_loss() {
+                    self.handle_power_loss(time_us, node);
+                }
+            }
+            EventKind::Restart => {
+                self.push_record_at(time_us, Entry::Restart { node });
+                self.tasks.push(time_us, Task::Reconnect { node });
+            }
+            EventKind::Report(Report::History(event)) => {
+                self.last_change_us = time_us;
+                self.clients.track_attempts(&event);
+                self.push_record_at(time_us, Entry::Node { node, event: *event });
+            }
+            EventKind::Report(Report::Reply { id, result }) => {
+                self.handle_reply(time_us, node, id, *result)
+            }
+            EventKind::Report(Report::Received(receipt)) => self.handle_receipt(time_us, &receipt),
+            EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, &visit),
+            EventKind::Report(Report::StoreFailed(cause)) => {
+                return Err(TownError::Store { node, time: Time(time_us), cause });
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_visit(&mut self, time_us: i64, node: NodeId, visit: &Signed<Visit>) {
+        let answer_us = time_us + LEDGER_ROUND_TRIP_US;
+        let result = if answer_us < 0 || self.phase == Phase::Close {
+            let view = self.ledger.handle_visit(get_wall_time(time_us), visit);
+            view.map(Box::new).map_err(|error| error.to_string())
+        } else {
+            Err("the internet is down".to_owned())
+        };
+        self.engine.schedule_command(answer_us, node, Box::new(Input::Ledger(result)).into());
+    }
+
+    fn sample_nodes(&mut self) {
+        for node in self.iter_nodes() {
+            let Some(statistics) = self.get_statistics(node) else { continue };
+            let routing_state_bytes = statistics.mesh_state_bytes + statistics.routing_state_bytes;
+            self.push_record(Entry::Sample {
+                node,
+                routing_state_bytes: routing_state_bytes as u64,
+                known_channel_count: statistics.known_channel_count as u64,
+                channel_state_bytes: None,
+                memory_bytes: None,
+            });
+        }
+    }
+
+    fn list_originated_bytes(&mut self) -> Vec<u64> {
+        let get_bytes = |machine: &mut Machine| machine.get_originated_bytes();
+        self.iter_nodes().map(|node| self.engine.visit_device(node, get_bytes)).collect()
+    }
+
+    fn get_statistics(&mut self, node: NodeId) -> Option<Statistics> {
+        self.engine.visit_device(node, |machine| machine.get_statistics())
+    }
+
+    fn iter_nodes(&self) -> std::ops::Range<NodeId> {
+        0..self.keys.len() as NodeId
+    }
+
+    fn push_record(&mut self, entry: Entry) {
+        self.push_record_at(self.engine.get_now_us(), entry);
+    }
+
+    fn push_record_at(&mut self, time_us: i64, entry: Entry) {
+        self.observer.handle_record(Record { time: Time(time_us), entry });
+    }
+}

@@ -1,0 +1,386 @@
+//! The wallet clients. They use only the node's API, survive its restarts, and record what they see.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::Duration;
+
+use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent};
+use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
+use meshpay_node::{Input, RequestId};
+use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_protocol::{Activity, Amount, Payment, PaymentId, PaymentStatus, Receipt, SecretHash};
+use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
+
+use super::{Town, TownError};
+use crate::plan::{self, build_payment_id, parse_payment_id};
+
+/// When payers save their payees' static addresses.
+const ADDRESS_TIME_US: i64 = -900_000;
+
+/// The shortest timeout that the API takes.
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long one request waits for an open payment to become final.
+const POLL_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// How many history entries a payee's client reads after a restart, to see the payments that became
+/// durable just before the power loss.
+const RECONNECT_ENTRY_COUNT: usize = 256;
+
+/// Something that happens outside the nodes at a set time.
+pub(super) enum Task {
+    FetchAddress {
+        node: NodeId,
+    },
+    Start {
+        index: u32,
+    },
+    Pay {
+        index: u32,
+    },
+    /// Fails the payment if its invoice has not come.
+    ExpireInvoice {
+        index: u32,
+    },
+    Poll {
+        index: u32,
+    },
+    Repeat {
+        index: u32,
+    },
+    Reconnect {
+        node: NodeId,
+    },
+    RecordContact {
+        node_a: NodeId,
+        node_b: NodeId,
+    },
+}
+
+/// What a request's reply is for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Address,
+    Invoice { index: u32 },
+    Pay { index: u32 },
+    Repeat { index: u32 },
+    Poll { index: u32 },
+    History,
+    FinalView,
+    Ignored,
+}
+
+/// A payment between its start and its first request.
+enum Preparation {
+    AwaitsInvoice,
+    HasTarget(String),
+}
+
+/// A payment that was requested, as its payer's client knows it.
+struct Order {
+    target: String,
+    status: Option<meshpay_history::PaymentStatus>,
+}
+
+pub(super) struct Clients {
+    addresses: HashMap<NodeId, String>,
+    preparations: BTreeMap<u32, Preparation>,
+    orders: HashMap<u32, Order>,
+    /// The orders that are not final, as payer and index.
+    unfinished: BTreeSet<(NodeId, u32)>,
+    /// The attempts whose first lock is not known to be resolved.
+    open_attempts: BTreeMap<Fingerprint, u32>,
+    paid_hashes: HashSet<SecretHash>,
+    /// By node id, the requests without a reply.
+    requests: Vec<BTreeMap<RequestId, Purpose>>,
+    next_request_id: u64,
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            addresses: HashMap::new(),
+            preparations: BTreeMap::new(),
+            orders: HashMap::new(),
+            unfinished: BTreeSet::new(),
+            open_attempts: BTreeMap::new(),
+            paid_hashes: HashSet::new(),
+            requests: vec![BTreeMap::new(); scenario.nodes.len()],
+            next_request_id: 0,
+        }
+    }
+
+    pub fn has_unfinished_payment(&self) -> bool {
+        !self.unfinished.is_empty() || !self.preparations.is_empty()
+    }
+
+    /// Iterates over the payments that are not final or may hold a lock, possibly with repeats.
+    pub fn iter_open_indices(&self) -> impl Iterator<Item = u32> {
+        let unfinished = self.unfinished.iter().map(|(_, index)| index);
+        unfinished.chain(self.preparations.keys()).chain(self.open_attempts.values()).copied()
+    }
+
+    pub fn track_attempts(&mut self, event: &NodeEvent) {
+        match event {
+            NodeEvent::Attempt { payment, hash, .. } => {
+                self.open_attempts
+                    .extend(parse_payment_id(PaymentId(payment.0)).map(|index| (*hash, index)));
+            }
+            NodeEvent::Lock {
+                hash,
+                reference: None,
+                change: LockChange::Settled | LockChange::Released,
+                ..
+            } => {
+                self.open_attempts.remove(hash);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Town<'_> {
+    pub(super) fn schedule_payments(&mut self) {
+        let payments = &self.scenario.payments;
+        let remote_payments = payments.iter().filter(|payment| payment.method == Method::Address);
+        for node in remote_payments.map(|payment| payment.payee).collect::<BTreeSet<_>>() {
+            self.tasks.push(ADDRESS_TIME_US, Task::FetchAddress { node });
+        }
+        for (index, payment) in (0..).zip(payments) {
+            self.tasks.push(payment.time_us.cast_signed(), Task::Start { index });
+        }
+    }
+
+    /// Repeats the request of every finished payment and waits for the answers.
+    pub(super) fn repeat_finished_payments(&mut self) -> Result<(), TownError> {
+        for (index, payment) in (0..).zip(&self.scenario.payments) {
+            if self.clients.orders.contains_key(&index)
+                && self.clients.unfinished.insert((payment.payer, index))
+            {
+                let now_us = self.engine.get_now_us();
+                let (node_a, node_b) = (payment.payer, payment.payee);
+                self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
+                self.send_payment(index, true);
+            }
+        }
+        self.run_until_quiet().map(drop)
+    }
+
+    pub(super) fn run_task(&mut self, task: Task) {
+        match task {
+            Task::FetchAddress { node } => {
+                self.send_request(node, Request::GetInfo, Purpose::Address)
+            }
+            Task::Start { index } => self.start_payment(index),
+            Task::Pay { index } => self.submit_payment(index),
+            Task::ExpireInvoice { index } => {
+                self.abandon_payment(self.engine.get_now_us(), index, "timeout");
+            }
+            Task::Poll { index } => {
+                let request = Request::GetPayment {
+                    id: build_payment_id(index),
+                    wait: Wait::Final,
+                    timeout: POLL_TIMEOUT,
+                };
+                self.send_request(self.get_payment(index).payer, request, Purpose::Poll { index });
+            }
+            Task::Repeat { index } => self.send_payment(index, true),
+            Task::Reconnect { node } => self.reconnect_client(node),
+            Task::RecordContact { node_a, node_b } => {
+                self.push_record(Entry::Contact { node_a, node_b, end: None });
+            }
+        }
+    }
+
+    pub(super) fn send_request(&mut self, node: NodeId, request: Request, purpose: Purpose) {
+        if !self.engine.is_running(node) {
+            return;
+        }
+        let id = RequestId(self.clients.next_request_id);
+        self.clients.next_request_id += 1;
+        self.clients.requests[node as usize].insert(id, purpose);
+        let input = Box::new(Input::Request { id, request });
+        self.engine.schedule_command(self.engine.get_now_us(), node, input.into());
+    }
+
+    fn get_payment(&self, index: u32) -> meshpay_scenario::Payment {
+        self.scenario.payments[index as usize]
+    }
+
+    fn start_payment(&mut self, index: u32) {
+        let payment = self.get_payment(index);
+        let now_us = self.engine.get_now_us();
+        self.clients.preparations.insert(index, Preparation::AwaitsInvoice);
+        if payment.method == Method::Address {
+            let Some(address) = self.clients.addresses.get(&payment.payee) else {
+                return self.abandon_payment(now_us, index, "no_route");
+            };
+            self.clients.preparations.insert(index, Preparation::HasTarget(address.clone()));
+            self.submit_payment(index);
+        } else if self.engine.is_running(payment.payer) && self.engine.is_running(payment.payee) {
+            let lifetime =
+                Duration::from_micros(payment.timeout_us).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+            let request = Request::CreateInvoice {
+                amount: Amount(payment.amount_cents),
+                memo: String::new(),
+                lifetime,
+            };
+            self.send_request(payment.payee, request, Purpose::Invoice { index });
+            self.tasks.push(payment.get_deadline_us().cast_signed(), Task::ExpireInvoice { index });
+        } else {
+            self.abandon_payment(now_us, index, "node_down");
+        }
+    }
+
+    /// Makes the first request of a payment whose target is known.
+    fn submit_payment(&mut self, index: u32) {
+        let payer = self.get_payment(index).payer;
+        let now_us = self.engine.get_now_us();
+        if !self.engine.is_running(payer) {
+            self.abandon_payment(now_us, index, "node_down");
+        } else if self.get_remaining_time(index) < MIN_TIMEOUT {
+            self.abandon_payment(now_us, index, "timeout");
+        } else if let Some(Preparation::HasTarget(target)) =
+            self.clients.preparations.remove(&index)
+        {
+            self.clients.orders.insert(index, Order { target, status: None });
+            self.clients.unfinished.insert((payer, index));
+            self.send_payment(index, false);
+        }
+    }
+
+    /// Fails a payment that no node was asked to make. It has no effect after the first request.
+    fn abandon_payment(&mut self, time_us: i64, index: u32, reason: &str) {
+        if self.clients.preparations.remove(&index).is_some() {
+            self.push_record_at(time_us, plan::build_failure_entry(index, reason));
+        }
+    }
+
+    fn get_remaining_time(&self, index: u32) -> Duration {
+        let deadline_us = self.get_payment(index).get_deadline_us();
+        Duration::from_micros(deadline_us.saturating_sub_signed(self.engine.get_now_us()))
+            .min(MAX_TIMEOUT)
+    }
+
+    fn send_payment(&mut self, index: u32, is_repeat: bool) {
+        let payment = self.get_payment(index);
+        if !self.engine.is_running(payment.payer)
+            || !self.clients.unfinished.contains(&(payment.payer, index))
+        {
+            return;
+        }
+        let request = PayRequest {
+            id: build_payment_id(index),
+            target: self.clients.orders[&index].target.clone(),
+            amount: Some(Amount(payment.amount_cents)),
+            max_fee: Some(plan::compute_max_fee(self.scenario, &payment)),
+            timeout: self.get_remaining_time(index),
+            memo: None,
+            is_repeat,
+            wait: Wait::Decided,
+        };
+        self.push_record(plan::build_request_entry(index, &payment, is_repeat));
+        let purpose = if is_repeat { Purpose::Repeat { index } } else { Purpose::Pay { index } };
+        self.send_request(payment.payer, Request::Pay(request), purpose);
+    }
+
+    pub(super) fn handle_power_loss(&mut self, time_us: i64, node: NodeId) {
+        for purpose in std::mem::take(&mut self.clients.requests[node as usize]).into_values() {
+            if let Purpose::Invoice { index } = purpose {
+                self.abandon_payment(time_us, index, "node_down");
+            }
+        }
+    }
+
+    fn reconnect_client(&mut self, node: NodeId) {
+        let unfinished = self.clients.unfinished.range((node, 0)..=(node, u32::MAX));
+        for (_, index) in unfinished.copied().collect::<Vec<_>>() {
+            self.send_payment(index, true);
+        }
+        let request = Request::ListHistory { before: None, limit: RECONNECT_ENTRY_COUNT };
+        self.send_request(node, request, Purpose::History);
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        time_us: i64,
+        node: NodeId,
+        id: RequestId,
+        result: Result<Response, ApiError>,
+    ) {
+        let Some(purpose) = self.clients.requests[node as usize].remove(&id) else { return };
+        match (purpose, result) {
+            (Purpose::Address, Ok(Response::Info(info))) if time_us < 0 => {
+                self.clients.addresses.insert(node, info.contact);
+            }
+            (Purpose::Invoice { index }, Ok(Response::Invoice(invoice))) => {
+                if let (Some(text), Some(slot)) =
+                    (invoice.text, self.clients.preparations.get_mut(&index))
+                {
+                    *slot = Preparation::HasTarget(text);
+                    self.tasks.push(time_us, Task::Pay { index });
+                }
+            }
+            (Purpose::Invoice { index }, Err(_)) => self.abandon_payment(time_us, index, "refused"),
+            (
+                Purpose::Pay { index } | Purpose::Repeat { index } | Purpose::Poll { index },
+                Ok(Response::Payment(payment)),
+            ) => self.handle_status(time_us, index, *payment),
+            (Purpose::Pay { index }, Err(_)) => {
+                self.clients.unfinished.remove(&(node, index));
+                self.clients.orders.remove(&index);
+                self.push_record_at(time_us, plan::build_failure_entry(index, "refused"));
+            }
+            (Purpose::Repeat { index }, Err(_)) => {
+                self.tasks.push(time_us + SECOND_US.cast_signed(), Task::Repeat { index });
+            }
+            (Purpose::History, Ok(Response::History(entries))) => {
+                for entry in entries.iter().rev() {
+                    if let Activity::Received { receipt, .. } = &entry.activity {
+                        self.handle_receipt(time_us, receipt);
+                    }
+                }
+            }
+            (Purpose::FinalView, Ok(Response::Channels(views))) => {
+                self.record_final_views(time_us, node, &views)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_status(&mut self, time_us: i64, index: u32, payment: Payment) {
+        use meshpay_history::PaymentStatus as Status;
+        let is_final = payment.status.is_final();
+        if is_final {
+            self.clients.unfinished.remove(&(self.get_payment(index).payer, index));
+        } else {
+            self.tasks.push(time_us, Task::Poll { index });
+        }
+        let (status, reason, fee, receipt) = match payment.status {
+            PaymentStatus::Pending => return,
+            PaymentStatus::Recovering => (Status::Recovering, None, None, None),
+            PaymentStatus::Committed { .. } => (Status::Committed, None, None, None),
+            PaymentStatus::Failed(reason) => {
+                (Status::Failed, Some(reason.as_str().into()), None, None)
+            }
+            PaymentStatus::Saved { receipt, path } => {
+                (Status::Saved, None, path.map(|path| path.fee.0), Some(receipt.to_string()))
+            }
+        };
+        let Some(order) = self.clients.orders.get_mut(&index) else { return };
+        // A wiped payer recovers a finished payment anew, and only the outcome is of interest.
+        let was_final = matches!(order.status, Some(Status::Saved | Status::Failed));
+        if is_final || (order.status != Some(status) && !was_final) {
+            order.status = Some(status);
+            self.last_change_us = time_us;
+            self.push_record_at(time_us, Entry::Reply { index, status, reason, fee, receipt });
+        }
+    }
+
+    pub(super) fn handle_receipt(&mut self, time_us: i64, receipt: &Receipt) {
+        if let Some(index) = parse_payment_id(receipt.terms.payment_id)
+            && self.clients.paid_hashes.insert(receipt.terms.hash)
+        {
+            self.push_record_at(time_us, Entry::Paid { index, amount: receipt.terms.amount.0 });
+        }
+    }
+}

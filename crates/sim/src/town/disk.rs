@@ -1,0 +1,175 @@
+//! A node's storage: the data directory, its backups, and the channel list beside it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_daemon::{DatabaseError, RedbStore};
+use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::{MemoryStore, Store, WriteBatch};
+use meshpay_scenario::{Fault, FaultKind};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::faulty_backend::FaultyBackend;
+
+/// A small redb commit takes fewer writes and syncs than this.
+const MAX_COMMIT_OPERATION_COUNT: u32 = 14;
+
+/// What stores a node's records, and what a power loss does to the commit in progress.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskOptions {
+    /// A map in memory. The commit is lost.
+    #[default]
+    Memory,
+    /// A map in memory. The commit is lost, complete, or has replaced only the channel list.
+    UncertainMemory,
+    /// The daemon's redb store on a simulated device. The commit stops at a random write or sync,
+    /// and each unsynced write is dropped, kept or torn.
+    Redb,
+}
+
+/// The content of a data directory.
+#[derive(Clone)]
+enum Image {
+    Memory(MemoryStore),
+    Redb(Vec<u8>),
+}
+
+pub(super) struct Disk {
+    options: DiskOptions,
+    /// The data directory, unless `database` is open.
+    image: Image,
+    database: Option<(RedbStore, FaultyBackend)>,
+    channel_list: ChannelList,
+    /// The channel list from before time 0, once a later one has replaced it.
+    pre_storm_channel_list: Option<ChannelList>,
+    commit: Option<WriteBatch>,
+    /// The times of the copies that are not taken yet. A copy is taken before the next change.
+    backup_times: BTreeSet<i64>,
+    backups: BTreeMap<i64, Image>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl Disk {
+    pub fn new(options: DiskOptions, channel_list: ChannelList, seed: u64) -> Self {
+        Self {
+            options,
+            image: create_empty_image(options),
+            database: None,
+            channel_list,
+            pre_storm_channel_list: None,
+            commit: None,
+            backup_times: BTreeSet::new(),
+            backups: BTreeMap::new(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+        }
+    }
+
+    pub fn open_store(&mut self) -> Result<(), DatabaseError> {
+        if let Image::Redb(bytes) = &mut self.image {
+            let backend = FaultyBackend::new(std::mem::take(bytes));
+            self.database = Some((RedbStore::open_backend(backend.clone())?, backend));
+        }
+        Ok(())
+    }
+
+    /// Requires an earlier [`Self::open_store`] in this boot.
+    pub fn get_store(&self) -> &dyn Store {
+        match (&self.database, &self.image) {
+            (Some((store, _)), _) => store,
+            (None, Image::Memory(store)) => store,
+            (None, Image::Redb(_)) => unreachable!("the store is read before it is opened"),
+        }
+    }
+
+    pub fn get_channel_list(&self) -> &ChannelList {
+        &self.channel_list
+    }
+
+    /// Keeps a copy of the data directory as it is at `time_us`, which must not have passed.
+    pub fn schedule_backup(&mut self, time_us: i64) {
+        self.backup_times.insert(time_us);
+    }
+
+    pub fn start_commit(&mut self, batch: WriteBatch) {
+        self.commit = Some(batch);
+    }
+
+    pub fn complete_commit(&mut self, time_us: i64) -> Result<(), DatabaseError> {
+        self.take_backups(time_us - 1);
+        let Some(mut batch) = self.commit.take() else { return Ok(()) };
+        self.replace_channel_list(time_us, &mut batch);
+        match (&self.database, &mut self.image) {
+            (Some((store, _)), _) => store.commit(&batch)?,
+            (None, Image::Memory(store)) => store.apply(&batch),
+            (None, Image::Redb(_)) => unreachable!("the store is written before it is opened"),
+        }
+        Ok(())
+    }
+
+    pub fn lose_power(&mut self, fault: &Fault) {
+        let time_us = fault.time_us.cast_signed();
+        self.take_backups(time_us);
+        self.interrupt_commit(time_us);
+        if let Some((store, backend)) = self.database.take() {
+            self.image = Image::Redb(backend.lose_power(&mut self.random));
+            drop(store);
+        }
+        match fault.kind {
+            FaultKind::StaleDisk { age_us } => {
+                let backup = self.backups.get(&(time_us - age_us.cast_signed()));
+                self.image = backup.expect("a stale_disk fault schedules its backup").clone();
+            }
+            FaultKind::EmptyDisk => {
+                self.image = create_empty_image(self.options);
+                if let Some(channel_list) = self.pre_storm_channel_list.take() {
+                    self.channel_list = channel_list;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn interrupt_commit(&mut self, time_us: i64) {
+        let Some(mut batch) = self.commit.take() else { return };
+        if self.options == DiskOptions::Memory || self.random.random_bool(0.25) {
+            return;
+        }
+        self.replace_channel_list(time_us, &mut batch);
+        match (&self.database, &mut self.image) {
+            (Some((store, backend)), _) => {
+                backend.fail_after(self.random.random_range(0..MAX_COMMIT_OPERATION_COUNT));
+                // The node learns of neither outcome.
+                let _ = store.commit(&batch);
+            }
+            (None, Image::Memory(store)) if self.random.random() => store.apply(&batch),
+            (None, _) => {}
+        }
+    }
+
+    fn replace_channel_list(&mut self, time_us: i64, batch: &mut WriteBatch) {
+        let Some(channel_list) = batch.channel_list.take() else { return };
+        let previous = std::mem::replace(&mut self.channel_list, channel_list);
+        if time_us >= 0 {
+            self.pre_storm_channel_list.get_or_insert(previous);
+        }
+    }
+
+    fn take_backups(&mut self, until_us: i64) {
+        while let Some(&time_us) = self.backup_times.first().filter(|time_us| **time_us <= until_us)
+        {
+            self.backup_times.pop_first();
+            let image = match &self.database {
+                Some((_, backend)) => Image::Redb(backend.copy_durable_bytes()),
+                None => self.image.clone(),
+            };
+            self.backups.entry(time_us).or_insert(image);
+        }
+    }
+}
+
+fn create_empty_image(options: DiskOptions) -> Image {
+    match options {
+        DiskOptions::Memory | DiskOptions::UncertainMemory => Image::Memory(MemoryStore::default()),
+        DiskOptions::Redb => Image::Redb(Vec::new()),
+    }
+}

@@ -1,0 +1,223 @@
+//! The simulator's driver of one [`Node`]: the counterpart of the daemon.
+
+use std::error::Error;
+
+use meshpay_base::Instant;
+use meshpay_emulator::model::LinkEventKind;
+use meshpay_history::NodeEvent;
+use meshpay_node::api::{ApiError, Response, Statistics, WalletEvent};
+use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
+use meshpay_protocol::ledger::{ChannelList, Signed, Visit};
+use meshpay_protocol::{Identity, Receipt};
+use meshpay_scenario::{Fault, FaultKind};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::crash::{CrashCounts, CrashInjector, CrashPlan, CrashPoint};
+use super::disk::{Disk, DiskOptions};
+use crate::engine::{self, Device};
+
+type Context<'a> = engine::Context<'a, Command, Report>;
+
+pub(super) enum Command {
+    /// A client's request or the ledger's answer.
+    Input(Box<Input>),
+    /// The fsync of the commit in progress returns.
+    Synced,
+}
+
+impl From<Box<Input>> for Command {
+    fn from(input: Box<Input>) -> Self {
+        Self::Input(input)
+    }
+}
+
+pub(super) enum Report {
+    History(Box<NodeEvent>),
+    Reply { id: RequestId, result: Box<Result<Response, ApiError>> },
+    Received(Box<Receipt>),
+    Visit(Box<Signed<Visit>>),
+    StoreFailed(String),
+}
+
+pub(super) struct MachineSetup {
+    pub config: NodeConfig,
+    pub identity: Identity,
+    pub channel_list: ChannelList,
+    pub seed: [u8; 32],
+    pub fsync_us: u64,
+    pub disk: DiskOptions,
+    pub crash_plan: CrashPlan,
+}
+
+pub(super) struct Machine {
+    /// Absent while the power is off.
+    node: Option<Node>,
+    disk: Disk,
+    crashes: CrashInjector,
+    config: NodeConfig,
+    identity: Identity,
+    random: Xoshiro256PlusPlus,
+    fsync_us: u64,
+    /// The payment message bytes of earlier boots.
+    earlier_originated_bytes: u64,
+}
+
+impl Machine {
+    pub fn new(setup: MachineSetup) -> Self {
+        let mut random = Xoshiro256PlusPlus::from_seed(setup.seed);
+        Self {
+            node: None,
+            disk: Disk::new(setup.disk, setup.channel_list, random.random()),
+            crashes: CrashInjector::new(setup.crash_plan, random.random()),
+            config: setup.config,
+            identity: setup.identity,
+            random,
+            fsync_us: setup.fsync_us,
+            earlier_originated_bytes: 0,
+        }
+    }
+
+    /// Arranges the copy that `fault` will restore.
+    pub fn expect_fault(&mut self, fault: &Fault) {
+        if let FaultKind::StaleDisk { age_us } = fault.kind {
+            self.disk.schedule_backup(fault.time_us.cast_signed() - age_us.cast_signed());
+        }
+    }
+
+    pub fn get_statistics(&self) -> Option<Statistics> {
+        self.node.as_ref().map(Node::get_statistics)
+    }
+
+    /// Returns the bytes of the payment messages that the node created, over all boots.
+    pub fn get_originated_bytes(&self) -> u64 {
+        let current_bytes =
+            self.get_statistics().map_or(0, |statistics| statistics.payment_message_bytes);
+        self.earlier_originated_bytes + current_bytes
+    }
+
+    pub fn get_crash_counts(&self) -> CrashCounts {
+        self.crashes.get_counts()
+    }
+
+    fn process_input(
+        &mut self,
+        context: &mut Context<'_>,
+        input: engine::Input<Command>,
+    ) -> Result<(), Box<dyn Error>> {
+        let input = match input {
+            engine::Input::PowerOn => return self.boot_node(context),
+            engine::Input::PowerLoss(fault) => {
+                self.earlier_originated_bytes = self.get_originated_bytes();
+                self.node = None;
+                self.crashes.reset_links();
+                self.disk.lose_power(&fault);
+                return Ok(());
+            }
+            engine::Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
+                Input::LinkUp { link, kind, mtu_bytes: mtu_bytes as usize }
+            }
+            engine::Input::Link(link, LinkEventKind::Down) => Input::LinkDown { link },
+            engine::Input::Link(link, LinkEventKind::Frame(bytes)) => Input::Frame { link, bytes },
+            engine::Input::Link(link, LinkEventKind::Drained) => {
+                if self.crashes.pop_frame(link) && self.try_crash(context, CrashPoint::AfterSend) {
+                    return Ok(());
+                }
+                Input::LinkDrained { link, frame_count: 1 }
+            }
+            engine::Input::Timeout => Input::Timeout,
+            engine::Input::Command(Command::Input(input)) => *input,
+            engine::Input::Command(Command::Synced) => {
+                self.disk.complete_commit(context.get_time_us())?;
+                if self.try_crash(context, CrashPoint::AfterWrite) {
+                    return Ok(());
+                }
+                Input::Committed
+            }
+        };
+        if let Some(node) = &mut self.node {
+            node.handle_input(context.get_now(), input, self.disk.get_store())?;
+        }
+        self.process_outputs(context)
+    }
+
+    fn boot_node(&mut self, context: &mut Context<'_>) -> Result<(), Box<dyn Error>> {
+        self.disk.open_store()?;
+        self.node = Some(Node::boot(
+            self.config.clone(),
+            self.identity.clone(),
+            self.disk.get_channel_list().clone(),
+            self.disk.get_store(),
+            self.random.random(),
+            context.get_now(),
+        )?);
+        self.process_outputs(context)
+    }
+
+    fn process_outputs(&mut self, context: &mut Context<'_>) -> Result<(), Box<dyn Error>> {
+        let now = context.get_now();
+        while let Some(node) = &mut self.node
+            && let Some(output) = node.poll_output(now, self.disk.get_store())?
+        {
+            let crash_point = match &output {
+                Output::Frame { payment_byte_count: 1.., .. } => Some(CrashPoint::BeforeSend),
+                Output::Reply { .. } | Output::Wallet(_) => Some(CrashPoint::BeforeReply),
+                _ => None,
+            };
+            if let Output::Commit(batch) = output {
+                self.disk.start_commit(batch);
+                context.schedule_command(self.fsync_us, Command::Synced);
+                if self.try_crash(context, CrashPoint::DuringWrite) {
+                    break;
+                }
+            } else if crash_point.is_some_and(|point| self.try_crash(context, point)) {
+                break;
+            } else {
+                self.emit_output(context, output);
+            }
+        }
+        Ok(())
+    }
+
+    fn emit_output(&mut self, context: &mut Context<'_>, output: Output) {
+        let report = match output {
+            Output::Frame { link, bytes, payment_byte_count } => {
+                self.crashes.push_frame(link, payment_byte_count > 0);
+                return context.send_frame(link, bytes, payment_byte_count);
+            }
+            Output::Commit(_) | Output::Wallet(WalletEvent::Payment(_)) => return,
+            Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
+            Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
+            Output::Ledger(visit) => Report::Visit(visit),
+            Output::History(event) => Report::History(Box::new(event)),
+        };
+        context.send_report(report);
+    }
+
+    /// Returns whether the power fails at `point`. The caller must then do nothing more.
+    fn try_crash(&mut self, context: &mut Context<'_>, point: CrashPoint) -> bool {
+        let Some((kind, duration_us)) =
+            self.crashes.draw_crash(context.get_time_us(), point, &mut self.disk)
+        else {
+            return false;
+        };
+        context.inject_fault(kind, duration_us);
+        true
+    }
+}
+
+impl Device for Machine {
+    type Command = Command;
+    type Report = Report;
+
+    fn handle_input(&mut self, context: &mut Context<'_>, input: engine::Input<Command>) {
+        if let Err(error) = self.process_input(context, input) {
+            self.node = None;
+            context.send_report(Report::StoreFailed(error.to_string()));
+        }
+    }
+
+    fn get_next_deadline(&self) -> Option<Instant> {
+        self.node.as_ref()?.get_next_deadline()
+    }
+}

@@ -1,0 +1,251 @@
+//! `meshpay sim`: runs a scenario, or the fault search, on a virtual clock.
+
+use std::collections::BTreeMap;
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use meshpay_history::Record;
+use meshpay_report::{HistoryFormat, Recorder, Report, RunMeasurements, RunOptions};
+use meshpay_scenario::{Contacts, SECOND_US, Scenario, convert_seconds};
+use meshpay_sim::engine::EngineOptions;
+use meshpay_sim::fuzz::{self, Case};
+use meshpay_sim::plan::{Setting, build_node_config};
+use meshpay_sim::town::{Observer, Phase, TownOptions, TownResult, run_town};
+
+/// The time between two progress lines when standard error is not a terminal.
+const LOG_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Run a scenario on a virtual clock, or search for faults; exits with 1 on a violation
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario directory
+    #[arg(required_unless_present = "fuzz", conflicts_with = "fuzz")]
+    scenario: Option<PathBuf>,
+    /// Where the result files go. With --fuzz: replay one seed and keep its scenario and results
+    #[arg(long = "out", value_name = "DIR", required_unless_present = "fuzz")]
+    output_directory: Option<PathBuf>,
+    /// Decides keys, frame loss and node randomness [default: the scenario's]. With --fuzz: the
+    /// first seed [default: 0]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The number of threads, which changes no result [default: by town size and core count]
+    #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    thread_count: Option<u16>,
+    /// End the storm after this many seconds, dropping later payments and faults
+    #[arg(long = "until", value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "fuzz")]
+    until_us: Option<u64>,
+    /// Change a setting of every node, such as max_hop_count=4. Repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<Setting>,
+    /// How to store the history. It is checked in every case
+    #[arg(long, value_enum, default_value_t = History::Plain)]
+    history: History,
+    /// Run random small towns under heavy faults instead of a scenario
+    #[arg(long)]
+    fuzz: bool,
+    /// How many consecutive seeds the fault search runs
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 1000,
+        requires = "fuzz",
+        conflicts_with = "output_directory"
+    )]
+    seed_count: u64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum History {
+    /// history.jsonl
+    Plain,
+    /// history.jsonl.gz
+    Gzip,
+    /// No file
+    None,
+}
+
+fn parse_seconds(text: &str) -> Result<u64, &'static str> {
+    let time_us = text.parse().ok().and_then(convert_seconds);
+    time_us.filter(|time_us| *time_us > 0).ok_or("expected a positive number of seconds")
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let has_passed = match (&args.scenario, &args.output_directory) {
+        (Some(scenario), Some(directory)) => simulate_scenario(&args, scenario, directory)?,
+        (None, Some(directory)) => replay_seed(&args, directory)?,
+        (_, None) => search_faults(&args)?,
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Result<bool> {
+    let mut scenario = Scenario::load(path)?;
+    if let Some(until_us) = args.until_us {
+        truncate_scenario(&mut scenario, until_us);
+    }
+    let options = TownOptions {
+        engine: EngineOptions {
+            seed: args.seed.unwrap_or(scenario.settings.seed),
+            thread_count: args.thread_count.unwrap_or(0).into(),
+            ..EngineOptions::default()
+        },
+        config: build_node_config(&scenario, &args.settings)?,
+        ..TownOptions::default()
+    };
+    let (_, report) = record_run(args, Arc::new(scenario), &options, directory)?;
+    Ok(!report.verdict.has_violation())
+}
+
+fn truncate_scenario(scenario: &mut Scenario, until_us: u64) {
+    if until_us >= scenario.settings.duration_us {
+        return;
+    }
+    scenario.settings.duration_us = until_us;
+    scenario.payments.retain(|payment| payment.time_us < until_us);
+    scenario.faults.retain(|fault| fault.time_us < until_us);
+    if let Contacts::Stored(contacts) = &mut scenario.contacts {
+        contacts.retain(|contact| contact.start_us < until_us);
+        contacts.iter_mut().for_each(|contact| contact.end_us = contact.end_us.min(until_us));
+    }
+}
+
+/// Runs `scenario`, writes the result files and prints the report.
+fn record_run(
+    args: &Args,
+    scenario: Arc<Scenario>,
+    options: &TownOptions,
+    directory: &Path,
+) -> anyhow::Result<(TownResult, Report)> {
+    let history_format = match args.history {
+        History::Plain => HistoryFormat::Plain,
+        History::Gzip => HistoryFormat::Compressed,
+        History::None => HistoryFormat::Omitted,
+    };
+    let run_options =
+        RunOptions { seed: options.engine.seed, history_format, ..RunOptions::default() };
+    let mut observer = RecordingObserver {
+        recorder: Recorder::start(Arc::clone(&scenario), run_options, directory)?,
+        progress: Progress::new(scenario.settings.duration_us / SECOND_US, "s"),
+        phase_starts: Vec::new(),
+    };
+    let result = run_town(&scenario, options, &mut observer)?;
+    observer.log_phases();
+    let extra = BTreeMap::from([
+        ("frame_counts".to_owned(), serde_json::to_value(result.frame_counts)?),
+        ("busy_node_count".to_owned(), result.busy_nodes.len().into()),
+        ("forced_close_count".to_owned(), result.forced_close_count.into()),
+    ]);
+    let report =
+        observer.recorder.finish(RunMeasurements { traffic: result.traffic.clone(), extra })?;
+    writeln!(std::io::stdout(), "{report}")?;
+    Ok((result, report))
+}
+
+fn replay_seed(args: &Args, directory: &Path) -> anyhow::Result<bool> {
+    let case: Case = fuzz::generate_case(args.seed.unwrap_or(0), &args.settings)?;
+    case.scenario.write(&directory.join("scenario"))?;
+    let (result, report) =
+        record_run(args, Arc::new(case.scenario.clone()), &case.options, directory)?;
+    let Some(failure) = fuzz::find_failure(&case, &result, report.verdict) else { return Ok(true) };
+    writeln!(std::io::stdout(), "The seed failed: {failure}")?;
+    Ok(false)
+}
+
+fn search_faults(args: &Args) -> anyhow::Result<bool> {
+    let first_seed = args.seed.unwrap_or(0);
+    let end_seed =
+        first_seed.checked_add(args.seed_count).context("--seed plus --seed-count exceeds 2^64")?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = args.thread_count.map_or(core_count, usize::from);
+    let progress = std::sync::Mutex::new(Progress::new(args.seed_count, "seeds"));
+    let summary =
+        fuzz::search_seeds(first_seed..end_seed, &args.settings, thread_count, |outcome| {
+            let Ok(mut progress) = progress.lock() else { return };
+            if let Some(failure) = &outcome.failure {
+                // A closed pipe also fails the write of the summary, which is reported.
+                let _ = progress
+                    .bar
+                    .suspend(|| writeln!(std::io::stdout(), "seed {}: {failure}", outcome.seed));
+            }
+            let position = progress.bar.position() + 1;
+            progress.update_bar(position, "Searching");
+        })?;
+    drop(progress);
+    let mut stdout = std::io::stdout().lock();
+    writeln!(stdout, "{summary}")?;
+    if let Some(seed) = summary.failures.keys().next() {
+        writeln!(
+            stdout,
+            "Replay with the same --set options: meshpay sim --fuzz --seed {seed} --out DIR"
+        )?;
+    }
+    Ok(summary.failures.is_empty())
+}
+
+/// A bar on a terminal, and otherwise a line every [`LOG_INTERVAL`].
+struct Progress {
+    bar: ProgressBar,
+    last_log: Instant,
+}
+
+impl Progress {
+    fn new(length: u64, unit: &'static str) -> Self {
+        let style =
+            ProgressStyle::with_template("{msg:10} {wide_bar} {pos}/{len} {prefix} ({elapsed})");
+        let bar = ProgressBar::new(length).with_style(style.expect("the template is valid"));
+        Self { bar: bar.with_prefix(unit), last_log: Instant::now() }
+    }
+
+    fn update_bar(&mut self, position: u64, message: &str) {
+        self.bar.set_position(position);
+        self.bar.set_message(message.to_owned());
+        if !std::io::stderr().is_terminal() && self.last_log.elapsed() >= LOG_INTERVAL {
+            self.last_log = Instant::now();
+            let length = self.bar.length().unwrap_or(0);
+            eprintln!("{message}: {position}/{length} {}", self.bar.prefix());
+        }
+    }
+}
+
+struct RecordingObserver {
+    recorder: Recorder,
+    progress: Progress,
+    /// The real time at which each phase was first seen.
+    phase_starts: Vec<(Phase, Duration)>,
+}
+
+impl RecordingObserver {
+    /// Real times go to standard error only, which keeps the results identical between runs.
+    fn log_phases(&self) {
+        self.progress.bar.finish_and_clear();
+        let total = self.progress.bar.elapsed();
+        let ends = self.phase_starts.iter().skip(1).map(|(_, start)| *start).chain([total]);
+        let format_phase = |((phase, start), end): (&(Phase, Duration), Duration)| {
+            format!("{phase:?} {:.1}", (end - *start).as_secs_f64())
+        };
+        let phases: Vec<_> = self.phase_starts.iter().zip(ends).map(format_phase).collect();
+        eprintln!("Simulated in {:.1} s ({})", total.as_secs_f64(), phases.join(", "));
+    }
+}
+
+impl Observer for RecordingObserver {
+    fn handle_record(&mut self, record: Record) {
+        self.recorder.push(record);
+    }
+
+    fn handle_progress(&mut self, phase: Phase, time_us: i64) {
+        let position = time_us.max(0).unsigned_abs() / SECOND_US;
+        if self.phase_starts.last().is_none_or(|(last_phase, _)| *last_phase != phase) {
+            self.phase_starts.push((phase, self.progress.bar.elapsed()));
+        } else if position == self.progress.bar.position() {
+            return;
+        }
+        self.progress.update_bar(position, &format!("{phase:?}"));
+    }
+}
