@@ -10,8 +10,8 @@ use meshpay_history::{
 
 use crate::run::{Node, append_interval, sort_pair};
 use crate::states::{self, State};
-use crate::verdict::{Context, Findings, Subject};
-use crate::{Answer, Attempt, Channel, Lock, Outcome, Request, Rule, Run, Verdict, View, rules};
+use crate::verdict::Findings;
+use crate::{Answer, Attempt, Channel, Lock, Outcome, Request, Run, Verdict, View, rules};
 
 /// The most nodes in a history.
 pub const MAX_NODE_COUNT: u32 = 1_000_000;
@@ -312,16 +312,8 @@ impl Checker {
     }
 
     fn resolve_lock(&mut self, lock_index: usize, node: NodeId, outcome: Outcome) {
-        let lock = &mut self.run.locks[lock_index];
-        let end = &mut lock.ends[usize::from(lock.receiver == node)];
-        if let Some((earlier_time, earlier)) = end.resolution.replace((self.time, outcome)) {
-            let is_disk_lost = self.run.nodes[node as usize].find_disk_loss(earlier_time).is_some();
-            let context = Context { subject: Subject::Lock(lock_index), time: self.time };
-            let is_met = earlier == outcome || is_disk_lost;
-            self.findings.check_rule(Rule::AtomicOutcome, context, is_met, || {
-                format!("node {node} changed {} from {earlier:?} to {outcome:?}", lock.describe())
-            });
-        }
+        let resolution = (self.time, outcome);
+        states::handle_resolution(&mut self.run, &mut self.findings, lock_index, node, resolution);
     }
 
     /// Finds or adds the lock that `node` describes as `lock`.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use meshpay_history::{Fingerprint, NodeId, StateCause, Time};
 
 use crate::verdict::{Context, Findings, Subject};
-use crate::{Channel, Rule, Run};
+use crate::{Channel, Outcome, Rule, Run};
 
 /// How many states an end keeps for comparison with its peer's, whose records may lag by the time
 /// tolerance.
@@ -296,4 +296,31 @@ pub(crate) fn handle_open_locks(
         }
     }
     *previous_indices = open_indices;
+}
+
+/// Notes that `node` resolved a lock. One message can advance an end by two versions, so the lock
+/// may appear in none of the end's states.
+pub(crate) fn handle_resolution(
+    run: &mut Run,
+    findings: &mut Findings,
+    index: usize,
+    node: NodeId,
+    (time, outcome): (Time, Outcome),
+) {
+    let lock = &mut run.locks[index];
+    let channel = &mut run.channels[lock.channel_index];
+    channel.ends[channel.get_side(node)].open_lock_indices.retain(|&other| other != index);
+    let end = &mut lock.ends[usize::from(lock.receiver == node)];
+    end.open_time.get_or_insert(time);
+    end.close_time.get_or_insert(time);
+    if let Some((earlier_time, earlier)) = end.resolution.replace((time, outcome)) {
+        let is_disk_lost = run.nodes[node as usize].find_disk_loss(earlier_time).is_some();
+        let context = Context { subject: Subject::Lock(index), time };
+        findings.check_rule(
+            Rule::AtomicOutcome,
+            context,
+            earlier == outcome || is_disk_lost,
+            || format!("node {node} changed {} from {earlier:?} to {outcome:?}", lock.describe()),
+        );
+    }
 }
