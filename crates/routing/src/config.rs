@@ -22,6 +22,8 @@ pub struct RouterConfig {
 pub struct RouterOptions {
     /// Starts another attempt on a different route when one is slow.
     pub hedge: bool,
+    /// Before the first lock of an interactive payment, asks a kiosk in radio range for the route.
+    pub ask_kiosk_first: bool,
     /// Sends a probe along each route and locks only after it has returned.
     pub probe_first: bool,
     /// Replaces tables and queries by one flood per search.
@@ -38,6 +40,7 @@ impl Default for RouterOptions {
     fn default() -> Self {
         Self {
             hedge: true,
+            ask_kiosk_first: true,
             probe_first: false,
             flood_search: false,
             refresh_from_neighbours: true,

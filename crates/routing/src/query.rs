@@ -1,6 +1,6 @@
 //! Hints, and answers to the queries of payers whose own tables do not suffice.
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, NodeKind};
 
 use crate::Radio;
 use crate::context::Shared;
@@ -8,6 +8,7 @@ use crate::cost::compute_costs;
 use crate::graph::Graph;
 use crate::path::{BLOCKED, find_diverse_edges};
 use crate::selection::select_vicinity;
+use crate::units::{Delay, Tick};
 use crate::wire::{DecodeError, Message, Query, encode_value};
 
 /// The most edges in a payee's hints.
@@ -62,6 +63,20 @@ pub fn encode_hints(
         .unwrap_or_default()
 }
 
+/// A phone does not know how far its kiosks are. A kiosk next to it does.
+fn estimate_first_hops(graph: &mut Graph, payer: Address, now: Tick, radio: &dyn Radio) {
+    let Some(source) = graph.find_vertex(payer) else { return };
+    for index in 0..graph.get_edge_count() {
+        let edge = &graph.get_edges()[index];
+        let Some(side) = edge.find_side(source) else { continue };
+        let peer = *graph.get_edge_vertices(edge)[1 - side];
+        let delay = Delay::from_estimate(radio.estimate_path(peer.address));
+        if peer.is_kiosk() && delay != Delay::UNKNOWN {
+            graph.update_edge(index, now, |state| state.delay = delay);
+        }
+    }
+}
+
 /// Answers with the best paths from `payer` to the payee over this node's table and the query.
 pub fn answer_query(
     shared: &mut Shared,
@@ -71,7 +86,10 @@ pub fn answer_query(
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
-    let graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
+    let mut graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
+    if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_direct() {
+        estimate_first_hops(&mut graph, payer, tick, radio);
+    }
     let mut costs = compute_costs(&graph, Some(query.amount_cents), tick);
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
@@ -87,7 +105,7 @@ pub fn answer_query(
     };
     let address = shared.config.address;
     let direction = if address == query.payee { Direction::Inbound } else { Direction::Outbound };
-    if address == query.payee || edges.is_empty() {
+    if edges.is_empty() {
         let count = ANSWER_VICINITY_EDGE_COUNT;
         edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
     }

@@ -143,7 +143,11 @@ impl Table {
             graph.merge(&self.remove_own_edges(overlay));
         }
         let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
-        graph.overwrite(&self.measure_channels(peers, now, radio));
+        let mut own = self.measure_channels(peers, now, radio);
+        if let (NodeKind::Phone, Some(answers)) = (self.kind, overlays.last()) {
+            adopt_delays(&mut own, answers, now);
+        }
+        graph.overwrite(&own);
         graph
     }
 
@@ -236,6 +240,22 @@ impl Table {
         (0..self.graph.get_vertices().len())
             .map(|vertex| tree.get_hop_count(vertex).is_some())
             .collect()
+    }
+}
+
+/// Replaces a phone's guesses about the live paths to its peers by a kiosk's recent estimates.
+fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
+    for index in 0..own.get_edge_count() {
+        let edge = own.get_edges()[index];
+        let [first, second] = own.get_edge_vertices(&edge).map(|vertex| vertex.address);
+        let Some((answered, _)) = answers.find_edge(first, second) else { continue };
+        let answered = answers.get_edges()[answered];
+        if edge.state.delay != Delay::UNREACHABLE
+            && answered.state.delay != Delay::UNKNOWN
+            && answered.observed_at.get_age(now) < REPORT_INTERVAL
+        {
+            own.update_edge(index, now, |state| state.delay = answered.state.delay);
+        }
     }
 }
 

@@ -23,6 +23,10 @@ pub struct Discovery {
 }
 
 impl Discovery {
+    pub fn is_unused(&self) -> bool {
+        self.asked.is_empty()
+    }
+
     /// When another round may start.
     pub fn get_next_round(&self) -> Option<Instant> {
         (self.round_count < MAX_ROUND_COUNT).then_some(self.next_round_at)
@@ -51,40 +55,62 @@ impl Search {
         if !self.discovery.start_round(now, self.schedule.query_delay) {
             return;
         }
+        for responder in
+            self.list_responders(shared, graph, radio).into_iter().take(QUERIES_PER_ROUND)
+        {
+            self.send_query(shared, now, graph, responder);
+        }
+    }
+
+    /// Asks an adjacent kiosk, the payee if it is one, and returns whether there is one. Its table
+    /// is newer than a phone's, and its answer takes two radio links.
+    pub(super) fn ask_adjacent_kiosk(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        graph: &Graph,
+        radio: &dyn Radio,
+    ) -> bool {
+        let kiosks =
+            radio.get_neighbours().into_iter().filter(|&(_, kind)| kind == NodeKind::Kiosk);
+        let kiosk = kiosks.map(|(kiosk, _)| kiosk).min_by_key(|&kiosk| kiosk != self.payee);
+        kiosk.inspect(|&kiosk| self.send_query(shared, now, graph, kiosk)).is_some()
+    }
+
+    fn select_ways(&self, shared: &Shared, graph: &Graph) -> [Vec<usize>; 2] {
         let select_edges = |address, direction| {
             select_access_edges(graph, address, direction, self.amount_cents, QUERY_EDGE_COUNT)
         };
-        let ways_out = select_edges(shared.config.address, Direction::Outbound);
-        let ways_in = select_edges(self.payee, Direction::Inbound);
-        let responders = self.list_responders(shared, graph, [&ways_out, &ways_in], radio);
-        for responder in responders.into_iter().take(QUERIES_PER_ROUND) {
-            self.discovery.asked.push(responder);
-            let ways_in = ways_in.iter().filter(|_| responder != self.payee);
-            let known = graph.select_edges(ways_out.iter().chain(ways_in).copied());
-            let query = Query {
-                search: self.id.0,
-                payee: self.payee,
-                amount_cents: self.amount_cents,
-                graph: shared.encode_graph(&known, now),
-                excluded_hops: self.failures.get_recent_hops(),
-            };
-            shared.send_message(responder, &Message::Query(query));
-        }
+        [
+            select_edges(shared.config.address, Direction::Outbound),
+            select_edges(self.payee, Direction::Inbound),
+        ]
+    }
+
+    fn send_query(&mut self, shared: &mut Shared, now: Instant, graph: &Graph, responder: Address) {
+        self.discovery.asked.push(responder);
+        let [ways_out, ways_in] = self.select_ways(shared, graph);
+        let ways_in = ways_in.into_iter().filter(|_| responder != self.payee);
+        let known = graph.select_edges(ways_out.into_iter().chain(ways_in));
+        let query = Query {
+            search: self.id.0,
+            payee: self.payee,
+            amount_cents: self.amount_cents,
+            graph: shared.encode_graph(&known, now),
+            excluded_hops: self.failures.get_recent_hops(),
+        };
+        shared.send_message(responder, &Message::Query(query));
     }
 
     /// The nodes whose tables may hold a path, those not yet asked first: the payee, the nearest
     /// kiosk, then in turns the nodes on the ways out and on the ways in.
-    fn list_responders(
-        &self,
-        shared: &Shared,
-        graph: &Graph,
-        ways: [&[usize]; 2],
-        radio: &dyn Radio,
-    ) -> Vec<Address> {
+    fn list_responders(&self, shared: &Shared, graph: &Graph, radio: &dyn Radio) -> Vec<Address> {
+        let ways = self.select_ways(shared, graph);
         let mut neighbours = radio.get_neighbours().into_iter();
         let kiosk = neighbours.find(|&(_, kind)| kind == NodeKind::Kiosk).map(|(kiosk, _)| kiosk);
-        let edges =
-            (0..QUERY_EDGE_COUNT).flat_map(|index| ways.map(|edges| edges.get(index))).flatten();
+        let edges = (0..QUERY_EDGE_COUNT)
+            .flat_map(|index| ways.each_ref().map(|edges| edges.get(index)))
+            .flatten();
         let vertices = edges.flat_map(|&edge| graph.get_edge_vertices(&graph.get_edges()[edge]));
         let mut responders = Vec::new();
         for address in

@@ -6,7 +6,7 @@ mod schedule;
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, NodeKind};
 
 use self::discovery::Discovery;
 use self::failures::{Failures, penalize_vertex};
@@ -26,6 +26,10 @@ const MAX_ATTEMPT_COUNT: u32 = 24;
 const MAX_REFUSAL_COUNT: u32 = 2;
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 700;
+/// Added to the hops that no answer names, since the responder may know better why not.
+const UNCONFIRMED_PENALTY_MS: u32 = 100;
+/// How long the first lock waits for the answer of an adjacent kiosk.
+const ADJACENT_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 40;
 
@@ -52,6 +56,9 @@ pub struct Search {
     hedge_at: Instant,
     /// Since when no attempt has been open.
     idle_since: Instant,
+    /// Until when the first lock waits for an adjacent kiosk's answer.
+    answer_expected_by: Instant,
+    has_answer: bool,
     wake_at: Instant,
 }
 
@@ -79,6 +86,8 @@ impl Search {
             discovery: Discovery::default(),
             hedge_at: now,
             idle_since: now,
+            answer_expected_by: now,
+            has_answer: false,
             wake_at: now,
         }
     }
@@ -108,6 +117,8 @@ impl Search {
 
     pub fn handle_answer(&mut self, answer: &Graph) {
         self.overlay.merge(answer);
+        self.has_answer = true;
+        self.answer_expected_by = Instant::default();
     }
 
     pub fn handle_attempt_failed(
@@ -265,6 +276,14 @@ impl Search {
                 costs[edge][side] = BLOCKED;
             }
         }
+        if self.has_answer {
+            for (edge, cost) in graph.get_edges().iter().zip(&mut costs) {
+                let [first, second] = graph.get_edge_vertices(edge);
+                if self.overlay.find_edge(first.address, second.address).is_none() {
+                    cost.iter_mut().for_each(|cost| add_penalty(cost, UNCONFIRMED_PENALTY_MS));
+                }
+            }
+        }
         self.failures.apply_penalties(graph, &mut costs, now);
         for attempt in &self.open_attempts {
             let senders = std::iter::once(&address).chain(&attempt.route);
@@ -301,6 +320,19 @@ impl Search {
         let route: Vec<Address> =
             path.iter().map(|hop| graph.get_vertices()[hop.get_target(graph)].address).collect();
         let is_new = !route.is_empty() && self.open_attempts.iter().all(|open| open.route != route);
+        let is_first = self.attempt_count == 0 && self.discovery.is_unused();
+        if is_first
+            && route.len() != 1
+            && shared.config.options.ask_kiosk_first
+            && shared.config.kind == NodeKind::Phone
+            && self.ask_adjacent_kiosk(shared, now, graph, radio)
+        {
+            self.answer_expected_by = now + ADJACENT_ANSWER_TIMEOUT;
+        }
+        if now < self.answer_expected_by {
+            self.wake_at = self.wake_at.min(self.answer_expected_by);
+            return;
+        }
         let is_doubtful = path.iter().any(|hop| costs[hop.edge][hop.side] >= UNREACHABLE_MS / 2);
         if !is_new || is_doubtful || self.attempt_count > 0 {
             self.send_queries(shared, now, graph, radio);

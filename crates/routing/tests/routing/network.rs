@@ -76,6 +76,7 @@ pub struct Payment {
     pub result: Option<Result<Vec<usize>, GiveUpReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
+    /// Without those between radio neighbours.
     pub discovery_message_count: usize,
 }
 
@@ -307,8 +308,15 @@ impl Network {
             match output {
                 Output::Send { destination, is_upkeep, payload } => {
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
-                    self.payment.discovery_message_count += usize::from(!is_upkeep);
                     let target = get_node(destination);
+                    let hears = |first, second| {
+                        self.mesh
+                            .neighbours
+                            .get(&first)
+                            .is_some_and(|nodes| nodes.contains(&second))
+                    };
+                    let is_adjacent = hears(node, target) || hears(target, node);
+                    self.payment.discovery_message_count += usize::from(!is_upkeep && !is_adjacent);
                     if !self.mesh.is_fragmented && !self.is_deaf(node) && !self.is_deaf(target) {
                         self.schedule_event(
                             self.now + MESSAGE_DELAY,
