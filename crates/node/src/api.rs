@@ -126,6 +126,8 @@ pub struct Statistics {
     pub known_channel_count: usize,
     pub mesh_state_bytes: usize,
     pub routing_state_bytes: usize,
+    /// The stored size of the largest channel.
+    pub max_channel_bytes: usize,
     /// Channel updates and payer-payee messages that this node originated, each counted once per
     /// transmission whatever number of radio links it crossed.
     pub payment_message_count: u64,

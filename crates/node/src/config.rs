@@ -1,8 +1,11 @@
 //! The settings of a node.
 
 use meshpay_base::NodeKind;
-use meshpay_protocol::FeePolicy;
+use meshpay_protocol::{Experiments, FeePolicy};
+use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
+
+use crate::admission::AdmissionOptions;
 
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +18,11 @@ pub struct NodeConfig {
     pub max_hop_count: usize,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
+    /// The time between two ledger visits while the ledger answers.
+    pub ledger_interval_s: u64,
+    pub admission: AdmissionOptions,
+    pub routing: RouterOptions,
+    pub experiments: Experiments,
 }
 
 impl Default for NodeConfig {
@@ -24,6 +32,10 @@ impl Default for NodeConfig {
             fees: FeePolicy::default(),
             max_hop_count: 6,
             record_history: false,
+            ledger_interval_s: 120,
+            admission: AdmissionOptions::default(),
+            routing: RouterOptions::default(),
+            experiments: Experiments::default(),
         }
     }
 }

@@ -100,7 +100,7 @@ pub enum Effect {
     /// [`Engine::prepare_visit`](crate::Engine::prepare_visit) has an action that should not wait.
     LedgerVisitNeeded,
     /// The marker of [`Engine::add_barrier`](crate::Engine::add_barrier).
-    Barrier(u64),
+    Barrier,
     /// An entry for the run's history.
     History(Box<NodeEvent>),
 }

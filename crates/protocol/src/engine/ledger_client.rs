@@ -148,7 +148,9 @@ impl Engine {
         match &known {
             Some(status) if *status == listing.status => return Ok(None),
             Some(_) => self.touch(id).listing = Arc::new(listing.clone()),
-            None => drop(self.load_channel(context, listing.clone())?),
+            None => {
+                self.load_channel(context, listing.clone())?;
+            }
         }
         let channel = &self.channels[&id];
         let get_payout = |status: &LedgerStatus| match status {

@@ -218,9 +218,9 @@ impl Engine {
         self.outbox.pop()
     }
 
-    /// Emits [`Effect::Barrier`] with `marker` once all that the engine knows now is durable.
-    pub fn add_barrier(&mut self, marker: u64) {
-        self.outbox.push(Effect::Barrier(marker));
+    /// Emits [`Effect::Barrier`] once all that the engine knows now is durable.
+    pub fn add_barrier(&mut self) {
+        self.outbox.push(Effect::Barrier);
     }
 
     /// The random value that names this boot. It goes with every message.

@@ -93,7 +93,9 @@ impl Payee {
     fn remove_lock(&mut self, reference: LockReference) -> SaleLock {
         let tracked = self.locks.remove(&reference).expect("the lock is tracked");
         let key = (tracked.terms.payer, tracked.terms.payment_id);
-        self.sales.entry(key).and_modify(|sale| drop(sale.locks.remove(&reference)));
+        if let Some(sale) = self.sales.get_mut(&key) {
+            sale.locks.remove(&reference);
+        }
         tracked
     }
 }

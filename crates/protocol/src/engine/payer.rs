@@ -131,7 +131,9 @@ impl Engine {
         if let Err(cause) = result {
             return self.report_failed_attempt(id, &terms.hash, path.nodes, 0, cause);
         }
-        self.payer.active.entry(id).and_modify(|active| drop(active.attempts.insert(terms.hash)));
+        if let Some(active) = self.payer.active.get_mut(&id) {
+            active.attempts.insert(terms.hash);
+        }
         self.payer.attempts.insert(terms.hash, Attempt { id, secret, path });
     }
 
@@ -313,7 +315,9 @@ impl Engine {
 
     fn fail_attempt(&mut self, hash: SecretHash, remaining_hop_count: usize, cause: ReleaseCause) {
         let Some(Attempt { id, path, .. }) = self.payer.attempts.remove(&hash) else { return };
-        self.payer.active.entry(id).and_modify(|active| drop(active.attempts.remove(&hash)));
+        if let Some(active) = self.payer.active.get_mut(&id) {
+            active.attempts.remove(&hash);
+        }
         let hop_index = path.nodes.len().saturating_sub(remaining_hop_count);
         self.report_failed_attempt(id, &hash, path.nodes, hop_index, cause);
     }

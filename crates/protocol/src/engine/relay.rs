@@ -186,7 +186,9 @@ impl Engine {
                 None => match self.judge_absence(peer) {
                     Absence::Proven => self.release_lock(reference, &lock, ReleaseCause::Restarted),
                     Absence::NeedsFence(id) => self.touch(id).needs_fence = true,
-                    Absence::NeedsChannel => drop(unknown_peers.insert(peer)),
+                    Absence::NeedsChannel => {
+                        unknown_peers.insert(peer);
+                    }
                     Absence::Undecided => {}
                 },
             }

@@ -1,0 +1,190 @@
+//! Turns protocol and routing messages into mesh payloads and back.
+//!
+//! The first byte of a payload names its kind. For a protocol message it is the format version of
+//! the envelope, so the most common kind costs no extra byte.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use meshpay_mesh::{Locator, Priority};
+use meshpay_protocol::codec::{decode, encode};
+use meshpay_protocol::envelope::Sealer;
+use meshpay_protocol::state::{BootNonce, Operation};
+use meshpay_protocol::{Identity, Message, NodeKey, Outgoing};
+
+/// Routing advice, version 1. It moves no money and is sent in the clear.
+const ROUTING_KIND: u8 = 0x81;
+/// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
+const CHANNEL_QUERY_KIND: u8 = 0x82;
+
+const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(1800);
+const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
+/// The keys of payers and payees that a node remembers. A retransmission carries its sender's key.
+const KNOWN_KEY_COUNT: usize = 1024;
+/// Messages a second from nodes that are neither channel peers nor were sent a message recently.
+/// Each may cost a key agreement and a stored record.
+const STRANGER_RATE: u32 = 100;
+
+/// What a payload held.
+pub(crate) enum Received<'a> {
+    Protocol { sender: NodeKey, boot_nonce: BootNonce, message: Message },
+    Routing(&'a [u8]),
+}
+
+#[derive(Debug)]
+pub(crate) struct Transport {
+    own_key: NodeKey,
+    sealer: Sealer,
+    known_keys: BTreeMap<Address, NodeKey>,
+    known_key_order: VecDeque<Address>,
+    /// When the budget for strangers' messages is full again. It holds one second's worth.
+    stranger_budget_full_at: Instant,
+}
+
+impl Transport {
+    pub fn new(identity: Identity, boot_nonce: BootNonce) -> Self {
+        Self {
+            own_key: identity.key(),
+            sealer: Sealer::new(identity, boot_nonce),
+            known_keys: BTreeMap::new(),
+            known_key_order: VecDeque::new(),
+            stranger_budget_full_at: Instant::default(),
+        }
+    }
+
+    /// Expects messages from `key` that do not carry it.
+    pub fn remember_key(&mut self, address: Address, key: NodeKey) {
+        if self.known_keys.insert(address, key).is_none() {
+            self.known_key_order.push_back(address);
+        }
+        if self.known_keys.len() > KNOWN_KEY_COUNT
+            && let Some(oldest) = self.known_key_order.pop_front()
+        {
+            self.known_keys.remove(&oldest);
+        }
+    }
+
+    /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
+    pub fn pack(
+        &mut self,
+        outgoing: &Outgoing,
+        is_retransmission: bool,
+    ) -> Option<meshpay_mesh::Message> {
+        let Outgoing { receiver, receiver_key, locator, message, .. } = outgoing;
+        let include_key = is_retransmission
+            || matches!(
+                message,
+                Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_)
+            );
+        let payload = match receiver_key {
+            Some(key) => self.sealer.seal(key, &encode(message), include_key)?,
+            None => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
+        };
+        Some(meshpay_mesh::Message {
+            destination: *receiver,
+            locator: decode_locator(locator),
+            priority: get_priority(message),
+            lifetime: PAYMENT_MESSAGE_LIFETIME,
+            carry: true,
+            topic: get_mesh_topic(message),
+            payload,
+        })
+    }
+
+    /// Decodes and authenticates a payload from `source`, which is a channel peer if `peer_key` is
+    /// present. Returns `None` if it is invalid or exceeds the rate for strangers.
+    pub fn unpack<'a>(
+        &mut self,
+        now: Instant,
+        source: Address,
+        peer_key: Option<NodeKey>,
+        payload: &'a [u8],
+    ) -> Option<Received<'a>> {
+        let (&kind, body) = payload.split_first()?;
+        if kind == ROUTING_KIND {
+            return Some(Received::Routing(body));
+        }
+        let known_key = peer_key.or_else(|| self.known_keys.get(&source).copied());
+        if known_key.is_none() && !self.admit_stranger(now) {
+            return None;
+        }
+        if kind == CHANNEL_QUERY_KIND {
+            // Unauthenticated, but the answer is encrypted to the key that it names.
+            let (sender, message) = (decode(body).ok()?, Message::ChannelQuery);
+            return Some(Received::Protocol { sender, boot_nonce: BootNonce([0; 8]), message });
+        }
+        let opened = self.sealer.open(source, known_key, payload).ok()?;
+        let message = decode(&opened.plaintext).ok()?;
+        Some(Received::Protocol { sender: opened.sender, boot_nonce: opened.boot_nonce, message })
+    }
+
+    fn admit_stranger(&mut self, now: Instant) -> bool {
+        let full_at =
+            self.stranger_budget_full_at.max(now) + Duration::from_secs(1) / STRANGER_RATE;
+        let is_admitted = full_at - now <= Duration::from_secs(1);
+        if is_admitted {
+            self.stranger_budget_full_at = full_at;
+        }
+        is_admitted
+    }
+}
+
+pub(crate) fn pack_routing(
+    destination: Address,
+    is_upkeep: bool,
+    body: &[u8],
+) -> meshpay_mesh::Message {
+    meshpay_mesh::Message {
+        destination,
+        locator: None,
+        priority: if is_upkeep { Priority::Upkeep } else { Priority::Discovery },
+        lifetime: ROUTING_MESSAGE_LIFETIME,
+        carry: false,
+        topic: None,
+        payload: [&[ROUTING_KIND], body].concat(),
+    }
+}
+
+pub(crate) fn encode_locator(locator: Option<Locator>) -> Vec<u8> {
+    locator.map_or_else(Vec::new, |locator| encode(&locator))
+}
+
+/// A locator is only a hint, so one that does not decode is absent.
+pub(crate) fn decode_locator(bytes: &[u8]) -> Option<Locator> {
+    if bytes.is_empty() { None } else { decode(bytes).ok() }
+}
+
+/// What ends a lock goes before what only starts one.
+fn get_priority(message: &Message) -> Priority {
+    let is_resolution = |operation: &Operation| {
+        matches!(operation, Operation::Settle { .. } | Operation::Release { .. })
+    };
+    match message {
+        Message::Update { update, .. }
+            if update.pending_list.as_ref().is_some_and(|list| !list.iter().any(is_resolution)) =>
+        {
+            Priority::Lock
+        }
+        _ => Priority::Resolve,
+    }
+}
+
+/// Messages with one topic make their predecessors useless. Should the topics of two attempts
+/// collide, one message is lost, and retransmitted like any other.
+fn get_mesh_topic(message: &Message) -> Option<u32> {
+    let derive =
+        |bytes: &[u8]| Some(2 + u32::from(u16::from_le_bytes([bytes[0], bytes[1]])) % 16_000);
+    match message {
+        Message::Update { .. } => Some(0),
+        Message::Handshake(handshake)
+            if handshake.snapshot.is_some() || handshake.token.is_none() =>
+        {
+            Some(1)
+        }
+        Message::Accept { hash, .. } | Message::Abort { hash, .. } => derive(&hash.0),
+        Message::Secret { secret, .. } => derive(&secret.to_hash().0),
+        Message::Receipt(receipt) => derive(&receipt.hash.0),
+        _ => None,
+    }
+}

@@ -1,0 +1,263 @@
+//! Validates and answers a client's requests.
+
+use std::time::Duration;
+
+use meshpay_base::{Instant, Now};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
+use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
+use meshpay_protocol::{
+    Amount, ChannelId, ChannelPhase, Engine, InvoiceId, InvoiceStatus, Order, PaymentId, Refusal,
+    RequestError, Store, StoreError,
+};
+
+use crate::api::{
+    ApiError, InvoiceView, MAX_HISTORY_PAGE_SIZE, NodeInfo, PayRequest, Request, Response, Wait,
+};
+use crate::io::{Output, RequestId};
+use crate::node::Node;
+use crate::pathfinding::{MeshRadio, Search};
+use crate::transport::encode_locator;
+
+/// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
+const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_DEFAULT_FEE_LIMIT: Amount = Amount(50);
+
+/// Why a request ended without a response.
+enum Failure {
+    Api(ApiError),
+    Store(StoreError),
+}
+
+impl<T: Into<ApiError>> From<T> for Failure {
+    fn from(error: T) -> Self {
+        Self::Api(error.into())
+    }
+}
+
+/// `Ok(None)` means that the reply comes later.
+type Outcome = Result<Option<Response>, Failure>;
+
+impl Node {
+    pub(crate) fn handle_request(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: RequestId,
+        request: Request,
+    ) -> Result<(), StoreError> {
+        let result = match self.dispatch_request(now, store, id, request) {
+            Ok(None) => return Ok(()),
+            Ok(Some(response)) => Ok(response),
+            Err(Failure::Api(error)) => Err(error),
+            Err(Failure::Store(error)) => return Err(error),
+        };
+        self.emit_when_durable(Output::Reply { id, result });
+        Ok(())
+    }
+
+    fn dispatch_request(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        request_id: RequestId,
+        request: Request,
+    ) -> Outcome {
+        Ok(Some(match request {
+            Request::GetInfo => Response::Info(Box::new(self.get_info(now.monotonic))),
+            Request::CreateInvoice { amount, memo, lifetime } => {
+                check_amount(amount)?;
+                check_memo(&memo)?;
+                check_timeout(lifetime)?;
+                self.mesh.announce_location(now.monotonic);
+                let record = self.call_engine(now, store, |engine, context| {
+                    engine.create_invoice(context, amount, memo, lifetime)
+                })?;
+                return self.describe_invoice(now, store, record.id);
+            }
+            Request::GetInvoice { id } => return self.describe_invoice(now, store, id),
+            Request::Pay(request) => return self.pay(now, store, request_id, request),
+            Request::GetPayment { id, wait, timeout } => {
+                return self.wait_for_payment(
+                    store,
+                    request_id,
+                    id,
+                    wait,
+                    now.monotonic + timeout.min(MAX_TIMEOUT),
+                );
+            }
+            Request::ListActivePayments => {
+                Response::Payments(self.engine.iter_active_payments().cloned().collect())
+            }
+            Request::ListHistory { before, limit } => {
+                let entries = Engine::list_history(store, before, limit.min(MAX_HISTORY_PAGE_SIZE));
+                Response::History(entries.map_err(Failure::Store)?)
+            }
+            Request::ListChannels => Response::Channels(self.engine.iter_channels().collect()),
+            Request::OpenChannel { peer, deposit, peer_deposit } => {
+                let peer: Contact = peer.parse()?;
+                self.check_other_node(&peer)?;
+                let opening =
+                    self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
+                self.visits.add_request(now.monotonic, request_id, Some(opening));
+                return Ok(None);
+            }
+            Request::CloseChannel { id, force } => {
+                self.engine.close_channel(id, force)?;
+                self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
+            }
+            Request::VisitLedger => {
+                self.visits.add_request(now.monotonic, request_id, None);
+                return Ok(None);
+            }
+        }))
+    }
+
+    pub(crate) fn describe_channel(&self, id: ChannelId) -> Option<Response> {
+        self.engine.get_channel(id).map(|channel| Response::Channel(Box::new(channel)))
+    }
+
+    fn check_other_node(&self, contact: &Contact) -> Result<(), ApiError> {
+        if contact.key == self.key { Err(ApiError::OwnAddress) } else { Ok(()) }
+    }
+
+    fn pay(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        request_id: RequestId,
+        request: PayRequest,
+    ) -> Outcome {
+        let (order, payee) = make_order(&request)?;
+        self.check_other_node(&payee)?;
+        if !request.is_repeat {
+            check_timeout(request.timeout)?;
+        }
+        let timeout = request.timeout.min(MAX_TIMEOUT);
+        let timeout = timeout - MAX_DECISION_MARGIN.min(timeout / 8);
+        let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
+        self.engine.set_locator(encode_locator(self.mesh.get_locator()));
+        let started = self.call_engine(now, store, |engine, context| {
+            engine.start_payment(context, order, timeout, request.is_repeat)
+        });
+        let needs_attempts = started.map_err(|error| match error {
+            RequestError::Refused(refusal) => refusal.into(),
+            RequestError::Store(error) => Failure::Store(error),
+        })?;
+        if needs_attempts {
+            let max_fee =
+                request.max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT));
+            let search = Search { id, amount, max_fee, deadline, obstacle: None };
+            let (address, radio) =
+                (payee.key.to_address(), MeshRadio { mesh: &self.mesh, now: now.monotonic });
+            self.transport.remember_key(address, payee.key);
+            self.pathfinder.start_search(&radio, search, address, &payee.hints);
+        }
+        self.wait_for_payment(store, request_id, id, request.wait, deadline)
+    }
+
+    fn wait_for_payment(
+        &mut self,
+        store: &dyn Store,
+        request_id: RequestId,
+        id: PaymentId,
+        wait: Wait,
+        deadline: Instant,
+    ) -> Outcome {
+        let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
+        let payment = payment.ok_or(ApiError::UnknownPayment(id))?;
+        if wait.is_met_by(&payment.status) {
+            return Ok(Some(Response::Payment(Box::new(payment))));
+        }
+        self.waiters.insert(request_id, id, wait, deadline);
+        Ok(None)
+    }
+
+    fn describe_invoice(&mut self, now: Now, store: &dyn Store, id: InvoiceId) -> Outcome {
+        let found = self.call_engine(now, store, |engine, context| engine.get_invoice(context, id));
+        let (record, status) =
+            found.map_err(Failure::Store)?.ok_or(ApiError::UnknownInvoice(id))?;
+        let text = (status == InvoiceStatus::Open).then(|| {
+            let (amount, expires_at, memo) =
+                (record.amount, record.expires_at, record.memo.clone());
+            let mut invoice = Invoice { payee: self.make_contact(), id, amount, expires_at, memo };
+            invoice.payee.hints =
+                self.get_hints(now.monotonic, get_hint_capacity(&invoice), Some(amount));
+            invoice.to_string()
+        });
+        Ok(Some(Response::Invoice(Box::new(InvoiceView { record, status, text }))))
+    }
+
+    /// This node's address, without hints.
+    fn make_contact(&self) -> Contact {
+        let locator = encode_locator(self.mesh.get_locator());
+        Contact { key: self.key, kind: self.config.kind, locator, hints: Vec::new() }
+    }
+
+    fn get_hints(&self, now: Instant, max_byte_count: usize, amount: Option<Amount>) -> Vec<u8> {
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        self.pathfinder.router.get_hints(now, max_byte_count, amount.map(|amount| amount.0), &radio)
+    }
+
+    pub(crate) fn get_info(&self, now: Instant) -> NodeInfo {
+        let mut contact = self.make_contact();
+        contact.hints = self.get_hints(now, get_hint_capacity(&contact), None);
+        let is_closed = |phase| matches!(phase, ChannelPhase::Closed { .. });
+        let channels: Vec<_> =
+            self.engine.iter_channels().filter(|channel| !is_closed(channel.phase)).collect();
+        let usable = || channels.iter().filter(|channel| channel.phase == ChannelPhase::Open);
+        let locks = channels.iter().flat_map(|channel| &channel.locks);
+        let (ledger_time, account_balance) = self.engine.get_account();
+        NodeInfo {
+            key: self.key,
+            address: self.key.to_address(),
+            kind: self.config.kind,
+            contact: contact.to_string(),
+            balance: channels.iter().map(|channel| channel.own_balance).sum(),
+            locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
+            max_sendable: usable().map(|channel| channel.own_balance).max().unwrap_or_default(),
+            max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),
+            account_balance,
+            ledger_time,
+            statistics: self.get_statistics(),
+        }
+    }
+}
+
+fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
+    let (payee, invoice_id, amount, memo) = match (request.target.parse()?, request.amount) {
+        (Target::Invoice(invoice), Some(given)) if given != invoice.amount => {
+            return Err(ApiError::AmountMismatch { given, expected: invoice.amount });
+        }
+        (Target::Invoice(invoice), _) => {
+            (invoice.payee, Some(invoice.id), invoice.amount, invoice.memo)
+        }
+        (Target::Address(contact), Some(amount)) => (contact, None, amount, String::new()),
+        (Target::Address(_), None) => return Err(ApiError::MissingAmount),
+    };
+    let memo = request.memo.clone().unwrap_or(memo);
+    check_amount(amount)?;
+    check_memo(&memo)?;
+    let payee_locator = payee.locator.clone();
+    Ok((Order { id: request.id, payee: payee.key, payee_locator, invoice_id, amount, memo }, payee))
+}
+
+fn check_amount(amount: Amount) -> Result<(), ApiError> {
+    if (Amount(1)..=Amount::MAX).contains(&amount) {
+        Ok(())
+    } else {
+        Err(ApiError::InvalidAmount(amount))
+    }
+}
+
+fn check_memo(memo: &str) -> Result<(), ApiError> {
+    if memo.len() <= MAX_MEMO_BYTES { Ok(()) } else { Err(ApiError::MemoTooLong(memo.len())) }
+}
+
+fn check_timeout(timeout: Duration) -> Result<(), ApiError> {
+    if (MIN_TIMEOUT..=MAX_TIMEOUT).contains(&timeout) {
+        Ok(())
+    } else {
+        Err(ApiError::InvalidTimeout(timeout))
+    }
+}
