@@ -291,6 +291,7 @@ impl<L: LinkDriver> Daemon<L> {
             fees: config.fees,
             max_hop_count: config.max_hop_count,
             record_history: self.history_log.is_some(),
+            ..NodeConfig::default()
         };
         let (identity, now) = (self.identity.clone(), self.handle.clock.get_now());
         let node = Node::boot(config, identity, channel_list, &store, rand::random(), now)
