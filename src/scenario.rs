@@ -4,12 +4,12 @@ use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use meshpay_scenario::{
-    BoundSummary, GeneratorOptions, Method, Optimum, Payment, SECOND_US, Scenario, Shares,
-    compute_bound, compute_exact_bound, compute_roofline, convert_seconds, format_seconds,
-    generate_scenario,
+    BoundSummary, ContactStatistics, GeneratorOptions, ImportOptions, Method, Optimum, Payment,
+    SECOND_US, Scenario, Shares, compute_bound, compute_exact_bound, compute_roofline,
+    convert_seconds, format_seconds, generate_scenario, import_trace,
 };
 use serde_json::{Value, json};
 
@@ -26,6 +26,16 @@ enum Command {
     Generate {
         #[command(flatten)]
         options: GeneratorOptions,
+        /// The scenario directory to write
+        #[arg(long = "out", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Turn a contact or mobility trace into a scenario, with added channels and payments
+    Import {
+        /// The trace; decompressed if its name ends in .gz
+        file: PathBuf,
+        #[command(flatten)]
+        options: ImportOptions,
         /// The scenario directory to write
         #[arg(long = "out", value_name = "DIR")]
         output_directory: PathBuf,
@@ -87,6 +97,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Generate { options, output_directory } => {
             write_scenario(&generate_scenario(&options)?, &output_directory)?
         }
+        Command::Import { file, options, output_directory } => {
+            let scenario = import_trace(&file, &options)?;
+            let trace_path = file.canonicalize()?;
+            ensure!(
+                trace_path.parent() != output_directory.canonicalize().ok().as_deref(),
+                "--out is the directory of {}, which the scenario's files could replace; choose another",
+                file.display()
+            );
+            let summary = write_scenario(&scenario, &output_directory)?;
+            format!("{summary}\n{}", format_contacts(&scenario.measure_contacts()))
+        }
         Command::Bound { selection, json } => format_bound(&selection, json)?,
         Command::Roofline { selection, sample_count } => {
             format!("{:#}", measure_roofline(&selection, sample_count as usize)?)
@@ -115,6 +136,15 @@ fn format_size(scenario: &Scenario) -> String {
         scenario.payments.len(),
         scenario.faults.len(),
         format_seconds(scenario.settings.duration_us),
+    )
+}
+
+fn format_contacts(statistics: &ContactStatistics) -> String {
+    let ContactStatistics { contact_count, pair_count, node_count, total_s, median_s, .. } =
+        statistics;
+    format!(
+        "{contact_count} contacts of {pair_count} pairs among {node_count} nodes; \
+         {total_s:.3} contact seconds; median contact {median_s} s"
     )
 }
 

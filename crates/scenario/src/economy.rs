@@ -8,6 +8,7 @@ use rand_distr::StandardNormal;
 
 use crate::{Channel, MAX_AMOUNT_CENTS, NodeId, SECOND_US};
 
+pub(crate) const NODES_PER_KIOSK: usize = 21;
 pub(crate) const COUNTER_SHARE: f64 = 0.7;
 pub(crate) const COUNTER_TIMEOUT_US: u64 = 30 * SECOND_US;
 pub(crate) const REMOTE_TIMEOUT_S: RangeInclusive<u64> = 600..=1800;

@@ -20,8 +20,8 @@ use clap::ValueEnum;
 use self::habits::Habits;
 use self::layout::Layout;
 use self::movement::Movement;
-pub(crate) use self::options::GENERATOR_VERSION;
 pub use self::options::{FaultClass, GeneratorOptions, Preset};
+pub(crate) use self::options::{GENERATOR_VERSION, check_range, check_seed};
 use self::radio::ContactStream;
 use crate::graph::ChannelGraph;
 use crate::{

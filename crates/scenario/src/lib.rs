@@ -10,6 +10,7 @@ mod error;
 mod faults;
 mod generator;
 mod graph;
+mod import;
 mod load;
 mod model;
 mod settings;
@@ -26,6 +27,7 @@ pub use contacts::{Contact, Contacts, merge_contacts};
 pub use error::Error;
 pub use faults::{Fault, FaultKind, FaultTimeline, SkewChange};
 pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};
+pub use import::{ImportOptions, TraceFormat, WorkloadOptions, import_trace};
 pub use meshpay_base::NodeKind;
 pub use model::{
     Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, Payment, Position, Scenario,

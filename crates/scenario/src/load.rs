@@ -11,7 +11,7 @@ use crate::table::{Cell, Row, read_table, read_text};
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
     MAX_TIME_US, Method, Node, NodeId, NodeKind, Payment, Position, SECOND_US, Scenario, Settings,
-    Waypoint, convert_seconds, format_seconds, merge_contacts,
+    Waypoint, format_seconds, merge_contacts,
 };
 
 pub(crate) const SETTINGS_FILE_NAME: &str = "scenario.toml";
@@ -125,7 +125,7 @@ fn load_nodes(path: &Path) -> Result<Vec<Node>, Error> {
     Ok(nodes.into_iter().flatten().collect())
 }
 
-pub(crate) fn parse_position(row: &Row) -> Result<Position, String> {
+fn parse_position(row: &Row) -> Result<Position, String> {
     let (x_m, y_m) = (row.get_cell("x_m").parse_number()?, row.get_cell("y_m").parse_number()?);
     Ok(Position { x_m, y_m })
 }
@@ -142,11 +142,8 @@ fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
     Ok(match row.get_cell("kind").parse_choice(&kinds.map(|kind| (kind.get_name(), kind)))? {
         FaultKind::StaleDisk { .. } => FaultKind::StaleDisk { age_us: value.parse_seconds()? },
         FaultKind::ClockSkew { .. } => {
-            let seconds = value.parse_number()?;
-            let magnitude_us = convert_seconds(seconds.abs()).ok_or_else(|| {
-                value.describe_error(format!("at most {} s either way", MAX_TIME_US / SECOND_US))
-            })?;
-            FaultKind::ClockSkew { offset_us: magnitude_us as i64 * seconds.signum() as i64 }
+            let seconds = value.parse_magnitude((MAX_TIME_US / SECOND_US) as f64)?;
+            FaultKind::ClockSkew { offset_us: (seconds * SECOND_US as f64).round() as i64 }
         }
         kind => kind,
     })

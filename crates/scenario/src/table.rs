@@ -29,8 +29,7 @@ pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
     }
     let mut text = String::from_utf8(bytes).map_err(|error| {
         let valid_bytes = &error.as_bytes()[..error.utf8_error().valid_up_to()];
-        let line_number = 1 + valid_bytes.iter().filter(|byte| **byte == b'\n').count();
-        Error::from_line(path, line_number as u64, "invalid UTF-8; save the file as UTF-8")
+        Error::from_line(path, count_lines(valid_bytes), "invalid UTF-8; save the file as UTF-8")
     })?;
     if text.starts_with('\u{feff}') {
         text.remove(0);
@@ -52,20 +51,20 @@ pub(crate) fn read_table(
 /// A CSV text whose header has been read.
 pub(crate) struct Table<'a> {
     path: &'a Path,
+    text: &'a str,
     reader: csv::Reader<&'a [u8]>,
     header: Vec<String>,
 }
 
 impl<'a> Table<'a> {
-    /// Reads the header. The delimiter is the first comma, semicolon or tab in `text`.
+    /// Reads the header.
     pub fn new(path: &'a Path, text: &'a str) -> Result<Self, Error> {
-        let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
         let reader = csv::ReaderBuilder::new()
-            .delimiter(delimiter)
+            .delimiter(find_delimiter(text))
             .has_headers(false)
             .flexible(true)
             .from_reader(text.as_bytes());
-        let mut table = Self { path, reader, header: Vec::new() };
+        let mut table = Self { path, text, reader, header: Vec::new() };
         let mut record = csv::StringRecord::new();
         if !table.read_record(&mut record)? {
             return Err(Error::from_file(path, "empty; expected a header row"));
@@ -74,6 +73,12 @@ impl<'a> Table<'a> {
         Ok(table)
     }
 
+    /// Returns the first of `names` that the header has.
+    pub fn find_column<'n>(&self, names: &[&'n str]) -> Option<&'n str> {
+        names.iter().copied().find(|name| self.header.iter().any(|column| column == name))
+    }
+
+    /// Calls `handle_row` for each non-blank row; see [`read_table`].
     pub fn read_rows(
         mut self,
         required: &[&str],
@@ -88,10 +93,20 @@ impl<'a> Table<'a> {
             } else {
                 handle_row(&Row { record: &record, columns: &columns })
             };
-            let line_number = record.position().map_or(0, csv::Position::line);
-            result.map_err(|message| Error::from_line(self.path, line_number, message))?;
+            result.map_err(|message| {
+                Error::from_line(self.path, self.find_line_number(&record), message)
+            })?;
         }
         Ok(())
+    }
+
+    /// Returns the line of `record`. Its reported position lies before any line ends that the
+    /// reader skipped, such as the second half of a CRLF.
+    fn find_line_number(&self, record: &csv::StringRecord) -> u64 {
+        let bytes = self.text.as_bytes();
+        let start = record.position().map_or(0, |position| position.byte() as usize);
+        let skipped_count = bytes[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+        count_lines(&bytes[..start + skipped_count])
     }
 
     fn find_columns<'n>(
@@ -127,6 +142,17 @@ impl<'a> Table<'a> {
         }
         Ok(false)
     }
+}
+
+/// Returns the first comma, semicolon or tab in `text`.
+pub(crate) fn find_delimiter(text: &str) -> u8 {
+    text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
+}
+
+/// Returns the number of lines that start in or right after `bytes`. LF, CRLF and CR end a line.
+fn count_lines(bytes: &[u8]) -> u64 {
+    let end_count = bytes.iter().filter(|byte| b"\r\n".contains(byte)).count();
+    (1 + end_count - bytes.windows(2).filter(|pair| pair == b"\r\n").count()) as u64
 }
 
 fn is_blank(text: &str) -> bool {
@@ -171,6 +197,12 @@ impl Cell<'_> {
         number.ok_or_else(|| {
             self.describe_error("a number with a decimal point and no thousands separator or unit")
         })
+    }
+
+    /// Parses a number in `-max..=max`.
+    pub fn parse_magnitude(self, max: f64) -> Result<f64, String> {
+        let number = Some(self.parse_number()?).filter(|number| number.abs() <= max);
+        number.ok_or_else(|| self.describe_error(format!("-{max} to {max}")))
     }
 
     /// Parses an integer in `0..=max`. A fraction such as `1.000` is rejected, since it is a

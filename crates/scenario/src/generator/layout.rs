@@ -7,12 +7,12 @@ use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
 use super::options::{GeneratorOptions, Preset, Stream};
+use crate::economy::NODES_PER_KIOSK;
 use crate::{NodeId, Position};
 
 /// The distance between parallel streets.
 pub(super) const BLOCK_M: f64 = 100.0;
 const REFERENCE_SIZE_M: [f64; 2] = [3000.0, 1200.0];
-const NODES_PER_KIOSK: usize = 21;
 const KIOSKS_PER_VENDOR: usize = 15;
 const KIOSKS_PER_SHELTER: usize = 50;
 /// A new kiosk takes the one of this many random sites that is farthest from other kiosks.

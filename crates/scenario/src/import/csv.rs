@@ -1,0 +1,108 @@
+//! CSV traces: contact intervals, waypoints or proximity samples.
+
+use std::path::Path;
+
+use super::ImportOptions;
+use super::proximity::Point;
+use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
+use crate::Error;
+use crate::table::{Cell, Table};
+
+pub(super) const DAY_S: f64 = 86_400.0;
+const SAMPLE_STEP_S: f64 = 300.0;
+
+/// The accepted names of four columns.
+type Layout = [&'static [&'static str]; 4];
+
+const FIRST_NODE_NAMES: &[&str] = &["node_a", "a", "i", "node1", "id1", "user1_id"];
+const SECOND_NODE_NAMES: &[&str] = &["node_b", "b", "j", "node2", "id2", "user2_id"];
+const INTERVAL_LAYOUT: Layout =
+    [&["start_s", "start"], &["end_s", "end"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
+const WAYPOINT_LAYOUT: Layout =
+    [&["time_s", "time", "t"], &["node", "id", "node_id"], &["x_m", "x"], &["y_m", "y"]];
+const SAMPLE_LAYOUT: Layout =
+    [&["time_step"], &["distance_m"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
+
+type RowParser = fn([Cell; 4], &ImportOptions, &mut Trace) -> Result<(), String>;
+
+pub(super) fn parse_csv(
+    path: &Path,
+    text: &str,
+    options: &ImportOptions,
+    trace: &mut Trace,
+) -> Result<(), Error> {
+    let table = Table::new(path, text)?;
+    let parsers: [(Layout, RowParser); 3] = [
+        (INTERVAL_LAYOUT, parse_interval),
+        (WAYPOINT_LAYOUT, parse_waypoint),
+        (SAMPLE_LAYOUT, parse_sample),
+    ];
+    for (layout, parse_row) in parsers {
+        if let [Some(first), Some(second), Some(third), Some(fourth)] =
+            layout.map(|names| table.find_column(names))
+        {
+            let columns = [first, second, third, fourth];
+            return table.read_rows(&columns, &[], |row| {
+                parse_row(columns.map(|name| row.get_cell(name)), options, trace)
+            });
+        }
+    }
+    let headers = parsers.map(|(layout, _)| layout.map(|names| names[0]).join(","));
+    Err(Error::from_file(
+        path,
+        format!("the first row must name the columns {}", headers.join(" or ")),
+    ))
+}
+
+fn parse_interval(
+    [start, end, first, second]: [Cell; 4],
+    _: &ImportOptions,
+    trace: &mut Trace,
+) -> Result<(), String> {
+    let times_us = [parse_time_us(start)?, parse_time_us(end)?];
+    if times_us[1] < times_us[0] {
+        return Err(end.describe_error(format!("at least {} ({})", start.name, start.text)));
+    }
+    let nodes = trace.add_pair([first, second])?;
+    trace.add_interval(times_us, nodes);
+    Ok(())
+}
+
+fn parse_waypoint(
+    [time, node, x, y]: [Cell; 4],
+    _: &ImportOptions,
+    trace: &mut Trace,
+) -> Result<(), String> {
+    let position_m = [parse_coordinate_m(x)?, parse_coordinate_m(y)?, 0.0];
+    let node = trace.add_node(node)?;
+    trace.add_point(node, Point { time_us: parse_time_us(time)?, position_m });
+    Ok(())
+}
+
+/// Parses one sample of the distance between two nodes. Steps count from 1.
+fn parse_sample(
+    [step, distance, first, second]: [Cell; 4],
+    options: &ImportOptions,
+    trace: &mut Trace,
+) -> Result<(), String> {
+    let (step_s, steps_per_day) =
+        (options.step_s.unwrap_or(SAMPLE_STEP_S), u64::from(options.steps_per_day));
+    if step_s * steps_per_day as f64 > DAY_S {
+        return Err(format!(
+            "{steps_per_day} steps of {step_s} s exceed a day; lower --steps-per-day"
+        ));
+    }
+    let max_step = (MAX_TIME_S / DAY_S) as u64 * steps_per_day;
+    let index = step
+        .parse_integer(max_step)?
+        .checked_sub(1)
+        .ok_or_else(|| step.describe_error("1 or more"))?;
+    let day_us = round_time_us((index / steps_per_day) as f64 * DAY_S);
+    let start_us = day_us + (index % steps_per_day) as i64 * round_time_us(step_s);
+    let (end_us, nodes) = (start_us + round_time_us(step_s), trace.add_pair([first, second])?);
+    trace.extend_span(end_us);
+    if distance.parse_number()? <= options.range_m.unwrap_or(f64::MAX) {
+        trace.add_interval([start_us, end_us], nodes);
+    }
+    Ok(())
+}

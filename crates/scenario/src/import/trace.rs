@@ -1,0 +1,171 @@
+//! What the parsers collect, in the trace's own node names and times.
+
+use std::collections::HashMap;
+
+use super::proximity::{self, Point};
+use super::{ImportOptions, TraceFormat};
+use crate::table::Cell;
+use crate::{
+    Contact, Contacts, MAX_NODE_COUNT, MAX_TIME_US, Node, NodeId, NodeKind, Position, SECOND_US,
+    Scenario, Settings, Waypoint, merge_contacts,
+};
+
+/// The largest trace time either way. It admits Unix times, and is exact to a microsecond.
+pub(super) const MAX_TIME_S: f64 = 4e9;
+const MAX_COORDINATE_M: f64 = 1e9;
+
+/// Rounds seconds within a few times [`MAX_TIME_S`] to microseconds.
+pub(super) fn round_time_us(time_s: f64) -> i64 {
+    (time_s * SECOND_US as f64).round() as i64
+}
+
+/// Parses seconds as microseconds.
+pub(super) fn parse_time_us(cell: Cell) -> Result<i64, String> {
+    cell.parse_magnitude(MAX_TIME_S).map(round_time_us)
+}
+
+pub(super) fn parse_coordinate_m(cell: Cell) -> Result<f64, String> {
+    cell.parse_magnitude(MAX_COORDINATE_M)
+}
+
+/// Either contact intervals or movement.
+#[derive(Default)]
+pub(super) struct Trace {
+    /// Node names, and their indices in order of appearance.
+    indices: HashMap<String, NodeId>,
+    intervals: Vec<([i64; 2], [NodeId; 2])>,
+    points: Vec<Vec<Point>>,
+    /// The earliest and the latest time seen.
+    span_us: Option<[i64; 2]>,
+}
+
+impl Trace {
+    /// Returns the index of the node that `cell` names. Equal integers name one node.
+    pub fn add_node(&mut self, cell: Cell) -> Result<NodeId, String> {
+        if cell.text.is_empty() {
+            return Err(cell.describe_error("a node id"));
+        }
+        if let Some(index) = self.indices.get(cell.text) {
+            return Ok(*index);
+        }
+        if self.indices.len() == MAX_NODE_COUNT {
+            return Err(format!("more than {MAX_NODE_COUNT} nodes"));
+        }
+        let name = cell.text.parse::<u64>().map_or(cell.text.to_owned(), |id| id.to_string());
+        let next_index = self.indices.len() as NodeId;
+        Ok(*self.indices.entry(name).or_insert(next_index))
+    }
+
+    /// Returns the indices of two different nodes.
+    pub fn add_pair(&mut self, cells: [Cell; 2]) -> Result<[NodeId; 2], String> {
+        let (first, second) = (self.add_node(cells[0])?, self.add_node(cells[1])?);
+        if first == second {
+            return Err(cells[1].describe_error(format!("a node other than {}", cells[0].name)));
+        }
+        Ok([first.min(second), first.max(second)])
+    }
+
+    /// Extends the trace's time span to `time_us`, and returns the span's end.
+    pub fn extend_span(&mut self, time_us: i64) -> i64 {
+        let [first_us, last_us] = self.span_us.get_or_insert([time_us; 2]);
+        (*first_us, *last_us) = (time_us.min(*first_us), time_us.max(*last_us));
+        *last_us
+    }
+
+    pub fn add_interval(&mut self, times_us: [i64; 2], nodes: [NodeId; 2]) {
+        self.extend_span(times_us[0]);
+        self.extend_span(times_us[1]);
+        self.intervals.push((times_us, nodes));
+    }
+
+    /// Adds a waypoint. Two of one node at the same time are a jump, in the order added.
+    pub fn add_point(&mut self, node: NodeId, point: Point) {
+        self.extend_span(point.time_us);
+        self.points.resize(self.indices.len(), Vec::new());
+        self.points[node as usize].push(point);
+    }
+
+    /// Returns a scenario of phones and their contacts. Ids follow the order of the node names.
+    pub fn build_scenario(
+        mut self,
+        name: &str,
+        options: &ImportOptions,
+    ) -> Result<Scenario, String> {
+        let (origin_us, duration_us) = self.select_window(options)?;
+        let mut names: Vec<_> = self.indices.drain().collect();
+        names.sort_by_cached_key(|(name, _)| (name.len(), name.clone()));
+        let mut ids = vec![0; names.len()];
+        let mut nodes = Vec::new();
+        for (id, (name, index)) in (0..).zip(names) {
+            ids[index as usize] = id;
+            let mut node = Node { name, ..Node::new(NodeKind::Phone) };
+            if let Some(points) = self.points.get_mut(index as usize) {
+                points.sort_by_key(|point| point.time_us);
+                points.iter_mut().for_each(|point| point.time_us -= origin_us);
+                node.waypoints = clip_points(points, duration_us);
+            }
+            nodes.push(node);
+        }
+        let mut contacts = self.collect_contacts(origin_us, duration_us, options.range_m)?;
+        for contact in &mut contacts {
+            contact.node_a = ids[contact.node_a as usize];
+            contact.node_b = ids[contact.node_b as usize];
+        }
+        let mut scenario = Scenario::new(Settings::new(name, duration_us as u64), nodes);
+        scenario.contacts = Contacts::Stored(merge_contacts(contacts));
+        Ok(scenario)
+    }
+
+    /// Returns the trace time of time 0, and the scenario's duration.
+    fn select_window(&self, options: &ImportOptions) -> Result<(i64, i64), String> {
+        let Some([first_us, last_us]) = self.span_us.filter(|_| self.indices.len() >= 2) else {
+            return Err(format!(
+                "has {} nodes; expected 2 or more. Check --format",
+                self.indices.len()
+            ));
+        };
+        let has_own_origin =
+            matches!(options.format, TraceFormat::Sociopatterns | TraceFormat::OneMovement);
+        let default_origin_us = if has_own_origin { first_us } else { first_us.min(0) };
+        let origin_us = options.start_s.map_or(default_origin_us, round_time_us);
+        let duration_us = options.duration_s.map_or(last_us - origin_us, round_time_us);
+        if !(1..=MAX_TIME_US as i64).contains(&duration_us) {
+            let [first_s, last_s, origin_s] =
+                [first_us, last_us, origin_us].map(|time_us| time_us as f64 / SECOND_US as f64);
+            return Err(format!(
+                "its times span {first_s} to {last_s} s, which gives no usable duration from \
+                 {origin_s} s; pass --start-s or --duration-s"
+            ));
+        }
+        Ok((origin_us, duration_us))
+    }
+
+    fn collect_contacts(
+        &self,
+        origin_us: i64,
+        duration_us: i64,
+        range_m: Option<f64>,
+    ) -> Result<Vec<Contact>, String> {
+        if !self.points.is_empty() {
+            let range_m = range_m.ok_or("holds movement, so --range-m is required")?;
+            return proximity::compute_contacts(&self.points, range_m, duration_us);
+        }
+        let contacts = self.intervals.iter().map(|&(times_us, [node_a, node_b])| {
+            let [start_us, end_us] =
+                times_us.map(|time_us| (time_us - origin_us).clamp(0, duration_us) as u64);
+            Contact { start_us, end_us, node_a, node_b }
+        });
+        Ok(contacts.collect())
+    }
+}
+
+/// Returns the part of a node's movement within `0..=duration_us`, for the town map.
+fn clip_points(points: &[Point], duration_us: i64) -> Vec<Waypoint> {
+    let [first, last] = [0, duration_us].map(|time_us| proximity::find_leg(points, time_us).start);
+    let inner = points.iter().filter(|point| (1..duration_us).contains(&point.time_us));
+    let waypoints = [&first].into_iter().chain(inner).chain([&last]).map(|point| {
+        let [x_m, y_m, _] = point.position_m.map(|value_m| (value_m * 100.0).round() / 100.0);
+        Waypoint { time_us: point.time_us as u64, position: Position { x_m, y_m } }
+    });
+    waypoints.collect()
+}

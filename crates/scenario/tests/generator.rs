@@ -1,0 +1,184 @@
+//! What the presets promise.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_scenario::*;
+
+fn create_options(preset: Preset, node_count: usize, duration_s: f64) -> GeneratorOptions {
+    GeneratorOptions {
+        node_count: Some(node_count),
+        duration_s: Some(duration_s),
+        ..GeneratorOptions::new(preset, 1)
+    }
+}
+
+fn assert_calibrated(scenario: &Scenario) {
+    let bound = compute_bound(scenario);
+    let counter = bound.summarize(scenario, |_, payment| payment.method == Method::Invoice);
+    assert!((0.90..=0.97).contains(&counter.bound.within_5_s), "{counter:?}");
+    let all = bound.summarize(scenario, |_, _| true);
+    assert!((0.93..=0.98).contains(&all.liquidity_replay), "{all:?}");
+    let payments = scenario.measure_payments();
+    let counts = &payments.counts_by_hop_count;
+    assert!(
+        counts.iter().all(|(hop_count, count)| (2..=6).contains(hop_count) && *count <= counts[&4])
+    );
+    assert!((payments.counter_share - 0.7).abs() < 0.01);
+    assert!((payments.phones_without_kiosk_share - 0.25).abs() < 0.01);
+    let contacts = scenario.measure_contacts();
+    assert!(
+        contacts.median_s <= 60 && (120..=300).contains(&contacts.kiosk_median_s),
+        "{contacts:?}"
+    );
+}
+
+#[test]
+fn village_is_within_its_ranges() {
+    for seed in 1..=2 {
+        let scenario = generate_scenario(&GeneratorOptions::new(Preset::Village, seed)).unwrap();
+        assert_eq!((scenario.nodes.len(), scenario.settings.seed), (300, seed));
+        assert_calibrated(&scenario);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes without --release"]
+fn port_halder_is_within_its_ranges() {
+    let scenario = generate_scenario(&GeneratorOptions::new(Preset::PortHalder, 1)).unwrap();
+    assert_calibrated(&scenario);
+    let payments = scenario.measure_payments();
+    assert_eq!(scenario.payments.len(), 20_000);
+    assert!(
+        (0.45..=0.55).contains(&payments.top_payee_share) && payments.repeating_payer_share > 0.5
+    );
+    assert!((13..=16).contains(&(payments.p99_amount_cents / payments.median_amount_cents)));
+}
+
+#[test]
+fn counter_payments_have_a_link_and_links_keep_their_limits() {
+    let scenario = generate_scenario(&create_options(Preset::HarshRadio, 630, 600.0)).unwrap();
+    let mut contacts: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut changes = Vec::new();
+    let is_kiosk = |node: NodeId| scenario.nodes[node as usize].kind == NodeKind::Kiosk;
+    for contact in scenario.iter_contacts() {
+        contacts.entry((contact.node_a, contact.node_b)).or_default().push(contact);
+        for (node, peer) in [(contact.node_a, contact.node_b), (contact.node_b, contact.node_a)] {
+            let key = (node, is_kiosk(node) && !is_kiosk(peer));
+            changes.extend([(contact.start_us, 1, key), (contact.end_us, -1, key)]);
+        }
+    }
+    changes.sort();
+    let mut link_counts = BTreeMap::new();
+    for (_, change, key) in changes {
+        let count = link_counts.entry(key).or_insert(0);
+        *count += change;
+        assert!(*count <= if key.1 { 16 } else { 6 }, "{key:?}");
+    }
+    let no_faults = FaultTimeline::new(scenario.nodes.len(), &[]);
+    let purchases: Vec<_> =
+        scenario.payments.iter().filter(|p| p.method == Method::Invoice).collect();
+    assert_eq!(purchases.len(), 233);
+    for payment in purchases {
+        let mut links = contacts[&(payment.payee, payment.payer)].iter().flat_map(|contact| {
+            no_faults.iter_link_intervals(*contact, scenario.settings.link.setup_us)
+        });
+        assert!(
+            links.any(|link| (link.start_us..link.end_us).contains(&payment.time_us)),
+            "{payment:?}"
+        );
+    }
+}
+
+#[test]
+fn options_change_only_their_part() {
+    let options = create_options(Preset::PortHalder, 210, 300.0);
+    let base = generate_scenario(&options).unwrap();
+    assert_eq!(base, generate_scenario(&options).unwrap());
+    assert_ne!(
+        base.contacts,
+        generate_scenario(&GeneratorOptions { seed: 2, ..options.clone() }).unwrap().contacts
+    );
+    let changed = generate_scenario(&GeneratorOptions {
+        pre_storm_s: Some(0.0),
+        funding_scale: 10.0,
+        fault_rate: 2.0,
+        fault_kinds: vec![FaultClass::Pause, FaultClass::EmptyDisk],
+        busiest_reboot_count: 2,
+        ..options
+    })
+    .unwrap();
+    assert_eq!((&changed.contacts, &changed.payments), (&base.contacts, &base.payments));
+    assert_eq!(changed.settings.pre_storm_us, 0);
+    assert!(
+        changed.channels[0].get_total_cents().abs_diff(10 * base.channels[0].get_total_cents())
+            <= 11
+    );
+    assert_eq!(changed.faults.iter().filter(|fault| fault.kind != FaultKind::Reboot).count(), 42);
+    let reboots = changed.faults.iter().filter(|fault| fault.time_us == 150 * SECOND_US);
+    assert_eq!(reboots.map(|fault| fault.node).take(1).collect::<Vec<_>>(), [0]);
+}
+
+#[test]
+fn islands_have_no_kiosk_links_and_long_timeouts() {
+    let scenario = generate_scenario(&create_options(Preset::Islands, 210, 300.0)).unwrap();
+    assert!(
+        scenario
+            .iter_contacts()
+            .all(|contact| scenario.nodes[contact.node_b as usize].kind == NodeKind::Phone)
+    );
+    assert!(
+        scenario
+            .payments
+            .iter()
+            .all(|payment| (1200..=3600).contains(&(payment.timeout_us / SECOND_US)))
+    );
+}
+
+#[test]
+fn aid_truck_adds_a_burst_between_new_pairs() {
+    let [base, storm] = [Preset::PortHalder, Preset::AidTruck]
+        .map(|preset| generate_scenario(&create_options(preset, 630, 120.0)).unwrap());
+    let sort_pair =
+        |payment: &Payment| (payment.payer.min(payment.payee), payment.payer.max(payment.payee));
+    let mut pairs: BTreeSet<_> = base.payments.iter().map(sort_pair).collect();
+    let burst: Vec<_> =
+        storm.payments.iter().filter(|payment| !base.payments.contains(payment)).collect();
+    assert_eq!((burst.len(), storm.payments.len() - base.payments.len()), (500, 500));
+    for payment in burst {
+        assert!(
+            (60..70).contains(&(payment.time_us / SECOND_US)) && pairs.insert(sort_pair(payment))
+        );
+    }
+}
+
+#[test]
+fn ten_days_streams_merged_contacts_without_a_file() {
+    let scenario = generate_scenario(&create_options(Preset::TenDays, 63, 86_400.0)).unwrap();
+    assert!((4.9..=5.1).contains(&(scenario.payments.len() as f64 / 60.0)));
+    assert!(scenario.payments.iter().all(|payment| payment.time_us < 15 * 3600 * SECOND_US));
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    assert!(!directory.path().join("contacts.csv").exists());
+    assert_eq!(Scenario::load(directory.path()).unwrap(), scenario);
+    let contacts: Vec<_> = scenario.iter_contacts().collect();
+    assert!(contacts.len() > 1000 && contacts.is_sorted_by_key(|contact| contact.start_us));
+    assert_eq!(merge_contacts(contacts.clone()).len(), contacts.len());
+}
+
+#[test]
+fn smallest_towns_load_and_options_out_of_range_are_named() {
+    for seed in 0..20 {
+        let options = GeneratorOptions { seed, ..create_options(Preset::AidTruck, 20, 1.0) };
+        let (scenario, directory) =
+            (generate_scenario(&options).unwrap(), tempfile::tempdir().unwrap());
+        scenario.write(directory.path()).unwrap();
+        assert_eq!(Scenario::load(directory.path()).unwrap(), scenario);
+    }
+    for (node_count, duration_s, expected) in
+        [(19, 60.0, "node_count is 19"), (300, f64::NAN, "duration_s is NaN")]
+    {
+        let error = generate_scenario(&create_options(Preset::Village, node_count, duration_s))
+            .unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}

@@ -1,0 +1,181 @@
+//! The trace importers, on small traces whose contacts are known.
+
+mod common;
+
+use std::fmt::Write;
+
+use meshpay_scenario::TraceFormat::*;
+use meshpay_scenario::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+/// A node walks 200 m in 100 s past one that stands still; the range is 20 m.
+const PASSING: &[&str] = &["0-1 40..60"];
+
+const EXAMPLES: [(TraceFormat, &str, &[&str]); 11] = [
+    (
+        OneConn,
+        "# comment\n\n1 CONN p12 c3 up\n2\tCONN 3 12 UP\n3 C M1 p12 c3 100\n5 CONN p12 c3 Down\n\
+         6 CONN 3 4 up\n6 CONN 3 4 down\n7 CONN 4 12 up wifi\n7.5 CONN 4 12 up bt\n8 CONN 4 12 down wifi\n\
+         8.5 CONN 3 4 down\n9 C M2 3 4 1\n",
+        &["3-12 1..5", "4-12 7..9"],
+    ),
+    (OneMovement, "1000 1100 0 200 0 9\n1000 a 0 0\n1000 b 100 0\n1100 a 200 0\n", &["a-b 40..60"]),
+    (Bonnmotion, "0 0 0 100 200 0\n0 100 0\n", PASSING),
+    (Bonnmotion, "#3D\n0 0 0 0 100 200 0 0\n0 100 0 12\n", &["0-1 42..58"]),
+    (
+        Ns2,
+        "$ns_ at 0 \"$node_(0) setdest 200 0 2\"\n$node_(1) set X_ 100\n$node_(1) set Z_ 0\n\
+         $god_ set-dist 0 1 2\n$ns_ at 5 \"$god_ set-dist 0 1 1\"\n# $ns_ at 1 \"$node_(0) setdest 0 0 0\"\n",
+        PASSING,
+    ),
+    (
+        Ns2,
+        "$node_(1) set X_ 100\n$ns_ at 50 \"$node_(0) setdest 0 0 2\"\n$ns_ at 0 \"$node_(0) setdest 200 0 2\"\n\
+         $ns_ at 70 \"$node_(1) set X_ 50\"\n",
+        &["0-1 40..60", "0-1 70..85"],
+    ),
+    (
+        Sociopatterns,
+        "1300000020 90 7\n1300000040 7 90\n1300000080\t7\t90\tA\tB\n",
+        &["7-90 0..40", "7-90 60..80"],
+    ),
+    (Sociopatterns, "t,i,j\r\n40,1,2\r\n", &["1-2 0..20"]),
+    (Csv, "node_a,node_b,start_s,end_s\nann,bob,5,8\nbob,ann,8,9.5\n", &["ann-bob 5..9.5"]),
+    (Csv, "Time;ID;X;Y\n100;0;200;0\n0;0;0;0\n0;1;100;0\n", PASSING),
+    (
+        Csv,
+        "time_step,user1_id,user2_id,distance_m\n192,1,2,20\n193,1,2,3\n194,1,2,21",
+        &["1-2 57300..57600", "1-2 86400..86700"],
+    ),
+];
+
+fn create_options(format: TraceFormat) -> ImportOptions {
+    ImportOptions { range_m: Some(20.0), ..ImportOptions::new(format) }
+}
+
+fn import_text(text: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Scenario, Error> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("trace.txt");
+    std::fs::write(&path, text).unwrap();
+    import_trace(&path, options)
+}
+
+fn format_contacts(scenario: &Scenario) -> Vec<String> {
+    let contacts = scenario.iter_contacts().map(|contact| {
+        let [first, second] =
+            [contact.node_a, contact.node_b].map(|id| &scenario.nodes[id as usize].name);
+        format!(
+            "{first}-{second} {}..{}",
+            format_seconds(contact.start_us),
+            format_seconds(contact.end_us)
+        )
+    });
+    contacts.collect()
+}
+
+fn reload_scenario(scenario: &Scenario) -> Scenario {
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    Scenario::load(directory.path()).unwrap()
+}
+
+#[test]
+fn every_format_gives_its_contacts_and_a_loadable_scenario() {
+    for (format, text, expected) in EXAMPLES {
+        let scenario = import_text(text, &create_options(format)).unwrap();
+        assert_eq!(format_contacts(&scenario), expected, "{text}");
+        assert_eq!(scenario.payments.len(), 3 * scenario.nodes.len());
+        assert_eq!(reload_scenario(&scenario), scenario);
+    }
+}
+
+#[test]
+fn options_select_the_window_and_the_workload() {
+    let workload = WorkloadOptions {
+        kiosk_count: Some(0),
+        payment_count: Some(50),
+        counter_share: 1.0,
+        timeout_s: Some(7.0),
+        ..WorkloadOptions::default()
+    };
+    let options = ImportOptions {
+        start_s: Some(30.0),
+        duration_s: Some(25.0),
+        workload,
+        ..create_options(Bonnmotion)
+    };
+    let scenario = import_text(EXAMPLES[2].1, &options).unwrap();
+    assert_eq!(format_contacts(&scenario), ["0-1 10..25"]);
+    assert_eq!(scenario.nodes[0].get_position(0), Some(Position { x_m: 60.0, y_m: 0.0 }));
+    assert!(scenario.nodes.iter().all(|node| node.kind == NodeKind::Phone));
+    assert_eq!((scenario.channels.len(), scenario.payments.len()), (1, 50));
+    for payment in &scenario.payments {
+        assert_eq!((payment.method, payment.timeout_us), (Method::Invoice, 7 * SECOND_US));
+        assert!((11..25).contains(&(payment.time_us / SECOND_US)));
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let cases = [
+        (OneConn, "1 CONN 1 2 up\n2 CONN 1 2 sideways", "line 2: state is \"sideways\""),
+        (OneConn, "1 CONN p1 c1 up", "line 1: b is \"1\""),
+        (OneMovement, "0 a 0 0\n", "line 1: 4 fields"),
+        (Bonnmotion, "0 0 0\r\n0 0 0 5 1\r\n", "line 2: 5 numbers"),
+        (Bonnmotion, "9 0 0 8 0 0", "expected ascending times"),
+        (Bonnmotion, "0 0 0 9 0 0\n0 1 1", "--range-m is required"),
+        (Ns2, "$node_(0) setdest 1 1 -1", "line 1: speed is \"-1\""),
+        (Sociopatterns, "20 1 2\n4O 1 2", "line 2: t is \"4O\""),
+        (Sociopatterns, "", "has 0 nodes"),
+        (Csv, "from,to\n1,2", "must name the columns start_s,end_s,node_a,node_b or"),
+        (Csv, "start,end,a,b\n1700000000,1700000005,1,2", "pass --start-s"),
+    ];
+    for (format, text, expected) in cases {
+        let message = import_text(text, &ImportOptions::new(format)).unwrap_err().to_string();
+        assert!(message.contains("trace.txt") && message.contains(expected), "{message}");
+    }
+}
+
+proptest! {
+    #![proptest_config(common::get_proptest_config())]
+
+    #[test]
+    fn movement_contacts_match_sampled_distances(nodes in vec(vec((1..30u64, 0..90u8, 0..90u8), 1..6), 2..6)) {
+        let mut text = String::new();
+        for legs in nodes {
+            let mut time_s = 0;
+            for (length_s, x_m, y_m) in legs {
+                time_s += length_s;
+                write!(text, "{time_s} {x_m} {y_m} ").unwrap();
+            }
+            text.push('\n');
+        }
+        let mut options = create_options(Bonnmotion);
+        options.workload.payment_count = Some(0);
+        let scenario = import_text(text, &options).unwrap();
+        for time_us in (0..scenario.settings.duration_us).step_by(333_333) {
+            let get_position = |node: NodeId| scenario.nodes[node as usize].get_position(time_us).unwrap();
+            for pair in (0..scenario.nodes.len() as NodeId).flat_map(|second| (0..second).map(move |first| (first, second))) {
+                let distance_m = get_position(pair.0).get_distance_m(get_position(pair.1));
+                let has_contact = scenario.iter_contacts().any(|c| (c.node_a, c.node_b) == pair && (c.start_us..c.end_us).contains(&time_us));
+                prop_assert!(has_contact == (distance_m <= 20.0) || (distance_m - 20.0).abs() < 1e-3);
+            }
+        }
+    }
+
+    #[test]
+    fn edited_trace_gives_an_error_or_a_loadable_scenario(
+        (format, text, _) in prop::sample::select(&EXAMPLES[..]),
+        position in any::<prop::sample::Index>(),
+        removed_count in 0..4usize,
+        inserted in "[-0-9.e,;#\"\n\r ()a-z\u{e9}]{0,4}|9{5,25}",
+    ) {
+        let (mut bytes, start) = (Vec::from(text), position.index(text.len()));
+        bytes.splice(start..text.len().min(start + removed_count), inserted.bytes());
+        match import_text(bytes, &create_options(format)) {
+            Ok(scenario) => prop_assert_eq!(reload_scenario(&scenario).contacts, scenario.contacts),
+            Err(error) => prop_assert!(!matches!(error, Error::Io { .. }), "{}", error),
+        }
+    }
+}
