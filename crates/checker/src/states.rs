@@ -126,6 +126,9 @@ pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk
             end.unrecovered_loss_time.get_or_insert(time);
             end.recent_states.clear();
             end.versions.push(VersionChange { time, version: 0, signed_version: 0 });
+            // The copy that a restarted peer would have caught up with is gone.
+            let peer_floor = &mut channel.ends[1 - side].resume_floor;
+            *peer_floor = peer_floor.map(|_| 0);
         }
     }
 }

@@ -187,3 +187,13 @@ fn disk_loss_of_both_ends_is_listed_apart_unless_they_resumed_in_between() {
         assert_eq!(verdict.outside_guarantee_count, if has_resumed { 0 } else { 2 });
     }
 }
+
+#[test]
+fn version_that_the_peer_lost_with_its_disk_need_not_be_resumed() {
+    for (kind, expected) in [(EmptyDisk, &[][..]), (Reboot, &[NoOldState])] {
+        let mut history = History::new_saved();
+        history.advance_end(1, 1).restart_node(RELAY, Reboot).restart_node(PAYEE, kind);
+        history.report_state(1, 0, Resumed).report_state(1, 1, Resumed).advance_end(1, 0);
+        history.close_channels().assert_violations(expected);
+    }
+}
