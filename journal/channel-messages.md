@@ -3,8 +3,7 @@
 ## Problem
 
 A channel hop crosses about ten radio links, so every byte and message of an update is paid ten times. The
-budget was 950 bytes per hop, payer-payee messages included. A first sketch with separately signed lists and
-countersignatures, 32-byte secrets and full session tokens came to about 1,250 on paper.
+budget was 950 bytes per hop, payer-payee messages included.
 
 ## Decisions
 
