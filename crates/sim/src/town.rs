@@ -28,7 +28,7 @@ use self::clients::{Clients, Task};
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
-use self::machine::{Machine, MachineSetup, Report};
+use self::machine::{Command, Machine, MachineSetup, Report};
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
 use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, SAMPLE_INTERVAL_US};
 
@@ -345,7 +345,11 @@ impl<'a> Town<'a> {
         } else {
             Err("the internet is down".to_owned())
         };
-        self.engine.schedule_command(answer_us, node, Box::new(Input::Ledger(result)).into());
+        self.engine.schedule_command(
+            answer_us,
+            node,
+            Command::Input(Box::new(Input::Ledger(result))),
+        );
     }
 
     fn sample_nodes(&mut self) {

@@ -122,6 +122,7 @@ fn run_pair(
 ) -> Vec<String> {
     let mut settings = Settings::new("test", 100_000_000);
     settings.link.loss_rate = 0.0;
+    settings.link.setup_us = 0;
     let mut scenario = Scenario::new(settings, vec![Node::new(NodeKind::Phone); 2]);
     scenario.contacts =
         Contacts::Stored(vec![Contact { start_us: 0, end_us: 100_000_000, node_a: 0, node_b: 1 }]);
@@ -170,6 +171,12 @@ fn node_is_down_while_any_fault_holds_and_at_most_until_the_storm_ends() {
 fn power_loss_cancels_the_commands_that_the_device_scheduled() {
     let commands = vec![(0, 0, Command::ScheduleClockRead(5_000_000)), (1000, 0, Command::Crash)];
     assert_eq!(run_pair(&[], commands), ["1000: on"]);
+}
+
+#[test]
+fn link_returns_after_a_restart_within_one_window() {
+    let commands = vec![(1000, 0, Command::Crash), (2000, 1, Command::SendFrames(1))];
+    assert_eq!(run_pair(&[], commands), ["1000: on", "2026: frame 0"]);
 }
 
 #[test]

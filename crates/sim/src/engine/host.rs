@@ -55,6 +55,8 @@ pub(super) struct Agenda<D: Device> {
     pub timers: BinaryHeap<Reverse<(i64, NodeId)>>,
     pub outputs: Outputs<D::Report>,
     pub window_end_us: i64,
+    /// Counts the shard's windows from 1.
+    pub window_index: u64,
     storm_end_us: i64,
     new_commands: Vec<(i64, D::Command)>,
     new_faults: Vec<Fault>,
@@ -67,6 +69,7 @@ impl<D: Device> Agenda<D> {
             timers: BinaryHeap::new(),
             outputs: Outputs::default(),
             window_end_us: i64::MIN,
+            window_index: 0,
             storm_end_us,
             new_commands: Vec::new(),
             new_faults: Vec::new(),
@@ -86,9 +89,9 @@ pub(super) struct Host<D: Device> {
     /// The device's deadline, and the time of the one entry in `Agenda::timers` that is not stale.
     deadline_us: i64,
     timer_us: i64,
-    /// The link model learns of a power change after the window, so link events up to the end of
-    /// that window belong to the previous boot.
-    stale_links_until_us: i64,
+    /// The link model learns of a power change after the window, so the remaining link events
+    /// of the window with this index belong to the previous boot.
+    power_loss_window_index: u64,
     held_inputs: VecDeque<Input<D::Command>>,
     held_frame_bytes: usize,
 }
@@ -106,14 +109,14 @@ impl<D: Device> Host<D> {
             boot_us: 0,
             deadline_us: i64::MAX,
             timer_us: i64::MAX,
-            stale_links_until_us: i64::MIN,
+            power_loss_window_index: 0,
             held_inputs: VecDeque::new(),
             held_frame_bytes: 0,
         }
     }
 
     pub fn handle_link_event(&mut self, agenda: &mut Agenda<D>, event: LinkEvent) {
-        if event.time_us <= self.stale_links_until_us {
+        if agenda.window_index == self.power_loss_window_index {
             return;
         }
         if let (LinkEventKind::Frame(bytes), 1..) = (&event.kind, self.pause_count) {
@@ -194,7 +197,7 @@ impl<D: Device> Host<D> {
                 self.power_fault_count += 1;
                 self.has_process = false;
                 self.boot_index += 1;
-                self.stale_links_until_us = agenda.window_end_us;
+                self.power_loss_window_index = agenda.window_index;
                 self.held_inputs.clear();
                 self.held_frame_bytes = 0;
                 self.run_device(agenda, time_us, Input::PowerLoss(fault));

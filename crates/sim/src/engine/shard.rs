@@ -40,6 +40,7 @@ impl<D: Device> Shard<D> {
         actions: &mut Vec<(i64, NodeId, Action<D::Command>)>,
     ) {
         self.agenda.window_end_us = end_us;
+        self.agenda.window_index += 1;
         std::mem::swap(&mut self.link_events, link_events);
         for (time_us, node, action) in actions.drain(..) {
             self.agenda.actions.push(time_us, (node, action));

@@ -10,6 +10,7 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{Activity, Amount, Payment, PaymentId, PaymentStatus, Receipt, SecretHash};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
+use super::machine::Command;
 use super::{Town, TownError};
 use crate::plan::{self, build_payment_id, parse_payment_id};
 
@@ -198,8 +199,12 @@ impl Town<'_> {
         let id = RequestId(self.clients.next_request_id);
         self.clients.next_request_id += 1;
         self.clients.requests[node as usize].insert(id, purpose);
-        let input = Box::new(Input::Request { id, request });
-        self.engine.schedule_command(self.engine.get_now_us(), node, input.into());
+        let sent_us = self.engine.get_now_us();
+        let command = match request {
+            Request::Pay(request) => Command::Pay { id, request: Box::new(request), sent_us },
+            request => Command::Input(Box::new(Input::Request { id, request })),
+        };
+        self.engine.schedule_command(sent_us, node, command);
     }
 
     fn get_payment(&self, index: u32) -> meshpay_scenario::Payment {
@@ -325,10 +330,12 @@ impl Town<'_> {
                 Purpose::Pay { index } | Purpose::Repeat { index } | Purpose::Poll { index },
                 Ok(Response::Payment(payment)),
             ) => self.handle_status(time_us, index, *payment),
-            (Purpose::Pay { index }, Err(_)) => {
+            (Purpose::Pay { index }, Err(error)) => {
+                let is_late = matches!(error, ApiError::InvalidTimeout(_));
+                let reason = if is_late { "timeout" } else { "refused" };
                 self.clients.unfinished.remove(&(node, index));
                 self.clients.orders.remove(&index);
-                self.push_record_at(time_us, plan::build_failure_entry(index, "refused"));
+                self.push_record_at(time_us, plan::build_failure_entry(index, reason));
             }
             (Purpose::Repeat { index }, Err(_)) => {
                 self.tasks.push(time_us + SECOND_US.cast_signed(), Task::Repeat { index });

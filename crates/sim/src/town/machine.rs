@@ -1,11 +1,12 @@
 //! The simulator's driver of one [`Node`]: the counterpart of the daemon.
 
 use std::error::Error;
+use std::time::Duration;
 
 use meshpay_base::Instant;
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::NodeEvent;
-use meshpay_node::api::{ApiError, Response, Statistics, WalletEvent};
+use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit};
 use meshpay_protocol::{Identity, Receipt};
@@ -22,14 +23,11 @@ type Context<'a> = engine::Context<'a, Command, Report>;
 pub(super) enum Command {
     /// A client's request or the ledger's answer.
     Input(Box<Input>),
+    /// A request to pay that a client sent at `sent_us`. As in the daemon, the time that it waits
+    /// for a frozen process counts against its timeout.
+    Pay { id: RequestId, request: Box<PayRequest>, sent_us: i64 },
     /// The fsync of the commit in progress returns.
     Synced,
-}
-
-impl From<Box<Input>> for Command {
-    fn from(input: Box<Input>) -> Self {
-        Self::Input(input)
-    }
 }
 
 pub(super) enum Report {
@@ -127,6 +125,11 @@ impl Machine {
             }
             engine::Input::Timeout => Input::Timeout,
             engine::Input::Command(Command::Input(input)) => *input,
+            engine::Input::Command(Command::Pay { id, mut request, sent_us }) => {
+                let delay = Duration::from_micros((context.get_time_us() - sent_us).unsigned_abs());
+                request.timeout = request.timeout.saturating_sub(delay);
+                Input::Request { id, request: Request::Pay(*request) }
+            }
             engine::Input::Command(Command::Synced) => {
                 self.disk.complete_commit(context.get_time_us())?;
                 if self.try_crash(context, CrashPoint::AfterWrite) {
