@@ -79,9 +79,11 @@ pub(crate) enum Request {
     GetActivity,
     /// `BTreeMap<NodeId, Vec<Channel>>`, of the nodes that answer.
     ListChannels,
-    /// Starts a cooperative close of every channel, and visits the ledger for closing ones.
-    /// `usize`: the nodes that have a channel left.
-    CloseChannels,
+    /// Starts a cooperative close of every open channel. `usize`: the nodes that have a channel
+    /// whose close is not yet signed by both ends.
+    RequestCloses,
+    /// Visits the ledger for closing channels. `usize`: the nodes that had a channel left.
+    SubmitCloses,
     /// `Vec<Record>`: the events of `node`, or with none the share's own records.
     ReadRecords { node: Option<NodeId> },
     /// `Vec<(NodeId, u64)>`: the originated payment bytes of each boot, as of its last sample.

@@ -8,15 +8,17 @@ use meshpay_daemon::model::Channel;
 use meshpay_emulator::process::Command;
 use meshpay_history::{Entry, Record, Time};
 use meshpay_scenario::{NodeId, SECOND_US};
-use meshpay_sim::plan::{DRAIN_QUIET_US, DRAIN_TIMEOUT_US, list_drain_pairs};
+use meshpay_sim::plan::{DRAIN_QUIET_US, list_drain_pairs};
 use tokio::time::sleep;
 
 use crate::Cluster;
 use crate::control::{Activity, Progress, Request};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The drain and the close give up after this long without a change. The checker then reports what
-/// is left.
+/// A payment that finds no liquidity is retried until its deadline, which may be an hour away. The
+/// drain does not wait for that in real time.
+const SAVE_TIMEOUT_US: u64 = 30 * SECOND_US;
+/// The close gives up after this long without a change. The checker then reports what is left.
 const STALL_TIMEOUT_US: u64 = 120 * SECOND_US;
 
 /// The last value of something that is polled, and when it last changed.
@@ -61,28 +63,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until no payment is open, no channel is busy and nothing changes, or until the run has
-    /// stalled. Each poll passes the counts of open payments and of busy channel ends to `report`.
+    /// Waits until no payment is open, no channel is busy and no node commits, or until nothing has
+    /// been saved for 30 s. Each poll passes the counts of open payments and of busy
+    /// channel ends to `report`.
     pub async fn finish_drain(&mut self, mut report: impl FnMut(Time, usize, usize)) -> Result<()> {
-        let mut watch = Watch::new();
-        let mut last_deadline = self.clock.get_time();
+        let (mut activity_watch, mut saved_watch) = (Watch::new(), Watch::new());
         loop {
             self.emulator.check_process()?;
-            let open_payments = self.get_full_progress().await?.open_payments;
+            let progress = self.get_full_progress().await?;
             let activities: Vec<Activity> = self.shares.call_all(&Request::GetActivity).await?;
             let busy_count = activities.iter().map(|activity| activity.busy_count).sum();
-            let now = self.clock.get_time();
-            report(now, open_payments.len(), busy_count);
-            let payments =
-                open_payments.iter().filter_map(|it| self.scenario.payments.get(*it as usize));
-            let deadlines = payments.map(|payment| Time::from_us(payment.get_deadline_us()));
-            last_deadline = deadlines.fold(last_deadline, Time::max);
-            let is_idle = open_payments.is_empty() && busy_count == 0;
-            let unchanged_us = watch.update_value(now, (activities, open_payments));
-            let overdue_us = now.get_elapsed_us(last_deadline);
-            if (is_idle && unchanged_us >= DRAIN_QUIET_US)
-                || unchanged_us.min(overdue_us) >= STALL_TIMEOUT_US
-                || overdue_us >= DRAIN_TIMEOUT_US
+            let now = self.get_time();
+            report(now, progress.open_payments.len(), busy_count);
+            let is_idle = progress.open_payments.is_empty() && busy_count == 0;
+            if activity_watch.update_value(now, (is_idle, activities)) >= DRAIN_QUIET_US && is_idle
+                || saved_watch.update_value(now, progress.saved_count) >= SAVE_TIMEOUT_US
             {
                 return Ok(());
             }
@@ -95,26 +90,46 @@ impl Cluster {
         self.ledger.set_reachable(true).await
     }
 
-    /// Records each end's view, closes every channel through the wallet API, and records what the
-    /// ledger paid.
+    /// Closes every channel through the wallet API. Once both ends have signed, and before the
+    /// ledger is back, it records their views; then it records what the ledger paid.
     pub async fn close_channels(&mut self) -> Result<()> {
+        self.repeat_until_done(&Request::RequestCloses).await?;
         self.record_final_views().await?;
         self.restore_ledger().await?;
-        let mut watch = Watch::new();
-        loop {
-            let open_count: usize =
-                self.shares.call_all::<usize>(&Request::CloseChannels).await?.iter().sum();
-            if open_count == 0
-                || watch.update_value(self.get_time(), open_count) >= STALL_TIMEOUT_US
-            {
-                break;
-            }
-            sleep(POLL_INTERVAL).await;
-        }
+        self.repeat_until_done(&Request::SubmitCloses).await?;
         for entry in self.ledger.list_payouts().await? {
             self.record_entry(entry);
         }
-        Ok(())
+        self.wait_for_answers().await
+    }
+
+    /// Repeats `request` until no node has work left, or their number has stalled.
+    async fn repeat_until_done(&self, request: &Request) -> Result<()> {
+        let mut watch = Watch::new();
+        loop {
+            let node_count: usize = self.shares.call_all::<usize>(request).await?.iter().sum();
+            if node_count == 0
+                || watch.update_value(self.get_time(), node_count) >= STALL_TIMEOUT_US
+            {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until every payment is final or overdue. A payer without channels gives up at once.
+    async fn wait_for_answers(&self) -> Result<()> {
+        let start = self.get_time();
+        loop {
+            let open_payments = self.get_full_progress().await?.open_payments;
+            let payments =
+                open_payments.iter().filter_map(|it| self.scenario.payments.get(*it as usize));
+            let deadline = payments.map(|it| Time::from_us(it.get_deadline_us()).max(start)).max();
+            if deadline.is_none_or(|it| self.get_time().get_elapsed_us(it) >= STALL_TIMEOUT_US) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn record_final_views(&mut self) -> Result<()> {

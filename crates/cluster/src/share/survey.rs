@@ -66,19 +66,40 @@ impl Site {
             .await
     }
 
-    /// Advances every close by one step, and returns how many nodes have a channel left.
-    pub(super) async fn close_channels(&self) -> usize {
-        let are_closed = self.survey_nodes(CONCURRENCY, |node| async move {
+    /// Returns how many nodes do not answer `call` with `true`.
+    async fn count_unfinished_nodes<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        call: impl Fn(Arc<Node>) -> F,
+    ) -> usize {
+        let answers = self.survey_nodes(CONCURRENCY, call).await;
+        self.nodes.len() - answers.values().filter(|is_finished| **is_finished).count()
+    }
+
+    pub(super) async fn request_closes(&self) -> usize {
+        self.count_unfinished_nodes(|node| async move {
             let channels = node.client.list_channels().await?;
             for channel in channels.iter().filter(|it| it.phase == ChannelPhase::Open) {
                 node.client.close_channel(channel.id, false).await?;
             }
-            if channels.iter().any(|channel| channel.phase == ChannelPhase::Closing) {
+            Ok(channels.iter().all(|channel| {
+                !matches!(channel.phase, ChannelPhase::Resuming | ChannelPhase::Open)
+                    && !channel.is_pending
+                    && channel.locks.is_empty()
+            }))
+        })
+        .await
+    }
+
+    pub(super) async fn submit_closes(&self) -> usize {
+        self.count_unfinished_nodes(|node| async move {
+            let channels = node.client.list_channels().await?;
+            let is_finished = channels.iter().all(|channel| channel.phase == ChannelPhase::Closed);
+            if !is_finished {
                 node.client.visit_ledger().await?;
             }
-            Ok(channels.iter().all(|channel| channel.phase == ChannelPhase::Closed))
-        });
-        self.nodes.len() - are_closed.await.values().filter(|is_closed| **is_closed).count()
+            Ok(is_finished)
+        })
+        .await
     }
 
     pub(super) fn list_originated_bytes(&self) -> Vec<(NodeId, u64)> {

@@ -1,0 +1,185 @@
+//! `meshpay cluster` and `meshpay demo`, end to end on real processes.
+
+#![cfg(target_os = "linux")]
+
+mod harness;
+
+use meshpay_history::{Entry, FaultKind, NodeEvent, StateCause};
+use rustix::process::{Signal, kill_process};
+
+use self::harness::{Runner, Town, is_stopped, wait_until};
+
+const RUN: &str = "cluster run scenario --out out";
+
+/// Returns the highest channel version that `expected_node` loaded in its last boot.
+fn find_loaded_version(history: &[Entry], expected_node: u32) -> u64 {
+    let last_boot = history.rsplit(|entry| *entry == Entry::Restart { node: expected_node }).next();
+    let versions = last_boot.unwrap().iter().filter_map(|entry| match *entry {
+        Entry::Node {
+            node,
+            event: NodeEvent::State { cause: StateCause::Loaded, version, .. },
+        } => (node == expected_node).then_some(version),
+        _ => None,
+    });
+    versions.max().unwrap()
+}
+
+#[test]
+fn run_pays_over_four_hops_and_closes_every_channel() {
+    let town = Town::create(4, "1,0,4,100,60,invoice\n2,4,0,30,60,address\n", "");
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.list_processes(""), []);
+    assert_eq!(town.read_column("results.csv", "status"), ["saved", "saved"]);
+    assert_eq!(town.read_column("results.csv", "path"), ["0-1-2-3-4", "4-3-2-1-0"]);
+    assert_eq!(town.read_column("results.csv", "fee"), ["3", "3"]);
+    assert!(town.read_column("results.csv", "payee_confirmed_s").iter().all(|it| !it.is_empty()));
+    assert_eq!(
+        town.read_column("final_channels.csv", "payout_a"),
+        ["4927", "4929", "4931", "4933"]
+    );
+    assert!(!town.get_path("out/processes").exists());
+    town.start_command("check out").expect_exit(0);
+}
+
+#[test]
+fn every_fault_kind_is_applied_and_breaks_no_promise() {
+    let payments = "0.5,0,4,100,60,invoice\n6,1,4,100,60,address\n10,4,0,100,60,address\n";
+    let faults = "5,1,reboot,2,\n8,2,pause,3,\n12,3,empty_disk,1,\n14,0,stale_disk,1,15\n\
+                  2,4,clock_skew,2,-7200\n15,2,reboot,600,\n";
+    let town = Town::create(17, payments, faults);
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "reason")[1], "node_down");
+    let history = town.read_history();
+    let kinds = history.iter().filter_map(|entry| match entry {
+        Entry::Fault { kind, .. } => Some(*kind),
+        _ => None,
+    });
+    use FaultKind::*;
+    let kinds: Vec<_> = kinds.filter(|kind| *kind != Partition).collect();
+    assert_eq!(kinds.len(), 6);
+    assert!([Reboot, Pause, EmptyDisk, StaleDisk, ClockSkew].iter().all(|it| kinds.contains(it)));
+    assert!(find_loaded_version(&history, 2) > 0, "a reboot keeps the disk");
+    assert_eq!(find_loaded_version(&history, 3), 0, "the disk is empty");
+    assert_eq!(find_loaded_version(&history, 0), 0, "the disk is from before the first payment");
+}
+
+#[test]
+fn client_repeats_its_request_after_the_payer_restarts() {
+    // The payee is frozen, so the payment is undecided when its payer dies.
+    let town = Town::create(10, "2,0,4,100,60,address\n", "1,4,pause,7,\n6,0,reboot,1,\n");
+    town.start_command(RUN).expect_exit(0);
+    let history = town.read_history();
+    assert!(history.iter().any(|entry| matches!(entry, Entry::Request { is_repeat: true, .. })));
+    assert_eq!(town.read_column("results.csv", "status"), ["failed"]);
+}
+
+/// Starts a run and waits until its node 2 is frozen.
+fn start_run_with_frozen_node(town: &Town) -> Runner {
+    let runner = town.start_command(RUN);
+    wait_until("node 2 is frozen", || town.list_processes("homes/2").into_iter().any(is_stopped));
+    assert_eq!(town.list_processes("").len(), 8, "the runner, ledger, emulator and five nodes");
+    runner
+}
+
+#[test]
+fn interrupt_leaves_no_process() {
+    let town = Town::create(600, "", "0,2,pause,600,\n");
+    let mut runner = start_run_with_frozen_node(&town);
+    runner.send_signal(Signal::INT);
+    runner.expect_exit(130);
+    assert_eq!(town.list_processes(""), []);
+}
+
+#[test]
+fn killed_runner_leaves_no_process() {
+    let town = Town::create(600, "", "0,2,pause,600,\n");
+    start_run_with_frozen_node(&town).send_signal(Signal::KILL);
+    wait_until("every process has ended", || town.list_processes("").is_empty());
+}
+
+#[test]
+fn node_that_dies_without_a_fault_fails_the_run() {
+    let town = Town::create(5, "", "");
+    let mut runner = town.start_command(RUN);
+    town.wait_for_text("out/processes/share.jsonl", "\"start\"");
+    kill_process(town.list_processes("homes/3")[0], Signal::KILL).unwrap();
+    assert!(runner.expect_exit(1).contains("node 3 ended with signal: 9"));
+}
+
+#[test]
+fn malformed_scenario_is_refused_with_its_line() {
+    let town = Town::create(5, "1,0,9,100,30,invoice\n", "");
+    let output = town.start_command(RUN).expect_exit(1);
+    assert!(output.contains("payments.csv") && output.contains("line 2"), "{output}");
+    assert!(!town.get_path("out").exists());
+}
+
+#[test]
+fn town_that_is_up_takes_wallet_commands_and_locks_its_directory() {
+    let town = Town::create(600, "", "");
+    let mut runner = town.start_command("cluster up scenario --out out");
+    runner.read_line("The storm has started");
+    let address = town.start_command("address --home out/processes/homes/4").read_line("mpa1");
+    let pay = format!("pay mpa1{address} 2.50 --home out/processes/homes/0");
+    town.start_command(&pay).expect_exit(0);
+    assert!(town.start_command(RUN).expect_exit(1).contains("out is in use by another run"));
+    runner.send_signal(Signal::TERM);
+    runner.expect_exit(130);
+    assert_eq!(town.list_processes(""), []);
+}
+
+/// Starts a share, and returns it with its address.
+fn start_share(town: &Town, name: &str, address: &str) -> (Runner, String) {
+    let arguments = format!("cluster share scenario --data-dir {name} --listen {address}");
+    let mut share = town.start_command(&arguments);
+    let address = share.read_line("Listening on ");
+    (share, address)
+}
+
+#[test]
+fn killed_share_resumes_its_run() {
+    // The first share has the even nodes. The frozen relay keeps the second payment open.
+    let town =
+        Town::create(20, "0.5,0,4,100,60,invoice\n6,0,3,100,60,invoice\n", "5,1,pause,10,\n");
+    // The share restarts on its port, so it uses an address on which nothing else takes ports.
+    let (mut even_share, even_address) = start_share(&town, "even", "127.0.0.2:0");
+    let (mut odd_share, odd_address) = start_share(&town, "odd", "127.0.0.1:0");
+    let arguments = format!("{RUN} --host 127.0.0.1 --share {even_address},{odd_address}");
+    let mut runner = town.start_command(&arguments);
+    town.wait_for_text("even/share.jsonl", r#""type":"request","index":1"#);
+    even_share.send_signal(Signal::KILL);
+    even_share.wait_for_exit();
+    wait_until("the share's nodes have ended", || {
+        ["0", "2", "4"].iter().all(|id| town.list_processes(&format!("homes/{id}")).is_empty())
+    });
+    let (mut even_share, _) = start_share(&town, "even", &even_address);
+    runner.expect_exit(0);
+    even_share.expect_exit(0);
+    odd_share.expect_exit(0);
+    assert_eq!(town.list_processes(""), []);
+    let history = town.read_history();
+    assert!([0, 2, 4].iter().all(|&node| history.contains(&Entry::Restart { node })));
+    let is_repeat =
+        |entry: &Entry| matches!(entry, Entry::Request { index: 1, is_repeat: true, .. });
+    assert!(history.iter().any(is_repeat));
+}
+
+#[test]
+fn share_with_another_scenario_is_refused() {
+    let (town, other_town) = (Town::create(5, "", ""), Town::create(6, "", ""));
+    let (_share, address) = start_share(&other_town, "share", "127.0.0.1:0");
+    let output =
+        town.start_command(&format!("{RUN} --host 127.0.0.1 --share {address}")).expect_exit(1);
+    assert!(output.contains("differs from the run's"), "{output}");
+}
+
+#[test]
+fn demo_shows_a_payment_a_crash_a_failure_and_the_close() {
+    let town = Town::create(1, "", "");
+    let output = town.start_command("demo --out out").expect_exit(0);
+    for text in ["go out of range", "SAVED", "SIGKILL", "restarts", "FAILED", "ledger paid"] {
+        assert!(output.contains(text), "{text:?} is missing from: {output}");
+    }
+    assert_eq!(town.read_column("results.csv", "hop_count")[0], "4");
+    assert_eq!(town.list_processes(""), []);
+}
