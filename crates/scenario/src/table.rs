@@ -206,10 +206,15 @@ impl Cell<'_> {
     }
 
     /// Parses an integer in `0..=max`. A fraction such as `1.000` is rejected, since it is a
-    /// thousand in many locales; `1.0` and `1.00` are accepted.
+    /// thousand in many locales; `1.0`, `1.00` and `1e+05` are accepted.
     pub fn parse_integer(self, max: u64) -> Result<u64, String> {
         let digits = self.text.strip_suffix(".0").or(self.text.strip_suffix(".00"));
-        let integer = digits.unwrap_or(self.text).parse().ok().filter(|integer| *integer <= max);
+        let scientific = self.parse_number().ok().filter(|number| {
+            self.text.contains(['e', 'E']) && *number >= 0.0 && number.fract() == 0.0
+        });
+        let integer =
+            digits.unwrap_or(self.text).parse().ok().or(scientific.map(|number| number as u64));
+        let integer = integer.filter(|integer| *integer <= max);
         integer.ok_or_else(|| self.describe_error(format!("an integer in 0..={max}, digits only")))
     }
 

@@ -126,7 +126,7 @@ fn compressed_table_loads_unless_truncated_or_duplicated() {
 
 #[test]
 fn spreadsheet_and_windows_files_load_like_clean_ones() {
-    let edits: [fn(&str) -> String; 6] = [
+    let edits: [fn(&str) -> String; 7] = [
         |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
         |text| text.replace(',', ";").replace("Ana;", "Ana,"),
         |text| text.replace(',', "\t").replace("Ana\t", "Ana,"),
@@ -136,6 +136,7 @@ fn spreadsheet_and_windows_files_load_like_clean_ones() {
                 .replace("invoice", "Invoice")
                 .replace("500", " 500.00 ")
         },
+        |text| text.replace("500", "5E+02"),
         |text| text.trim_end().replace('\n', "\r"),
     ];
     for edit in edits {
