@@ -117,6 +117,12 @@ pub struct MeshStatistics {
     pub forwarded_count: u64,
     /// Packets that found no route at this node and waited.
     pub held_count: u64,
+    /// Packets taken into custody, duplicates included.
+    pub custody_count: u64,
+    /// Copies of packets in custody that were passed on.
+    pub custody_transfer_count: u64,
+    /// Packets dropped because the custody store was full.
+    pub custody_eviction_count: u64,
     /// Packets dropped because no route appeared in time.
     pub no_route_drop_count: u64,
     /// Packets dropped because a queue was full.

@@ -12,6 +12,11 @@ pub struct MeshConfig {
     /// Whether messages cross more than one link. Turning it off gives the direct-contact-only
     /// baseline.
     pub is_relaying_enabled: bool,
+    /// How many copies of a packet are meant to cross each gap between kiosks. More copies are lost
+    /// less often and cost radio time; see journal/custody.md.
+    pub custody_copy_count: u8,
+    /// The most copies of a packet that spread at random where kiosks give no direction.
+    pub max_spray_copy_count: u8,
 }
 
 impl MeshConfig {
@@ -23,6 +28,12 @@ impl MeshConfig {
 
 impl Default for MeshConfig {
     fn default() -> Self {
-        Self { address: Address([0; 6]), kind: NodeKind::Phone, is_relaying_enabled: true }
+        Self {
+            address: Address([0; 6]),
+            kind: NodeKind::Phone,
+            is_relaying_enabled: true,
+            custody_copy_count: 3,
+            max_spray_copy_count: 64,
+        }
     }
 }

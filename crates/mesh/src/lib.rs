@@ -4,6 +4,7 @@
 mod api;
 mod backbone;
 mod config;
+mod custody;
 mod directory;
 mod expiring_map;
 mod gradient;

@@ -66,6 +66,26 @@ impl Peers {
         uninformed
     }
 
+    pub fn has_announced(&self) -> bool {
+        self.channel_peers.values().any(|peer| peer.1.announced_kiosk.is_some())
+    }
+
+    /// Records that `address` was at `kiosk` `age` ago. Returns whether that is its first or a new location.
+    pub fn record_carried(
+        &mut self,
+        now: Instant,
+        address: Address,
+        kiosk: KioskId,
+        age: Duration,
+    ) -> bool {
+        let old = self.get(now, address);
+        let heard_at = Some(Instant(now.0.saturating_sub(age.as_micros() as u64)));
+        if heard_at >= old.heard_at {
+            self.set(now, address, Whereabouts { kiosk: Some(kiosk), heard_at, ..old });
+        }
+        heard_at >= old.heard_at && old.kiosk != Some(kiosk)
+    }
+
     pub fn is_kiosk(&self, address: Address) -> bool {
         self.channel_peers.get(&address).is_some_and(|(kind, _)| *kind == NodeKind::Kiosk)
     }

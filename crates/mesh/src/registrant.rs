@@ -18,6 +18,11 @@ const DWELL_TIME: Duration = Duration::from_secs(180);
 /// The shortest interval at which a stationary phone renews its registration.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(20 * 60);
 
+const HISTORY_LENGTH: usize = 4;
+const HISTORY_AGE: Duration = Duration::from_secs(600);
+/// The time that a walker spends within reach of one kiosk.
+const PASSAGE_TIME: Duration = Duration::from_secs(80);
+
 #[derive(Debug)]
 pub(crate) struct Registrant {
     address: Address,
@@ -30,7 +35,10 @@ pub(crate) struct Registrant {
     /// When to publish the home kiosk, moved or not.
     publish_at: Instant,
     refresh_at: Instant,
-    is_attached: bool,
+    /// When the phone lost its route to a kiosk, unless it has one.
+    detached_at: Option<Instant>,
+    /// The latest home kiosks and when each last became the home, the current one last.
+    history: Vec<(KioskId, Instant)>,
 }
 
 impl Registrant {
@@ -44,7 +52,8 @@ impl Registrant {
             unpublished_kiosks: Vec::new(),
             publish_at: Instant(0),
             refresh_at: Instant(0),
-            is_attached: false,
+            detached_at: Some(Instant(0)),
+            history: Vec::new(),
         }
     }
 
@@ -54,16 +63,16 @@ impl Registrant {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.is_attached.then_some(self.publish_at)
+        self.detached_at.is_none().then_some(self.publish_at)
     }
 
-    pub fn detach(&mut self) {
-        self.is_attached = false;
+    pub fn detach(&mut self, now: Instant) {
+        self.detached_at.get_or_insert(now);
     }
 
     /// The registration to send to the home kiosk `kiosk` now.
     pub fn register(&mut self, now: Instant, kiosk: KioskId) -> Registration {
-        self.is_attached = true;
+        let detached_at = self.detached_at.take().unwrap_or(now);
         let previous = self.get_last_kiosk().filter(|previous| *previous != kiosk);
         if let Some(current) = self.current.filter(|_| previous.is_none() && now < self.publish_at)
         {
@@ -83,12 +92,35 @@ impl Registrant {
         let is_anchor = self.anchor == Some(kiosk);
         self.publish_at =
             if is_anchor { self.refresh_at } else { self.refresh_at.min(now + DWELL_TIME) };
+        let travel_s = self.record_arrival(now, kiosk, detached_at);
         self.version.sequence = self.version.sequence.wrapping_add(1);
         let binding = Binding { phone: self.address, kiosk, version: self.version };
         *self.current.insert(Registration {
             binding,
             former_kiosks: [previous, anchor],
             should_publish,
+            travel_s,
         })
+    }
+
+    /// Returns the travel time from the previous home, unless `kiosk` was the home recently: a phone
+    /// that stands between two kiosks alternates between them.
+    fn record_arrival(
+        &mut self,
+        now: Instant,
+        kiosk: KioskId,
+        detached_at: Instant,
+    ) -> Option<u16> {
+        let (previous, arrived_at) = self.history.last().copied().unzip();
+        if previous == Some(kiosk) {
+            return None;
+        }
+        let is_recent =
+            self.history.iter().any(|entry| entry.0 == kiosk && now - entry.1 < HISTORY_AGE);
+        self.history.retain(|entry| entry.0 != kiosk);
+        self.history.drain(..self.history.len().saturating_sub(HISTORY_LENGTH - 1));
+        self.history.push((kiosk, now));
+        let travel = (now - arrived_at?).min(now - detached_at + PASSAGE_TIME);
+        (!is_recent).then_some(travel.as_secs().try_into().unwrap_or(u16::MAX))
     }
 }

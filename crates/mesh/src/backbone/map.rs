@@ -42,6 +42,10 @@ pub(crate) struct PathTree {
 }
 
 impl PathTree {
+    pub fn get_reachable_count(&self) -> usize {
+        self.nodes.iter().filter(|node| node.0 != UNREACHABLE).count()
+    }
+
     fn get_distance(&self, index: u16) -> Option<u16> {
         self.nodes.get(usize::from(index)).map(|node| node.0).filter(|d| *d != UNREACHABLE)
     }

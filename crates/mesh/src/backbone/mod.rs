@@ -88,8 +88,10 @@ impl Backbone {
         self.settled_at.is_some_and(|at| at <= now)
     }
 
-    pub fn build_advertisement(&self) -> Advertisement {
-        [Offer { kiosk: self.kiosk, component: self.component, hop_count: 0 }].into_iter().collect()
+    pub fn build_advertisement(&self, is_partitioned: bool) -> Advertisement {
+        [Offer { kiosk: self.kiosk, component: self.component, hop_count: 0, is_partitioned }]
+            .into_iter()
+            .collect()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
@@ -212,6 +214,36 @@ impl Backbone {
 
     pub fn contains(&self, kiosk: KioskId) -> bool {
         self.map.contains(kiosk)
+    }
+
+    /// Whether this kiosk reaches `kiosk` without phones.
+    pub fn is_member(&self, kiosk: KioskId) -> bool {
+        self.component_members.binary_search(&kiosk).is_ok()
+    }
+
+    /// The kiosks that this one reaches without phones, and the costs of the paths.
+    pub fn iter_member_distances(&self) -> impl Iterator<Item = (KioskId, u16)> {
+        self.component_members.iter().filter_map(|kiosk| Some((*kiosk, self.get_distance(*kiosk)?)))
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.component_members.len()
+    }
+
+    pub fn get_reachable_count(&self) -> usize {
+        self.tree.get_reachable_count()
+    }
+
+    /// The adjacent kiosks, each with the first link toward it.
+    pub fn iter_adjacent(&self) -> impl Iterator<Item = (KioskId, LinkId)> {
+        self.adjacencies
+            .entries
+            .iter()
+            .filter_map(|adjacency| Some((adjacency.kiosk, adjacency.link?)))
+    }
+
+    pub fn get_kiosk_count(&self) -> usize {
+        self.map.get_kiosk_count()
     }
 
     /// The cost of the shortest path to `kiosk`.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
 
+use super::custody::PASS_DELAY;
 use super::{Mesh, Role};
 use crate::Event;
 use crate::token_bucket::Rate;
@@ -20,12 +21,19 @@ impl Mesh {
     pub(super) fn update_routes(&mut self, now: Instant) {
         match &mut self.role {
             Role::Phone(phone) => {
+                let was_partitioned =
+                    phone.gradient.get_home().is_some_and(|home| home.offer.is_partitioned);
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 phone.gradient.select_routes(now, &self.links);
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+                self.availability.set_state(now, new.is_some());
                 self.send_advertisements(now);
                 if new != old {
                     self.register(now);
+                    self.schedule_pass(now + PASS_DELAY);
+                }
+                if !was_partitioned && self.is_partitioned() && !self.peers.has_announced() {
+                    self.send_announcements(now);
                 }
                 if new.is_some_and(|new| old.is_some_and(|old| old.0 == new.0 && old.1 != new.1)) {
                     self.links.notify_children();
@@ -35,7 +43,15 @@ impl Mesh {
                 }
             }
             Role::Kiosk(kiosk) => {
+                self.availability
+                    .set_state(now, self.links.iter_radio_neighbors().next().is_some());
                 if kiosk.backbone.update_adjacencies(now, &mut self.links) {
+                    kiosk.delays.set_adjacencies(
+                        now,
+                        kiosk.backbone.iter_adjacent().map(|adjacent| adjacent.0),
+                    );
+                    self.send_delays(now, false);
+                    self.schedule_pass(now + PASS_DELAY);
                     self.handle_routes_gained();
                 }
                 self.send_advertisements(now);
@@ -48,7 +64,7 @@ impl Mesh {
         self.advertise_at = (ready_at > now).then_some(ready_at);
         let build = |link| match &self.role {
             Role::Phone(phone) => phone.gradient.build_advertisement(link),
-            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
+            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(kiosk.is_partitioned),
         };
         if ready_at <= now && self.links.update_advertisements(build) {
             self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);
@@ -68,9 +84,13 @@ impl Mesh {
     /// Sends a phone's registration to its home kiosk.
     fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach() };
+        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach(now) };
         let registration = phone.registrant.register(now, home.offer.kiosk);
         self.links.send_message(home.link, &LinkMessage::Register(registration));
+        // Resolvers across a partition would answer too slowly, so the peers are told instead.
+        if registration.should_publish && home.offer.is_partitioned {
+            self.send_announcements(now);
+        }
     }
 
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
@@ -105,7 +125,9 @@ impl Mesh {
                 ];
                 deadlines.into_iter().flatten().min()
             }
-            Role::Kiosk(kiosk) => kiosk.backbone.get_next_deadline(),
+            Role::Kiosk(kiosk) => {
+                kiosk.backbone.get_next_deadline().into_iter().chain(kiosk.recompute_at).min()
+            }
         }
     }
 
@@ -128,10 +150,16 @@ impl Mesh {
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
+                let is_recompute_due = is_due(kiosk.recompute_at);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;
+                    kiosk.update_partitioned();
                     self.publish_visitors(now);
                     self.handle_routes_gained();
+                    self.schedule_pass(now + PASS_DELAY);
+                }
+                if is_recompute_due {
+                    self.recompute_delays(now);
                 }
                 for (kiosk, priority, control) in outgoing {
                     self.send_control(now, kiosk.into(), priority, &control);

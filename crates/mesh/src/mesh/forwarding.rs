@@ -11,7 +11,7 @@ use super::{Mesh, Role};
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::wire::control::Control;
-use crate::wire::packet::{MAX_REDIRECT_COUNT, Packet};
+use crate::wire::packet::{CustodyTag, MAX_REDIRECT_COUNT, Packet};
 use crate::{Event, Priority};
 
 /// How long a kiosk waits for a lost phone's forwarding pointer before it asks the resolvers.
@@ -69,12 +69,29 @@ impl Mesh {
         if self.is_source(&packet) {
             packet.source = self.get_endpoint();
         }
+        if let Some(carrier) = packet.custody.and_then(|tag| tag.carrier) {
+            let link =
+                self.links.find_radio_link(carrier).or_else(|| self.find_host_link(now, carrier));
+            if let Some(link) = link.filter(|link| Some(*link) != ingress) {
+                return self.enqueue_packet(link, ingress, packet);
+            }
+            if self.find_direct_link(&packet).is_none() {
+                return self.take_custody(now, packet);
+            }
+            packet.custody = packet.custody.map(|tag| CustodyTag { carrier: None, ..tag });
+        }
         let link = self.find_direct_link(&packet).or_else(|| match self.role {
             _ if !self.config.is_relaying_enabled => None,
             Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
             Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
         });
-        let Some(link) = link else { return self.hold_packet(now, packet) };
+        match link {
+            Some(link) => self.enqueue_packet(link, ingress, packet),
+            None => self.hold_packet(now, packet),
+        }
+    }
+
+    pub(super) fn enqueue_packet(&mut self, link: LinkId, ingress: Option<LinkId>, packet: Packet) {
         self.statistics.forwarded_count += 1;
         for dropped in self.links.send_packet(link, ingress, packet) {
             self.statistics.queue_drop_count += 1;
@@ -96,6 +113,9 @@ impl Mesh {
     }
 
     fn deliver(&mut self, now: Instant, packet: Packet) {
+        if packet.custody.is_some_and(|tag| !self.store.record_delivery(now, tag)) {
+            return;
+        }
         if packet.is_control {
             return self.handle_control(now, &packet);
         }
@@ -111,10 +131,17 @@ impl Mesh {
 
     /// Remembers how to answer the source of `packet`.
     pub(super) fn record_source(&mut self, now: Instant, packet: &Packet) {
+        let Some(source) = packet.source.address else { return };
         let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
-        if let Some(source) = packet.source.address
-            && self.peers.record_success(now, source, packet.source.kiosk, hop_count)
-        {
+        let has_new_route = match (packet.custody, packet.source.kiosk) {
+            (None, kiosk) => self.peers.record_success(now, source, kiosk, hop_count),
+            (Some(tag), Some(kiosk)) => {
+                self.peers.record_carried(now, source, kiosk, Duration::from_secs(tag.age_s.into()))
+                    && packet.is_control
+            }
+            (Some(_), None) => false,
+        };
+        if has_new_route {
             self.events.push_back(Event::Reachable(source));
         }
     }
@@ -187,7 +214,11 @@ impl Mesh {
             let Role::Kiosk(kiosk) = &mut self.role else { return None };
             let destination = packet.destination;
             let as_kiosk = destination.address.map(KioskId::from);
-            let as_kiosk = || as_kiosk.filter(|id| kiosk.backbone.contains(*id));
+            let as_kiosk = || {
+                as_kiosk.filter(|id| {
+                    kiosk.backbone.contains(*id) || kiosk.delays.vector.get_delay_s(*id).is_some()
+                })
+            };
             packet.destination.kiosk = destination.kiosk.or_else(as_kiosk);
             let step = match packet.destination.kiosk.filter(|target| *target != self.id) {
                 None => self.locate_phone(now, packet),
@@ -201,6 +232,7 @@ impl Mesh {
                         {
                             Step::Hold
                         }
+                        None if packet.carry && kiosk.is_partitioned => Step::Hold,
                         None => self.target_resolver(packet),
                     }
                 }
@@ -227,24 +259,30 @@ impl Mesh {
             return Step::Send(link);
         }
         let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
+        let is_carried = packet.carry && kiosk.is_partitioned;
         if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
             let absence = now - *visitor.lost_at.get_or_insert(now);
             if absence < MAX_SEARCHED_ABSENCE {
                 self.start_search(now, phone);
             }
-            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {
+            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 || is_carried {
                 packet.destination.kiosk = Some(self.id);
                 return Step::Hold;
             }
         } else if let Some(home) =
             kiosk.directory.find_remote(now, phone).filter(|home| *home != self.id)
-            && packet.progress.redirect_count < MAX_REDIRECT_COUNT
+            && (packet.progress.redirect_count < MAX_REDIRECT_COUNT || is_carried)
         {
-            packet.progress.redirect_count += 1;
+            packet.progress.redirect_count =
+                MAX_REDIRECT_COUNT.min(packet.progress.redirect_count + 1);
             packet.set_target(home);
             return Step::Retarget;
         }
-        self.target_resolver(packet)
+        if is_carried && packet.destination.kiosk.is_some() {
+            Step::Hold
+        } else {
+            self.target_resolver(packet)
+        }
     }
 
     /// Sends a packet for a phone to the next resolver that it has not tried.
@@ -266,15 +304,20 @@ impl Mesh {
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
         let held_since = *packet.held_since.get_or_insert(now);
-        if now - held_since >= REPORT_DELAY
+        let has_custody = packet.carry && (packet.custody.is_some() || self.is_partitioned());
+        if (now - held_since >= REPORT_DELAY || has_custody)
             && !std::mem::replace(&mut packet.progress.is_reported, true)
         {
             self.report_failure(now, &packet);
         }
-        let is_over = now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
+        let is_over = has_custody || now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
-        if dropped.is_some() {
-            self.statistics.no_route_drop_count += 1;
+        match dropped {
+            Some(packet) if packet.carry && packet.expires_at > now => {
+                self.take_custody(now, packet)
+            }
+            Some(_) => self.statistics.no_route_drop_count += 1,
+            None => {}
         }
     }
 

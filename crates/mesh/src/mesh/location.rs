@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
-use super::{Mesh, Role};
+use super::{Kiosk, Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
 use crate::wire::WireError;
@@ -12,7 +12,26 @@ use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version}
 use crate::wire::packet::Packet;
 use crate::{Event, Priority};
 
+/// In a partitioned town, smaller components change too often to keep resolvers.
+const MIN_RESOLVED_MEMBER_COUNT: usize = 8;
+
+impl Kiosk {
+    fn uses_resolvers(&self, now: Instant) -> bool {
+        self.backbone.is_settled(now)
+            && (!self.is_partitioned
+                || self.backbone.get_member_count() >= MIN_RESOLVED_MEMBER_COUNT)
+    }
+}
+
 impl Mesh {
+    /// Tells a phone's home kiosk to the channel peers that were last told another.
+    pub(super) fn send_announcements(&mut self, now: Instant) {
+        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
+            let destination = self.resolve_endpoint(now, peer, None);
+            self.send_control(now, destination, Priority::Discovery, &Control::Announce);
+        }
+    }
+
     /// Leaves a host route to the phone, and passes the registration toward its kiosk.
     pub(super) fn handle_registration(
         &mut self,
@@ -40,7 +59,7 @@ impl Mesh {
     }
 
     fn accept_registration(&mut self, now: Instant, sender: Address, registration: Registration) {
-        let Registration { binding, former_kiosks, should_publish } = registration;
+        let Registration { binding, former_kiosks, should_publish, .. } = registration;
         let Binding { phone, version, .. } = binding;
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         let known = kiosk.directory.get_version(now, phone);
@@ -68,6 +87,7 @@ impl Mesh {
                 );
             }
             self.publish_visitor(now, phone);
+            self.handle_visitor(now, &registration);
         }
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
         self.notify_waiters(now, phone, self.id);
@@ -76,6 +96,9 @@ impl Mesh {
     /// Sends every visitor's binding to those of its resolvers that are new or have rebooted.
     pub(super) fn publish_visitors(&mut self, now: Instant) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
+        if !kiosk.uses_resolvers(now) {
+            return;
+        }
         let visitors = kiosk.directory.visitors.iter_mut(now);
         let outdated = visitors
             .filter(|(phone, visitor)| visitor.resolvers != kiosk.backbone.find_resolvers(**phone));
@@ -86,8 +109,9 @@ impl Mesh {
 
     fn publish_visitor(&mut self, now: Instant, phone: Address) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let uses_resolvers = kiosk.uses_resolvers(now);
         let visitor = kiosk.directory.visitors.get_mut(now, &phone);
-        let Some(visitor) = visitor.filter(|_| kiosk.backbone.is_settled(now)) else { return };
+        let Some(visitor) = visitor.filter(|_| uses_resolvers) else { return };
         let resolvers = kiosk.backbone.find_resolvers(phone);
         let informed = std::mem::replace(&mut visitor.resolvers, resolvers);
         let control = Control::Publish { phone, version: visitor.version };
@@ -106,6 +130,9 @@ impl Mesh {
         else {
             return;
         };
+        if !kiosk.uses_resolvers(now) {
+            return;
+        }
         for (resolver, _) in kiosk.backbone.find_resolvers(phone).into_iter().flatten() {
             self.send_control(
                 now,
@@ -143,6 +170,9 @@ impl Mesh {
                 }
             }
             (Control::Announce, ..) => self.record_source(now, packet),
+            (Control::Delays { kiosk, vector, requested }, ..) => {
+                self.handle_delays(now, kiosk, vector, requested)
+            }
             (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
                 kiosk.backbone.handle_update(now, sender, records);
             }
@@ -157,7 +187,9 @@ impl Mesh {
                 self.store_binding(now, phone, home, version, BINDING_LIFETIME);
             }
             (Control::Moved { phone, version }, _, Some(home)) => {
-                self.store_binding(now, phone, home, version, POINTER_LIFETIME);
+                let lifetime =
+                    if self.is_partitioned() { BINDING_LIFETIME } else { POINTER_LIFETIME };
+                self.store_binding(now, phone, home, version, lifetime);
             }
             _ => self.record_error(WireError::Malformed),
         }
@@ -174,7 +206,7 @@ impl Mesh {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         if kiosk.directory.insert_remote(now, Binding { phone, kiosk: home, version }, lifetime) {
             self.search.remove_host_route(now, phone);
-            self.retry_destination(phone);
+            self.retry_destination(now, phone);
             self.notify_waiters(now, phone, home);
         }
     }

@@ -1,10 +1,12 @@
 //! The mesh of one node: its inputs and outputs. The submodules hold the behaviour.
 
 mod attachment;
+mod custody;
 mod estimate;
 mod forwarding;
 mod location;
 mod search;
+mod walkers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +16,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::search::Search;
+use self::walkers::Walker;
 use crate::backbone::Backbone;
+use crate::custody::{Availability, CustodyStore, DelayTable};
 use crate::directory::Directory;
 use crate::gradient::Gradient;
 use crate::hold::HoldBuffer;
@@ -23,7 +27,7 @@ use crate::link::{LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::registrant::Registrant;
 use crate::token_bucket::TokenBucket;
-use crate::wire::control::{Control, LinkMessage};
+use crate::wire::control::{Control, DelayVector, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::wire::{WireError, encode};
 use crate::{
@@ -31,6 +35,10 @@ use crate::{
 };
 
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
+/// The lifetime of pointers and announcements where they have to be carried.
+const CARRIED_CONTROL_LIFETIME: Duration = Duration::from_secs(1800);
+const PHONE_STORE_BYTES: usize = 384 * 1024;
+const KIOSK_STORE_BYTES: usize = 4 * 1024 * 1024;
 
 #[derive(Debug)]
 struct Phone {
@@ -39,12 +47,22 @@ struct Phone {
     /// Until when the phone expects payment traffic, and so tests its uplink.
     active_until: Instant,
     probe_at: Option<Instant>,
+
+    /// The delay vector that the phone was last given, and whose it is.
+    delays: Option<(KioskId, DelayVector)>,
 }
 
 #[derive(Debug)]
 struct Kiosk {
     backbone: Backbone,
     directory: Directory,
+    delays: DelayTable,
+    recompute_at: Option<Instant>,
+    walkers: Vec<Walker>,
+    /// Until when walkers get the delay vector although the town is not partitioned.
+    border_until: Instant,
+    /// Whether this kiosk has no live path to most of the kiosks that it knows of.
+    is_partitioned: bool,
 }
 
 #[derive(Debug)]
@@ -67,7 +85,12 @@ pub struct Mesh {
     role: Role,
     search: Search,
     held: HoldBuffer,
+    store: CustodyStore,
+    /// When the custody store is next examined.
+    pass_at: Option<Instant>,
     peers: Peers,
+    /// The share of time in which a phone has a route to a kiosk, or a kiosk has a neighbour.
+    availability: Availability,
     advertisement_bucket: TokenBucket,
     /// When advertisements that the rate limit held back are sent.
     advertise_at: Option<Instant>,
@@ -90,13 +113,23 @@ impl Mesh {
                 registrant: Registrant::new(config.address, rng.random()),
                 active_until: now,
                 probe_at: None,
+                delays: None,
             })),
             NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
                 backbone: Backbone::new(now, id, rng.random()),
                 directory: Directory::default(),
+                delays: DelayTable::default(),
+                recompute_at: None,
+                walkers: Vec::new(),
+                border_until: now,
+                is_partitioned: false,
             })),
         };
+        let store_bytes =
+            if config.kind == NodeKind::Kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES };
         Self {
+            store: CustodyStore::new(store_bytes),
+            pass_at: None,
             links: LinkTable::new(config.address, config.kind),
             config,
             id,
@@ -105,6 +138,7 @@ impl Mesh {
             search: Search::default(),
             held: HoldBuffer::default(),
             peers: Peers::default(),
+            availability: Availability::new(now, 0.0),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
             unrouted: VecDeque::new(),
@@ -161,6 +195,10 @@ impl Mesh {
         self.run_role_timers(now);
         self.run_search_timers(now);
         self.unrouted.extend(self.held.take_due(now));
+        if self.pass_at.is_some_and(|at| at <= now) {
+            self.propagate_changes(now);
+            self.run_custody_pass(now);
+        }
         self.propagate_changes(now);
     }
 
@@ -172,6 +210,7 @@ impl Mesh {
             self.search.get_next_deadline(),
             self.held.get_next_deadline(),
             self.advertise_at,
+            self.pass_at,
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -200,6 +239,7 @@ impl Mesh {
         if topic.is_some() {
             self.links.remove_superseded(&packet);
             self.held.take_matching(|held| packet.supersedes(held));
+            self.store.retain(now, |stored| !packet.supersedes(&stored.packet));
         }
         if priority.is_payment() {
             self.mark_active(now);
@@ -213,10 +253,7 @@ impl Mesh {
     pub fn announce_location(&mut self, now: Instant) {
         if matches!(&self.role, Role::Phone(phone) if phone.gradient.get_home().is_some()) {
             self.mark_active(now);
-            for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
-                let destination = self.resolve_endpoint(now, peer, None);
-                self.send_control(now, destination, Priority::Discovery, &Control::Announce);
-            }
+            self.send_announcements(now);
             self.propagate_changes(now);
         }
     }
@@ -238,15 +275,24 @@ impl Mesh {
 
     /// The counters since the boot.
     pub fn get_statistics(&self) -> MeshStatistics {
-        MeshStatistics { link_stall_count: self.links.stall_count, ..self.statistics }
+        MeshStatistics {
+            link_stall_count: self.links.stall_count,
+            custody_eviction_count: self.store.eviction_count,
+            ..self.statistics
+        }
     }
 
     /// The size of the routing state, without queued and carried messages.
     pub fn get_state_size_bytes(&self) -> usize {
         let role_bytes = match &self.role {
-            Role::Phone(_) => size_of::<Phone>(),
+            Role::Phone(phone) => {
+                size_of::<Phone>()
+                    + phone.delays.as_ref().map_or(0, |delays| delays.1.get_size_bytes())
+            }
             Role::Kiosk(kiosk) => {
-                kiosk.backbone.get_size_bytes() + kiosk.directory.get_size_bytes()
+                kiosk.backbone.get_size_bytes()
+                    + kiosk.directory.get_size_bytes()
+                    + kiosk.delays.get_size_bytes()
             }
         };
         role_bytes
@@ -297,7 +343,8 @@ impl Mesh {
         while let Some(neighbor) = self.links.arrivals.pop() {
             self.peers.clear_failure(now, neighbor);
             self.events.push_back(Event::Reachable(neighbor));
-            self.retry_destination(neighbor);
+            self.retry_destination(now, neighbor);
+            self.schedule_pass(now + custody::PASS_DELAY);
         }
         for mut packet in std::mem::take(&mut self.links.orphans) {
             self.undo_last_hop(&mut packet);
@@ -309,7 +356,8 @@ impl Mesh {
         self.unrouted.shrink_to(1);
     }
 
-    fn retry_destination(&mut self, address: Address) {
+    fn retry_destination(&mut self, now: Instant, address: Address) {
+        self.release_custody(now, address);
         let is_match = |packet: &Packet| packet.destination.address == Some(address);
         self.unrouted.extend(self.held.take_matching(is_match));
     }
@@ -344,11 +392,24 @@ impl Mesh {
         priority: Priority,
         control: &Control,
     ) {
-        let source =
-            if destination.address.is_none() { self.id.into() } else { self.get_endpoint() };
-        let packet =
-            Packet::new(priority, source, destination, now + CONTROL_LIFETIME, encode(control));
-        self.unrouted.push_back(Packet { is_control: true, ..packet });
+        let is_between_kiosks =
+            destination.address.is_none() && matches!(self.role, Role::Kiosk(_));
+        let source = if is_between_kiosks { self.id.into() } else { self.get_endpoint() };
+        let carry =
+            self.is_partitioned() && matches!(control, Control::Moved { .. } | Control::Announce);
+        let lifetime = if carry { CARRIED_CONTROL_LIFETIME } else { CONTROL_LIFETIME };
+        let packet = Packet::new(priority, source, destination, now + lifetime, encode(control));
+        self.unrouted.push_back(Packet { is_control: true, carry, ..packet });
+    }
+
+    /// Whether this node, or a phone's home kiosk, has no live path to most of the town.
+    pub fn is_partitioned(&self) -> bool {
+        match &self.role {
+            Role::Phone(phone) => {
+                phone.gradient.get_home().is_some_and(|home| home.offer.is_partitioned)
+            }
+            Role::Kiosk(kiosk) => kiosk.is_partitioned,
+        }
     }
 
     fn record_error(&mut self, error: WireError) {

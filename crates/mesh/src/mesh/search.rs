@@ -79,7 +79,7 @@ impl Mesh {
     ) {
         self.search.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
         self.search.unanswered.retain(|search| search.0 != destination);
-        self.retry_destination(destination);
+        self.retry_destination(now, destination);
     }
 
     /// The usable link on which the host route to `destination` starts.

@@ -11,6 +11,9 @@ pub(crate) const MAX_OFFER_COUNT: usize = 3;
 /// The most edges in one kiosk's record.
 pub(crate) const MAX_EDGE_COUNT: usize = 14;
 
+/// The most kiosks in one delay vector.
+const MAX_DELAY_COUNT: usize = 1024;
+
 /// A message for a neighbour.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LinkMessage {
@@ -62,6 +65,8 @@ pub(crate) struct Offer {
     pub component: ShortId,
     /// From the sender to `kiosk`.
     pub hop_count: u8,
+    /// Whether `kiosk` has no live path to most of the town.
+    pub is_partitioned: bool,
 }
 
 /// Orders the registrations of one phone.
@@ -95,6 +100,8 @@ pub(crate) struct Registration {
     pub former_kiosks: [Option<KioskId>; 2],
     /// Whether the resolvers get the binding too.
     pub should_publish: bool,
+    /// If the phone has walked here from the first of `former_kiosks`, how long that took.
+    pub travel_s: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,6 +133,47 @@ pub(crate) enum Control {
     Located { phone: Address, kiosk: KioskId },
     /// For a channel peer: the packet's source field holds the sender's location.
     Announce,
+    /// The delay vector of `kiosk`. A phone answers with the vector of `requested`, if it has it.
+    Delays { kiosk: KioskId, vector: DelayVector, requested: Option<KioskId> },
+}
+
+/// Expected store-and-carry delays to kiosks, in seconds: at most [`MAX_DELAY_COUNT`], sorted by id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(KioskId, u16)>")]
+pub(crate) struct DelayVector(Vec<(KioskId, u16)>);
+
+impl From<Vec<(KioskId, u16)>> for DelayVector {
+    /// Keeps the lowest delay of each kiosk, and the nearest kiosks if there are too many.
+    fn from(mut entries: Vec<(KioskId, u16)>) -> Self {
+        // The input consists of sorted runs, which the stable sort merges.
+        entries.sort();
+        entries.dedup_by_key(|entry| entry.0);
+        if entries.len() > MAX_DELAY_COUNT {
+            entries.select_nth_unstable_by_key(MAX_DELAY_COUNT, |entry| (entry.1, entry.0));
+            entries.truncate(MAX_DELAY_COUNT);
+            entries.sort_unstable();
+        }
+        entries.shrink_to_fit();
+        Self(entries)
+    }
+}
+
+impl DelayVector {
+    pub fn get_delay_s(&self, kiosk: KioskId) -> Option<u16> {
+        self.0.binary_search_by_key(&kiosk, |entry| entry.0).ok().map(|index| self.0[index].1)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (KioskId, u16)> {
+        self.0.iter().copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
 }
 
 /// One kiosk's entry in the kiosk map.

@@ -26,6 +26,7 @@ const HAS_DETOUR: u8 = 0x80;
 const IS_DESCENDING: u8 = 0x10;
 const IS_BOUNCED: u8 = 0x20;
 const IS_REPORTED: u8 = 0x40;
+const HAS_CUSTODY: u8 = 0x80;
 
 /// The source or the destination of a packet. At least one field is present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +128,30 @@ impl Detour {
     }
 }
 
+/// The state of a packet that has been in custody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CustodyTag {
+    /// Random, and the same in all copies.
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u32,
+    /// The seconds that the packet has been stored, over all nodes.
+    pub age_s: u32,
+    /// The expected delay to the target from the kiosk that made this copy, or [`Self::NO_DELAY`].
+    pub delay_s: u16,
+    /// The copies that the holder may still spray, its own included; zero before spraying starts.
+    pub copy_count: u8,
+    /// The phone that is to store this copy.
+    pub carrier: Option<Address>,
+}
+
+impl CustodyTag {
+    pub const NO_DELAY: u16 = u16::MAX;
+
+    pub fn new(id: u32, age_s: u32) -> Self {
+        Self { id, age_s, delay_s: Self::NO_DELAY, copy_count: 0, carrier: None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Packet {
     pub priority: Priority,
@@ -139,6 +164,7 @@ pub(crate) struct Packet {
     pub expires_at: Instant,
     pub progress: Progress,
     pub detour: Detour,
+    pub custody: Option<CustodyTag>,
     pub payload: Vec<u8>,
     /// When this node first found no route for the packet. Not transmitted.
     pub held_since: Option<Instant>,
@@ -162,6 +188,7 @@ impl Packet {
             expires_at,
             progress: Progress { distance: u8::MAX, ..Progress::default() },
             detour: Detour::default(),
+            custody: None,
             payload,
             held_since: None,
         }
@@ -185,11 +212,21 @@ impl Packet {
             && self.destination.address == queued.destination.address
     }
 
+    /// Forgets the routing state of earlier attempts.
+    pub fn restart(&mut self) {
+        self.progress = Progress { distance: u8::MAX, is_reported: true, ..Progress::default() };
+        self.detour = Detour::default();
+        self.held_since = None;
+    }
+
     /// Sends the packet toward another kiosk.
     pub fn set_target(&mut self, kiosk: KioskId) {
         self.destination.kiosk = Some(kiosk);
         self.progress.distance = u8::MAX;
         self.detour.route.clear();
+        if let Some(tag) = &mut self.custody {
+            tag.delay_s = CustodyTag::NO_DELAY;
+        }
     }
 
     pub fn encode(&self, now: Instant) -> Vec<u8> {
@@ -205,7 +242,8 @@ impl Packet {
                 | progress.redirect_count << 2
                 | encode_flag(progress.is_descending, IS_DESCENDING)
                 | encode_flag(progress.is_bounced, IS_BOUNCED)
-                | encode_flag(progress.is_reported, IS_REPORTED),
+                | encode_flag(progress.is_reported, IS_REPORTED)
+                | encode_flag(self.custody.is_some(), HAS_CUSTODY),
             progress.hop_count,
             progress.distance,
             encode_lifetime(self.expires_at - now),
@@ -217,6 +255,9 @@ impl Packet {
         }
         if has_detour {
             bytes.extend(encode(&self.detour));
+        }
+        if let Some(tag) = self.custody {
+            bytes.extend(encode(&tag));
         }
         bytes.extend_from_slice(&self.payload);
         bytes
@@ -231,6 +272,7 @@ impl Packet {
         let topic = (flags & HAS_TOPIC != 0).then(|| decode_prefix(&mut input)).transpose()?;
         let detour: Detour =
             if flags & HAS_DETOUR != 0 { decode_prefix(&mut input)? } else { Detour::default() };
+        let custody = (state & HAS_CUSTODY != 0).then(|| decode_prefix(&mut input)).transpose()?;
         check_length(detour.route.len(), MAX_ROUTE_LENGTH)?;
         check_length(detour.failed_edges.len(), MAX_FAILED_EDGE_COUNT)?;
         check_length(input.len(), MAX_PAYLOAD_BYTES)?;
@@ -249,6 +291,7 @@ impl Packet {
                 is_reported: state & IS_REPORTED != 0,
             },
             detour,
+            custody,
             ..Self::new(priority, source, destination, expires_at, input.to_vec())
         })
     }

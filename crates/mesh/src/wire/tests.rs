@@ -8,7 +8,7 @@ use proptest::test_runner::RngSeed;
 
 use super::control::{Control, LinkMessage};
 use super::frame::{Acknowledgement, FrameHeader, MAX_HEADER_BYTES, Record, Stream};
-use super::packet::{Detour, Endpoint, Packet, Progress};
+use super::packet::{CustodyTag, Detour, Endpoint, Packet, Progress};
 use super::{WireError, decode};
 use crate::Priority;
 use crate::id::{Edge, KioskId, ShortId};
@@ -61,12 +61,16 @@ proptest! {
         (hop_count, distance, lookup_count, redirect_count) in (any::<u8>(), any::<u8>(), 0..4u8, 0..4u8),
         (is_descending, is_bounced, is_reported) in any::<(bool, bool, bool)>(),
         payload in vec(any::<u8>(), 0..64),
+        tag in any::<Option<(u32, u32, u16, u8, Option<[u8; 6]>)>>(),
     ) {
         let progress = Progress {
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));
-        let packet = Packet { is_control, carry, topic, progress, detour, payload, ..packet };
+        let custody = tag.map(|(id, age_s, delay_s, copy_count, carrier)| CustodyTag {
+            id, age_s, delay_s, copy_count, carrier: carrier.map(Address),
+        });
+        let packet = Packet { is_control, carry, topic, progress, detour, custody, payload, ..packet };
         let bytes = packet.encode(Instant(0));
         prop_assert_eq!(Packet::decode(Instant(0), Priority::Lock, &bytes), Ok(packet));
     }

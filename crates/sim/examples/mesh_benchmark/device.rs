@@ -6,10 +6,14 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_protocol::codec::{decode, encode};
 use meshpay_scenario::NodeId;
 use meshpay_sim::engine::{Context, Device, Input};
 
 const PAYLOAD_BYTES: usize = 240;
+const LOCATOR_BYTES: usize = 4;
+/// The messages between payee and payer at the end of a chain.
+pub const REPLY_COUNT: usize = 3;
 
 /// The messages of one payment, each sent once when the previous one arrives.
 pub struct Chain {
@@ -65,17 +69,20 @@ fn build_message(
     chains: &[Chain],
     Step { chain_index, step }: Step,
     time_us: i64,
+    payer_locator: &[u8],
 ) -> Option<Message> {
     let chain = &chains[chain_index];
     let mut payload = vec![0; PAYLOAD_BYTES];
     payload[..4].copy_from_slice(&(chain_index as u32).to_le_bytes());
     payload[4] = step as u8;
+    payload[5..][..payer_locator.len()].copy_from_slice(payer_locator);
+    let is_first_reply = step + 1 + REPLY_COUNT == chain.nodes.len();
     Some(Message {
         destination: get_address(*chain.nodes.get(step + 1)?),
-        locator: None,
+        locator: decode(payer_locator).ok().filter(|_| is_first_reply),
         priority: Priority::Lock,
         lifetime: Duration::from_micros(u64::try_from(chain.deadline_us - time_us).ok()?),
-        carry: !chain.is_counter,
+        carry: true,
         topic: None,
         payload,
     })
@@ -104,7 +111,8 @@ impl Device for MeshDevice {
             Input::Timeout => mesh.handle_timeout(now),
             Input::Command(Command::Announce) => mesh.announce_location(now),
             Input::Command(Command::Send(step)) => {
-                build_message(&self.chains, step, time_us)
+                let locator = mesh.get_locator().map_or(Vec::new(), |locator| encode(&locator));
+                build_message(&self.chains, step, time_us, &locator)
                     .into_iter()
                     .for_each(|m| mesh.send(now, m));
             }
@@ -118,8 +126,12 @@ impl Device for MeshDevice {
                 self.arrived.push(step);
                 let hop_count = mesh.get_statistics().delivered_hop_count - earlier_hop_count;
                 context.send_report(Arrival { step, hop_count });
-                let next =
-                    build_message(&self.chains, Step { step: step.step + 1, ..step }, time_us);
+                let next = build_message(
+                    &self.chains,
+                    Step { step: step.step + 1, ..step },
+                    time_us,
+                    &payload[5..][..LOCATOR_BYTES],
+                );
                 next.into_iter().for_each(|message| mesh.send(now, message));
             }
         }

@@ -16,12 +16,14 @@ use meshpay_mesh::{MeshConfig, MeshStatistics};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 use meshpay_sim::engine::{Engine, EngineOptions, EventKind};
 
-use self::device::{Chain, Command, MeshDevice, Step, get_address};
+use self::device::{Chain, Command, MeshDevice, REPLY_COUNT, Step, get_address};
 use self::oracle::{Graph, RadioOracle};
 
 const SECOND: i64 = SECOND_US.cast_signed();
-/// The messages between payee and payer at the end of a chain.
-const REPLY_COUNT: usize = 3;
+
+/// How many messages are considered for a comparison with the earliest store-and-carry journey.
+const MAX_JOURNEY_COUNT: usize = 2000;
+const JOURNEY_LIMIT_US: i64 = 1200 * SECOND;
 
 /// Per chain, the arrival time and the hop count of each message that arrived.
 type Arrivals = Vec<Vec<(i64, u64)>>;
@@ -109,22 +111,59 @@ fn print_messages(scenario: &Scenario, chains: &[Chain], arrivals: &Arrivals, en
         let send_times =
             [chain.start_us].into_iter().chain(arrivals.iter().map(|arrival| arrival.0));
         for (step, (sent_us, ends)) in send_times.zip(chain.nodes.windows(2)).enumerate() {
-            messages.push((sent_us, ends[0], ends[1], arrivals.get(step).copied()));
+            messages.push((
+                sent_us,
+                ends[0],
+                ends[1],
+                arrivals.get(step).copied(),
+                chain.deadline_us,
+            ));
         }
     }
     messages.retain(|message| message.0 + 5 * SECOND < end_us);
     messages.sort_unstable();
     let mut oracle = RadioOracle::new(scenario, end_us.cast_unsigned());
     let mut samples = [Vec::new(), Vec::new()];
-    for &(sent_us, source, destination, arrival) in &messages {
+    let mut carried = [Vec::new(), Vec::new()];
+    let stride = (messages.len() / MAX_JOURNEY_COUNT).max(1);
+    for (index, &(sent_us, source, destination, arrival, deadline_us)) in
+        messages.iter().enumerate()
+    {
         oracle.advance_to(sent_us.cast_unsigned());
-        if let Some(path) =
-            oracle.graph.find_path(source, destination).filter(|path| path.len() > 2)
-        {
-            let delay = arrival.map(|(time_us, hop_count)| (time_us - sent_us, hop_count));
-            let is_phone = scenario.nodes[destination as usize].kind == NodeKind::Phone;
-            samples[usize::from(is_phone)].push((delay, path.len() as u64 - 1));
+        let delay = arrival.map(|(time_us, hop_count)| (time_us - sent_us, hop_count));
+        let kind_index = usize::from(scenario.nodes[destination as usize].kind == NodeKind::Phone);
+        let limit_us = sent_us + JOURNEY_LIMIT_US;
+        match oracle.graph.find_path(source, destination) {
+            Some(path) if path.len() > 2 => {
+                samples[kind_index].push((delay, path.len() as u64 - 1))
+            }
+            None if index % stride == 0 && limit_us <= deadline_us.min(end_us) => {
+                let earliest_us =
+                    oracle.find_journey(source, destination, limit_us.cast_unsigned());
+                let delay_us = delay.map_or(i64::MAX, |delay| delay.0);
+                carried[kind_index]
+                    .extend(earliest_us.map(|time_us| (delay_us, time_us.cast_signed() - sent_us)));
+            }
+            _ => {}
         }
+    }
+    for (name, samples) in ["kiosk", "phone"].iter().zip(carried) {
+        let get_quartiles = |get: fn(&(i64, i64)) -> i64| {
+            [0.25, 0.5, 0.75].map(|quantile| {
+                get_quantile(samples.iter().map(get).collect(), quantile).min(9999 * SECOND)
+                    / SECOND
+            })
+        };
+        println!(
+            "{} sampled messages to a {name} with only a journey: {:.1}% in 20 min; quartiles {:?} s, earliest {:?} s",
+            samples.len(),
+            get_percent(
+                samples.iter().filter(|sample| sample.0 <= JOURNEY_LIMIT_US).count(),
+                samples.len()
+            ),
+            get_quartiles(|sample| sample.0),
+            get_quartiles(|sample| sample.1)
+        );
     }
     for (name, samples) in ["kiosk", "phone"].iter().zip(samples) {
         let delivered: Vec<_> =
@@ -148,16 +187,14 @@ fn print_messages(scenario: &Scenario, chains: &[Chain], arrivals: &Arrivals, en
 }
 
 fn print_chains(chains: &[Chain], arrivals: &Arrivals, end_us: i64) {
-    for (name, is_counter) in
-        [("counter chains in 5 s", true), ("remote chains by the deadline", false)]
-    {
+    for (name, is_counter) in [("counter chains in 5 s", true), ("chains by the deadline", false)] {
         let limit = |chain: &Chain| {
             if is_counter { chain.start_us + 5 * SECOND } else { chain.deadline_us }
         };
         let selected = chains
             .iter()
             .zip(arrivals)
-            .filter(|(c, _)| c.is_counter == is_counter && limit(c) <= end_us);
+            .filter(|(c, _)| (c.is_counter || !is_counter) && limit(c) <= end_us);
         let get_durations = |omitted_count: usize| -> Vec<i64> {
             let finished = selected.clone().filter_map(|(chain, arrivals)| {
                 let (time_us, _) = *arrivals.get(chain.nodes.len() - 2 - omitted_count)?;
@@ -199,7 +236,8 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
             |get: fn(&MeshStatistics) -> u64| states.iter().map(|state| get(&state.1)).sum::<u64>();
         println!(
             "{kind:?}: sends {} kB/h (p99 {}), state {} B; forwarded {}, held {}, stalls {}, rate-limited {}, \
-             invalid {}; dropped: no route {}, queue {}, hop limit {}",
+             invalid {}; dropped: no route {}, queue {}, hop limit {}; \
+             custody {}, transfers {}, evictions {}",
             get_quantile(ids.iter().map(hourly).collect(), 0.5),
             get_quantile(ids.iter().map(hourly).collect(), 0.99),
             get_quantile(states.iter().map(|state| state.0 as i64).collect(), 0.5),
@@ -211,6 +249,9 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
             sum(|s| s.no_route_drop_count),
             sum(|s| s.queue_drop_count),
             sum(|s| s.hop_limit_drop_count),
+            sum(|s| s.custody_count),
+            sum(|s| s.custody_transfer_count),
+            sum(|s| s.custody_eviction_count),
         );
     }
 }

@@ -61,6 +61,30 @@ impl RadioOracle {
         Self { graph: Graph::new(scenario.nodes.len()), changes }
     }
 
+    /// The earliest arrival of a message that every node copies to every node that it meets.
+    pub fn find_journey(&self, source: NodeId, destination: NodeId, limit_us: u64) -> Option<u64> {
+        let mut graph = Graph(self.graph.0.clone());
+        let mut has_copy = vec![false; graph.0.len()];
+        let mut stack = vec![source];
+        for &(time_us, is_up, a, b) in
+            self.changes.iter().rev().take_while(|change| change.0 <= limit_us)
+        {
+            graph.set_edge(a, b, is_up);
+            if is_up && (has_copy[a as usize] || has_copy[b as usize]) {
+                stack.extend([a, b]);
+            }
+            while let Some(node) = stack.pop() {
+                if !std::mem::replace(&mut has_copy[node as usize], true) {
+                    stack.extend(&graph.0[node as usize]);
+                }
+            }
+            if has_copy[destination as usize] {
+                return Some(time_us);
+            }
+        }
+        None
+    }
+
     pub fn advance_to(&mut self, time_us: u64) {
         while let Some((_, is_up, a, b)) = self.changes.pop_if(|change| change.0 <= time_us) {
             self.graph.set_edge(a, b, is_up);

@@ -1,0 +1,9 @@
+//! The state behind store-and-carry delivery. `mesh::custody` holds the behaviour.
+
+mod availability;
+mod delays;
+mod store;
+
+pub(crate) use self::availability::Availability;
+pub(crate) use self::delays::DelayTable;
+pub(crate) use self::store::{CustodyStore, StoredPacket};

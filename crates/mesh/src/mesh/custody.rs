@@ -1,0 +1,277 @@
+//! Store-and-carry delivery, for packets that have no live route.
+//!
+//! A kiosk passes such a packet to the adjacent kiosk with the lowest expected delay to the packet's
+//! target. Where none is lower, it gives copies to walkers who are heading toward the target. A
+//! walker leaves its copy at the first kiosk whose delay is lower than where the copy was made.
+//! Where kiosks are too few to give a direction, copies spread by binary spraying instead.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+use rand::RngExt;
+
+use super::{Mesh, Role};
+use crate::custody::{CustodyStore, StoredPacket};
+use crate::id::Edge;
+use crate::wire::packet::{CustodyTag, Packet};
+
+/// How soon after a change the store is examined. Changes within this time share one pass.
+pub(super) const PASS_DELAY: Duration = Duration::from_millis(300);
+/// The longest time between two passes over a store that is not empty.
+const IDLE_PASS_INTERVAL: Duration = Duration::from_secs(10);
+/// The bytes that one pass hands to one link: about two thirds of a 250 kbit/s link.
+const PASS_BYTES_PER_LINK: usize = 6000;
+/// A packet that the map claims a route for, wrongly, waits this long before the next attempt.
+const LIVE_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// How long a packet waits for an adjacency that is usually up, before walkers get it.
+const ADJACENCY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A walker leaves its copy only where the delay is this much lower. Less may be noise in the vectors.
+const MIN_PROGRESS_S: u16 = 40;
+/// Walkers who arrived up to about this long before a packet still get a copy.
+const WALKER_LEAD_TIME: Duration = Duration::from_secs(30);
+/// The most walkers who get a packet, per copy that is meant to reach a better kiosk.
+const MAX_WALKERS_PER_COPY: usize = 8;
+/// A phone drops a kiosk's copy after this long without reaching a better kiosk.
+const MAX_CARRY_TIME: Duration = Duration::from_secs(900);
+/// How long a packet with no direction waits for one before it is sprayed.
+const SPRAY_DELAY: Duration = Duration::from_secs(10);
+/// A spray makes this many copies divided by the number of packets in the store.
+const SPRAY_COPY_BUDGET: usize = 2048;
+/// A node relies on spraying if it has a kiosk, or as a kiosk a neighbour, less often than this.
+const SPARSE_AVAILABILITY: f32 = 0.25;
+
+/// The transfers of one pass over the store.
+#[derive(Default)]
+struct Pass {
+    /// Packets and the links that they are sent on. Those without a link are routed.
+    transfers: Vec<(Option<LinkId>, Packet)>,
+    byte_counts: Vec<(Option<LinkId>, usize)>,
+    /// Whether a transfer was put off because its link was busy.
+    is_incomplete: bool,
+}
+
+impl Pass {
+    /// Adds a copy of `entry` for `link`, unless the link has had its share of this pass.
+    fn add_copy(
+        &mut self,
+        now: Instant,
+        link: Option<LinkId>,
+        entry: &StoredPacket,
+    ) -> Option<&mut Packet> {
+        let index =
+            self.byte_counts.iter().position(|count| count.0 == link).unwrap_or_else(|| {
+                self.byte_counts.push((link, 0));
+                self.byte_counts.len() - 1
+            });
+        if self.byte_counts[index].1 >= PASS_BYTES_PER_LINK {
+            self.is_incomplete = true;
+            return None;
+        }
+        self.byte_counts[index].1 += entry.packet.get_size_bytes();
+        self.transfers.push((link, entry.copy_packet(now)));
+        self.transfers.last_mut().map(|transfer| &mut transfer.1)
+    }
+
+    /// Adds a copy of `entry` that the phone `carrier` takes into custody.
+    fn add_carried_copy(
+        &mut self,
+        now: Instant,
+        (carrier, link): (Address, LinkId),
+        entry: &mut StoredPacket,
+    ) -> Option<&mut CustodyTag> {
+        let tag = self.add_copy(now, Some(link), entry)?.custody.as_mut()?;
+        tag.carrier = Some(carrier);
+        entry.recipients.push(carrier);
+        Some(tag)
+    }
+}
+
+impl Mesh {
+    pub(super) fn take_custody(&mut self, now: Instant, mut packet: Packet) {
+        let age_s = packet.held_since.map_or(0, |since| (now - since).as_secs() as u32);
+        let tag =
+            packet.custody.take().unwrap_or_else(|| CustodyTag::new(self.rng.random(), age_s));
+        self.statistics.custody_count += 1;
+        self.store.insert(
+            now,
+            StoredPacket {
+                packet,
+                tag,
+                stored_at: now,
+                recipients: Vec::new(),
+                is_finished: false,
+            },
+        );
+        self.schedule_pass(now + PASS_DELAY);
+    }
+
+    pub(super) fn schedule_pass(&mut self, at: Instant) {
+        if self.store.get_packet_count() > 0 {
+            self.pass_at = Some(self.pass_at.map_or(at, |current| current.min(at)));
+        }
+    }
+
+    /// Routes the stored packets for `address` again.
+    pub(super) fn release_custody(&mut self, now: Instant, address: Address) {
+        self.store.retain(now, |entry| {
+            let is_match = entry.packet.destination.address == Some(address);
+            self.unrouted.extend(is_match.then(|| entry.copy_packet(now)));
+            !is_match
+        });
+    }
+
+    /// Moves each stored packet that can make progress.
+    pub(super) fn run_custody_pass(&mut self, now: Instant) {
+        let mut store = std::mem::replace(&mut self.store, CustodyStore::new(0));
+        let max_copy_count = usize::from(self.config.max_spray_copy_count);
+        let spray_count =
+            (SPRAY_COPY_BUDGET / store.get_packet_count().max(1)).max(2).min(max_copy_count) as u8;
+        let walkers = self.find_walkers(now);
+        let mut pass = Pass::default();
+
+        store.retain(now, |entry| match &self.role {
+            Role::Phone(_) => self.advance_at_phone(now, entry, spray_count, &mut pass),
+            Role::Kiosk(_) => self.advance_at_kiosk(now, entry, &walkers, spray_count, &mut pass),
+        });
+
+        self.store = store;
+        self.pass_at = None;
+        self.schedule_pass(now + if pass.is_incomplete { PASS_DELAY } else { IDLE_PASS_INTERVAL });
+        for (link, packet) in pass.transfers {
+            self.statistics.custody_transfer_count += 1;
+            match link {
+                Some(link) => self.enqueue_packet(link, None, packet),
+                None => self.unrouted.push_back(packet),
+            }
+        }
+    }
+
+    /// Returns whether `entry` stays in the store.
+    fn advance_at_kiosk(
+        &self,
+        now: Instant,
+        entry: &mut StoredPacket,
+        walkers: &[(super::walkers::Walker, LinkId)],
+        spray_count: u8,
+        pass: &mut Pass,
+    ) -> bool {
+        let Role::Kiosk(kiosk) = &self.role else { return true };
+        let waited = now - entry.stored_at;
+        let target = entry.packet.destination.kiosk.filter(|target| *target != self.id);
+        if waited >= LIVE_RETRY_DELAY
+            && target.is_some_and(|target| kiosk.backbone.get_distance(target).is_some())
+        {
+            return pass.add_copy(now, None, entry).is_none();
+        }
+        if self.is_sparse(now) && waited >= SPRAY_DELAY {
+            self.spray_copies(now, entry, spray_count, pass);
+        }
+        let delay_s = target.and_then(|target| kiosk.delays.vector.get_delay_s(target));
+        let Some((target, delay_s)) = target.zip(delay_s) else { return true };
+        let get_delay_s = |neighbor| kiosk.delays.get_neighbor_delay_s(neighbor, target);
+        let adjacent = kiosk
+            .backbone
+            .iter_adjacent()
+            .filter_map(|(next, link)| Some((get_delay_s(next)?, next, link)));
+        // The tag's delay falls with every handover, so stale vectors cannot make a packet circle.
+        let limit_s =
+            if waited < LIVE_RETRY_DELAY { delay_s.min(entry.tag.delay_s) } else { delay_s };
+        if let Some((next_delay_s, next, link)) = adjacent.min().filter(|best| best.0 < limit_s) {
+            entry.tag.delay_s = next_delay_s;
+            let Some(packet) = pass.add_copy(now, Some(link), entry) else { return true };
+            packet.detour.bridge = Some(Edge::new(self.id, next));
+            return false;
+        }
+        let progress_s = delay_s.saturating_sub(MIN_PROGRESS_S).max(1);
+        let exit = kiosk.delays.find_exit(now, target, progress_s);
+        if exit.is_adjacency_expected && waited < ADJACENCY_TIMEOUT {
+            return true;
+        }
+        let copy_count = self.config.custody_copy_count;
+        for (walker, link) in walkers {
+            if get_delay_s(walker.origin).is_none_or(|origin_s| origin_s >= progress_s)
+                && !entry.recipients.contains(&walker.phone)
+                && let Some(tag) = pass.add_carried_copy(now, (walker.phone, *link), entry)
+            {
+                (tag.delay_s, tag.copy_count) = (progress_s, 0);
+            }
+        }
+        // Which walkers will leave toward the target is unknown, but how often one does is known.
+        let departure_count = (waited + WALKER_LEAD_TIME).as_secs_f32() / exit.departure_interval_s;
+        let given_count = entry.recipients.len();
+        entry.is_finished = given_count >= usize::from(copy_count) * MAX_WALKERS_PER_COPY
+            || (given_count >= copy_count.into() && departure_count >= copy_count.into());
+        !entry.is_finished
+    }
+
+    fn is_sparse(&self, now: Instant) -> bool {
+        self.availability.get_share(now) < SPARSE_AVAILABILITY
+    }
+
+    /// Returns whether `entry` stays in the store.
+    fn advance_at_phone(
+        &self,
+        now: Instant,
+        entry: &mut StoredPacket,
+        spray_count: u8,
+        pass: &mut Pass,
+    ) -> bool {
+        let Role::Phone(phone) = &self.role else { return true };
+        let waited = now - entry.stored_at;
+        let is_sparse = self.is_sparse(now);
+        let has_direction = entry.tag.delay_s != CustodyTag::NO_DELAY;
+        // This phone's own address among the recipients records that a kiosk has had a copy.
+        let is_handed_over = entry.recipients.contains(&self.config.address);
+        if let Some(home) = phone.gradient.get_home().filter(|_| !is_handed_over) {
+            let delays = phone.delays.as_ref().filter(|(kiosk, _)| *kiosk == home.offer.kiosk);
+            let home_delay_s =
+                delays.and_then(|(_, vector)| vector.get_delay_s(entry.packet.destination.kiosk?));
+            if !has_direction || home_delay_s.is_some_and(|delay_s| delay_s < entry.tag.delay_s) {
+                let Some(packet) = pass.add_copy(now, Some(home.link), entry) else { return true };
+                packet.custody = packet.custody.map(|tag| CustodyTag {
+                    delay_s: CustodyTag::NO_DELAY,
+                    copy_count: 0,
+                    ..tag
+                });
+                entry.recipients.push(self.config.address);
+                return is_sparse && !has_direction;
+            }
+        }
+        if (is_sparse || !has_direction) && waited >= SPRAY_DELAY || entry.tag.copy_count > 1 {
+            self.spray_copies(
+                now,
+                entry,
+                if is_sparse { spray_count } else { spray_count.min(2) },
+                pass,
+            );
+        }
+        !has_direction || is_sparse || waited < MAX_CARRY_TIME
+    }
+
+    /// Gives half of the packet's remaining copies to each neighbouring phone that has had none.
+    fn spray_copies(
+        &self,
+        now: Instant,
+        entry: &mut StoredPacket,
+        initial_count: u8,
+        pass: &mut Pass,
+    ) {
+        if entry.tag.copy_count == 0 && !entry.packet.is_control {
+            entry.tag.copy_count = initial_count;
+        }
+        for neighbor in
+            self.links.iter_radio_neighbors().filter(|neighbor| neighbor.kiosk.is_none())
+        {
+            let given_count = entry.tag.copy_count / 2;
+            if given_count > 0
+                && !entry.recipients.contains(&neighbor.address)
+                && entry.packet.source.address != Some(neighbor.address)
+                && let Some(tag) =
+                    pass.add_carried_copy(now, (neighbor.address, neighbor.link), entry)
+            {
+                tag.copy_count = given_count;
+                entry.tag.copy_count -= given_count;
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Walkers, and the exchange of the delay vectors that give custody its direction.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::custody::PASS_DELAY;
+use super::{Kiosk, Mesh, Role};
+use crate::Priority;
+use crate::id::KioskId;
+use crate::wire::control::{Control, DelayVector, Registration};
+use crate::wire::packet::Endpoint;
+
+const MAX_WALKER_COUNT: usize = 32;
+/// How long after its arrival a phone is still expected to walk on.
+const WALKER_LIFETIME: Duration = Duration::from_secs(90);
+/// How long a kiosk hands out its vector after a walker came from a kiosk that it could not reach.
+const BORDER_TIME: Duration = Duration::from_secs(1800);
+const RECOMPUTE_INTERVAL: Duration = Duration::from_secs(30);
+/// The delay of a recomputation, and of the vectors that follow, when more kiosks become known.
+const GROWTH_DELAY: Duration = Duration::from_secs(3);
+/// The interval between vectors to an adjacent kiosk: this much per entry, and at least a minute.
+const SEND_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(300);
+const MIN_SEND_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A phone that has just arrived from another kiosk.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Walker {
+    pub phone: Address,
+    pub origin: KioskId,
+    arrived_at: Instant,
+}
+
+impl Kiosk {
+    /// Returns whether `is_partitioned` changed.
+    pub(super) fn update_partitioned(&mut self) -> bool {
+        let known_count = self.backbone.get_kiosk_count().max(self.delays.vector.len()).max(2);
+        let is_partitioned = 2 * self.backbone.get_reachable_count() <= known_count;
+        std::mem::replace(&mut self.is_partitioned, is_partitioned) != is_partitioned
+    }
+}
+
+impl Mesh {
+    /// Counts a new visitor that walked here, and gives it the delay vector if custody is in use.
+    pub(super) fn handle_visitor(&mut self, now: Instant, registration: &Registration) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let phone = registration.binding.phone;
+        let journey = registration.former_kiosks[0].zip(registration.travel_s);
+        kiosk
+            .walkers
+            .retain(|walker| walker.phone != phone && now - walker.arrived_at < WALKER_LIFETIME);
+        if let Some((origin, travel_s)) = journey {
+            if kiosk.backbone.get_distance(origin).is_none() {
+                kiosk.border_until = now + BORDER_TIME;
+            }
+            if !kiosk.backbone.is_member(origin) {
+                kiosk.delays.add_walker(now, origin, travel_s);
+                kiosk.recompute_at.get_or_insert(now + GROWTH_DELAY);
+            }
+            if kiosk.walkers.len() < MAX_WALKER_COUNT {
+                kiosk.walkers.push(Walker { phone, origin, arrived_at: now });
+            }
+        }
+        let is_border = kiosk.is_partitioned || now < kiosk.border_until;
+        if (is_border && journey.is_some()) || (kiosk.is_partitioned && registration.should_publish)
+        {
+            let foreign = journey
+                .map(|journey| journey.0)
+                .filter(|origin| !kiosk.backbone.is_member(*origin));
+            let requested = foreign.filter(|origin| kiosk.delays.needs_vector(now, *origin));
+            let control =
+                Control::Delays { kiosk: self.id, vector: kiosk.delays.vector.clone(), requested };
+            self.send_control(
+                now,
+                Endpoint::new(phone, Some(self.id)),
+                Priority::Discovery,
+                &control,
+            );
+        }
+        self.schedule_pass(now + PASS_DELAY);
+    }
+
+    /// The recent arrivals that this kiosk still has a path to.
+    pub(super) fn find_walkers(&self, now: Instant) -> Vec<(Walker, LinkId)> {
+        let Role::Kiosk(kiosk) = &self.role else { return Vec::new() };
+        let recent =
+            kiosk.walkers.iter().filter(|walker| now - walker.arrived_at < WALKER_LIFETIME);
+        recent
+            .filter_map(|walker| Some((*walker, self.find_host_link(now, walker.phone)?)))
+            .collect()
+    }
+
+    /// Stores the vector of `owner`. A phone returns its previous vector if that is `requested`.
+    pub(super) fn handle_delays(
+        &mut self,
+        now: Instant,
+        owner: KioskId,
+        vector: DelayVector,
+        requested: Option<KioskId>,
+    ) {
+        match &mut self.role {
+            Role::Phone(phone) => {
+                let previous = phone.delays.replace((owner, vector));
+                if let Some((kiosk, vector)) =
+                    previous.filter(|previous| Some(previous.0) == requested)
+                {
+                    let control = Control::Delays { kiosk, vector, requested: None };
+                    self.send_control(now, owner.into(), Priority::Discovery, &control);
+                }
+            }
+            Role::Kiosk(_) if owner == self.id => {}
+            Role::Kiosk(kiosk) => {
+                let has_news = kiosk.delays.set_vector(now, owner, vector);
+                let at = now + if has_news { GROWTH_DELAY } else { RECOMPUTE_INTERVAL };
+                kiosk.recompute_at = Some(kiosk.recompute_at.map_or(at, |current| current.min(at)));
+            }
+        }
+        self.schedule_pass(now + PASS_DELAY);
+    }
+
+    /// Recomputes a kiosk's vector, and sends it to the adjacent kiosks that are due for it.
+    pub(super) fn recompute_delays(&mut self, now: Instant) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let has_grown = kiosk.delays.recompute(now, kiosk.backbone.iter_member_distances());
+        self.links.has_changed |= kiosk.update_partitioned();
+        let has_foreign =
+            kiosk.delays.vector.iter().any(|(other, _)| !kiosk.backbone.is_member(other));
+        let has_neighbors = self.links.iter_radio_neighbors().next().is_some();
+        kiosk.recompute_at = (has_foreign && has_neighbors).then_some(now + RECOMPUTE_INTERVAL);
+        self.send_delays(now, has_grown);
+        self.schedule_pass(now + PASS_DELAY);
+    }
+
+    pub(super) fn send_delays(&mut self, now: Instant, is_urgent: bool) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let mut outgoing = Vec::new();
+        let regular =
+            (SEND_INTERVAL_PER_ENTRY * kiosk.delays.vector.len() as u32).max(MIN_SEND_INTERVAL);
+        let interval = if is_urgent && kiosk.is_partitioned { GROWTH_DELAY } else { regular };
+        for (adjacent, _) in kiosk.backbone.iter_adjacent() {
+            if kiosk.delays.vector.len() > 0 && kiosk.delays.start_sending(now, adjacent, interval)
+            {
+                // The map already tells one member of a component about the others.
+                let is_member = kiosk.backbone.is_member(adjacent);
+                let entries = kiosk
+                    .delays
+                    .vector
+                    .iter()
+                    .filter(|entry| !is_member || !kiosk.backbone.is_member(entry.0));
+                outgoing.push((adjacent, DelayVector::from(entries.collect::<Vec<_>>())));
+            }
+        }
+        for (adjacent, vector) in outgoing {
+            let control = Control::Delays { kiosk: self.id, vector, requested: None };
+            self.send_control(now, adjacent.into(), Priority::Upkeep, &control);
+        }
+    }
+}
