@@ -20,6 +20,8 @@ pub struct NodeConfig {
     pub record_history: bool,
     /// The time between two ledger visits while the ledger answers.
     pub ledger_interval_s: u64,
+    /// How long the countersignature of a new lock waits for the lock's resolution.
+    pub ack_delay_ms: u64,
     pub admission: AdmissionOptions,
     pub routing: RouterOptions,
     pub experiments: Experiments,
@@ -33,6 +35,7 @@ impl Default for NodeConfig {
             max_hop_count: 6,
             record_history: false,
             ledger_interval_s: 120,
+            ack_delay_ms: 900,
             admission: AdmissionOptions::default(),
             routing: RouterOptions::default(),
             experiments: Experiments::default(),

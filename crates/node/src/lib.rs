@@ -4,6 +4,7 @@
 mod admission;
 pub mod api;
 mod config;
+mod delayed_ack;
 mod io;
 mod node;
 mod pathfinding;

@@ -1,6 +1,7 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
@@ -16,6 +17,7 @@ use meshpay_routing::{Router, RouterConfig};
 use crate::admission::Policy;
 use crate::api::{ApiError, Response, Statistics, WalletEvent};
 use crate::config::NodeConfig;
+use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
 use crate::pathfinding::{MeshRadio, Pathfinder, Step};
 use crate::retransmit::Retransmitter;
@@ -39,6 +41,7 @@ pub struct Node {
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
     retransmitter: Retransmitter,
+    delayed_acks: DelayedAcks,
     links: BTreeSet<LinkId>,
     outputs: VecDeque<Output>,
     /// The outputs that wait for the engine's barriers, which come in the same order.
@@ -90,6 +93,7 @@ impl Node {
             waiters: Waiters::default(),
             visits: Visits::new(now.monotonic),
             retransmitter: Retransmitter::default(),
+            delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
             links: BTreeSet::new(),
             outputs: VecDeque::new(),
             held_outputs: VecDeque::new(),
@@ -195,6 +199,7 @@ impl Node {
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
             self.retransmitter.get_next_deadline(),
+            self.delayed_acks.get_next_deadline(),
             self.waiters.get_next_deadline(),
             self.visits.get_next_deadline(),
         ];
@@ -236,6 +241,9 @@ impl Node {
             self.run_pathfinder(now, store);
         }
         self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
+        while let Some(outgoing) = self.delayed_acks.poll_expired(instant) {
+            self.send(instant, &outgoing);
+        }
         while let Some(topic) = self.retransmitter.poll_expired(instant) {
             if !self.engine.retransmit(topic) {
                 self.retransmitter.cancel(topic);
@@ -277,21 +285,23 @@ impl Node {
         payload: &[u8],
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
-        let is_valid =
-            match self.transport.unpack(instant, source, self.engine.get_peer_key(source), payload)
-            {
-                Some(Received::Protocol { sender, boot_nonce, message }) => {
-                    self.call_engine(now, store, |engine, context| {
-                        engine.handle_message(context, sender, boot_nonce, message)
-                    })?;
-                    true
+        let peer_key = self.engine.get_peer_key(source);
+        let is_valid = match self.transport.unpack(instant, source, peer_key, payload) {
+            Some(Received::Protocol { sender, boot_nonce, message }) => {
+                if peer_key == Some(sender) {
+                    self.delayed_acks.handle_received(instant, source, &message);
                 }
-                Some(Received::Routing(body)) => {
-                    let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                    self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
-                }
-                None => false,
-            };
+                self.call_engine(now, store, |engine, context| {
+                    engine.handle_message(context, sender, boot_nonce, message)
+                })?;
+                true
+            }
+            Some(Received::Routing(body)) => {
+                let radio = MeshRadio { mesh: &self.mesh, now: instant };
+                self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
+            }
+            None => false,
+        };
         self.counters.rejected_message_count += u64::from(!is_valid);
         Ok(())
     }
@@ -337,7 +347,11 @@ impl Node {
         while let Some(effect) = self.engine.poll_effect() {
             has_effect = true;
             match effect {
-                Effect::Send(outgoing) => self.send(instant, &outgoing),
+                Effect::Send(outgoing) => {
+                    if let Some(outgoing) = self.delayed_acks.filter_outgoing(instant, outgoing) {
+                        self.send(instant, &outgoing);
+                    }
+                }
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, route, hop_index, cause } => {
                     let radio = MeshRadio { mesh: &self.mesh, now: instant };
