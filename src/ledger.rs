@@ -63,7 +63,8 @@ struct FundArgs {
     /// The holder's static address, or its public key in hexadecimal
     #[arg(value_parser = parse_account)]
     account: NodeKey,
-    /// The amount in cents
+    /// The amount, as in 100.00 or 10000c
+    #[arg(value_name = "AMOUNT", value_parser = crate::wallet::parse_amount)]
     cents: u64,
     /// 32 hexadecimal digits; a deposit repeated with the same id is credited once [default: random]
     #[arg(long)]
