@@ -335,6 +335,8 @@ pub struct LockEnd {
     pub open_time: Option<Time>,
     /// When it last left the end's state.
     pub close_time: Option<Time>,
+    /// When it was first open at a resume of the channel, which makes it recovered (S3).
+    pub(crate) recover_time: Option<Time>,
     /// The last resolution that the end reported.
     pub(crate) resolution: Option<(Time, Outcome)>,
 }

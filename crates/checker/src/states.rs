@@ -298,6 +298,10 @@ pub(crate) fn handle_open_locks(
             });
         }
     }
+    for &index in open_indices.iter().filter(|_| report.cause == StateCause::Resumed) {
+        let lock = &mut run.locks[index];
+        lock.ends[usize::from(lock.receiver == node)].recover_time.get_or_insert(report.time);
+    }
     *previous_indices = open_indices;
 }
 

@@ -140,11 +140,14 @@ impl Hop<'_> {
     /// Returns when, from `start` on, the receiver has what it needs to resolve the lock.
     fn find_ready_time(&self, counterpart: NodeId, start: Time) -> Time {
         let Self { run, request, attempt, lock } = *self;
-        let outage = run.get_node(lock.receiver).find_outage(lock.sign_time);
-        let has_restarted = outage.is_some_and(|(outage_start, _)| outage_start <= start);
+        // A lock that arrives with the resume is recovered too, however old the restart is.
+        let receiver = run.get_node(lock.receiver);
+        let outage_start = receiver.find_outage(lock.sign_time).map(|(time, _)| time);
+        let mut recovery_times = outage_start.into_iter().chain(lock.ends[1].recover_time);
+        let is_recovered = recovery_times.any(|time| time <= start);
         let counterpart_pair = [lock.receiver, counterpart];
         if lock.receiver == request.payee {
-            if has_restarted {
+            if is_recovered {
                 let resume_time = run.find_channel_exchange(lock.get_nodes(), start);
                 return run.find_direct_exchange(counterpart_pair, resume_time);
             }
@@ -152,11 +155,13 @@ impl Hop<'_> {
             return secret_time.min(run.find_direct_exchange(counterpart_pair, start));
         }
         let outgoing = run.iter_locks(lock.hash).filter(|other| other.offerer == lock.receiver);
-        let close_times = outgoing
-            .filter(|other| other.outcome != Outcome::Void)
-            .map(|other| other.ends[0].close_time.unwrap_or(other.get_close_time()));
+        let close_times = outgoing.map(|other| match other.outcome {
+            // Its list could have been delivered until the relay lost it.
+            Outcome::Void => receiver.find_disk_loss(other.sign_time).unwrap_or(Time::MAX),
+            _ => other.ends[0].close_time.unwrap_or(other.get_close_time()),
+        });
         let resume_time =
-            if has_restarted { run.find_channel_exchange(counterpart_pair, start) } else { start };
+            if is_recovered { run.find_channel_exchange(counterpart_pair, start) } else { start };
         close_times.fold(resume_time, Time::max)
     }
 }

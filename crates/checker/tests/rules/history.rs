@@ -199,7 +199,13 @@ impl History {
         self.push(Entry::Node { node: hop + side, event })
     }
 
-    fn report_lock(&mut self, hop: u32, side: u32, amount: u64, change: LockChange) -> &mut Self {
+    pub fn report_lock(
+        &mut self,
+        hop: u32,
+        side: u32,
+        amount: u64,
+        change: LockChange,
+    ) -> &mut Self {
         let event = NodeEvent::Lock {
             channel: ChannelName([hop as u8; 8]),
             peer: get_identity(hop + 1 - side).address(),

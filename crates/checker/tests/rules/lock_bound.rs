@@ -1,8 +1,8 @@
 //! The lock bound in path order and in any order.
 
 use meshpay_checker::Rule::LockBound;
-use meshpay_history::LockChange::Released;
-use meshpay_history::{FaultKind, StateCause};
+use meshpay_history::LockChange::{Released, Signed};
+use meshpay_history::{FaultKind, PaymentStatus, StateCause};
 
 use crate::history::*;
 
@@ -116,8 +116,24 @@ fn reboot_after_the_due_time_excuses_nothing() {
 fn lock_open_after_the_drain_is_a_violation_unless_a_dishonest_node_froze_it() {
     History::new_overdue().close_channels().assert_violations(&[LockBound]);
     let mut history = History::new_locked(&[PAYEE]);
-    history
-        .push_reply(meshpay_history::PaymentStatus::Failed, None)
-        .close_channels()
-        .assert_violations(&[]);
+    history.push_reply(PaymentStatus::Failed, None).close_channels().assert_violations(&[]);
+}
+
+#[test]
+fn relay_may_wait_for_its_next_channel_only_with_a_recovered_or_forwarded_lock() {
+    let cases = [(false, false, &[LockBound][..]), (true, false, &[]), (false, true, &[])];
+    for (is_recovered, is_forwarded, expected) in cases {
+        let mut history = History::new(&[]);
+        history.add_lock(0, AMOUNT + FEE).push_reply(PaymentStatus::Failed, None);
+        if is_recovered {
+            history.report_state(0, 1, StateCause::Resumed);
+        }
+        if is_forwarded {
+            history.report_lock(1, 0, AMOUNT, Signed);
+        }
+        history.set_time(100.0).push_contact(PAYER, RELAY, 150.0);
+        history.set_time(200.0).restart_node(RELAY, FaultKind::EmptyDisk);
+        history.report_state(0, 1, StateCause::Resumed).resolve_lock(0, Released);
+        history.close_channels().assert_violations(expected);
+    }
 }
