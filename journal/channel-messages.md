@@ -23,6 +23,26 @@ The price of late drops is that an idle channel stores its last settled lock, ab
 resume. It also has a benefit that was not planned: a payer or payee that lost its disk rebuilds its last
 payment and receipt from it.
 
+## The terms are authenticated, not signed
+
+A count of all messages in 15 minutes of a 1,260-node town (1,069 B per hop) showed where the rest went:
+
+| message | bytes per settled hop | size |
+| --- | --- | --- |
+| new lock, 1.26 per settled hop | 457 | 363 B |
+| settlement | 194 | 193 B |
+| countersignature | 177 | 105 B |
+| retransmitted lock | 114 | 397 B |
+| accept, secret and receipt | 106 | 129, 70 and 142 B |
+| release | 27 | 111 B |
+
+The lock carried the payer's signature of the terms inside a payload that was already encrypted with the
+pair's key and bound to the terms hash. The only reader is the payee, and the authentication tag tells it
+the same thing: nobody but the payer, or the payee itself, made these terms. A signature would add proof
+toward third parties, which no rule uses; a receipt is the payee's statement. Dropping it takes 64 B off
+every lock and one signature and verification off every attempt. This changes rule P4, so the tests of
+altered terms and the model check of route tampering cover it. Accepts, refusals and receipts stay signed.
+
 ## A stateless challenge
 
 The first idea for the resume stored one candidate token per channel, redrawn whenever a new boot nonce

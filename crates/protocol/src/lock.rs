@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
 use crate::codec::{decode, encode, hash};
-use crate::keys::{Cipher, Identity, NodeKey, Signature};
+use crate::keys::{Cipher, Identity, NodeKey};
 use crate::limits::CLAIM_PERIOD;
 use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
 
@@ -45,13 +45,14 @@ pub struct Lock {
     pub payload: Vec<u8>,
 }
 
-/// The part of the terms that a lock does not show, with the payer's signature of all of them.
+/// The part of the terms that a lock does not show. Its key is derived from the terms hash and the
+/// secret that payer and payee share, so decrypting it proves to the payee who set the terms
+/// (`journal/channel-messages.md`).
 #[derive(Serialize, Deserialize)]
 struct Offer {
     payment_id: PaymentId,
     invoice_id: Option<InvoiceId>,
     payer_locator: Vec<u8>,
-    signature: Signature,
 }
 
 impl Lock {
@@ -64,7 +65,6 @@ impl Lock {
             payment_id: terms.payment_id,
             invoice_id: terms.invoice_id,
             payer_locator: locator.to_vec(),
-            signature: payer.sign(&terms_hash),
         };
         let sealed = derive_cipher(payer, &terms.payee, &condition)?.encrypt(0, &encode(&offer));
         Some(Self {
@@ -77,13 +77,11 @@ impl Lock {
         })
     }
 
-    /// The payer's signed terms and its locator, if `payee` is the lock's payee and the lock agrees
+    /// The payer's terms and its locator, if `payee` is the lock's payee and the lock agrees
     /// with the terms in hash, amount and deadline (P4).
     pub fn open_terms(&self, payee: &Identity) -> Option<(Terms, Vec<u8>)> {
         let (terms, offer) = self.open_offer(payee)?;
-        (terms.payee == payee.key()
-            && terms.payer.verify(&self.condition.terms_hash, &offer.signature))
-        .then_some((terms, offer.payer_locator))
+        (terms.payee == payee.key()).then_some((terms, offer.payer_locator))
     }
 
     /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
@@ -152,7 +150,7 @@ pub enum ReleaseCause {
     DeadlineTooFar,
     /// The relay restarted before it forwarded the lock.
     Restarted,
-    /// The lock does not match the payer's signed terms.
+    /// The lock does not match the payer's terms.
     InvalidTerms,
     /// The invoice is unknown, expired, from before the payee's boot or for another amount.
     InvalidInvoice,

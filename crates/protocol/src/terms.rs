@@ -46,7 +46,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The terms hash. The payer signs it, and every lock of the attempt carries it.
+    /// The terms hash. Every lock of the attempt carries it.
     pub fn to_digest(&self) -> Digest {
         hash("terms", self)
     }
