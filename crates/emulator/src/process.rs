@@ -118,6 +118,7 @@ impl Emulator {
         seed: u64,
         commands: &Receiver<Command>,
     ) -> io::Result<Summary> {
+        socket::raise_thread_priority();
         let mut hub = Hub::new(scenario, seed);
         let origin = std::time::Instant::now();
         let get_now = || Instant(0) + origin.elapsed();

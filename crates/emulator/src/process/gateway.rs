@@ -14,7 +14,7 @@ use meshpay_emulator_client::{MAX_DATAGRAM_BYTES, wire};
 use rustc_hash::FxHashMap;
 
 use super::peers::{PROBE_NODE, Probe};
-use super::socket::{Batch, bind_socket, wait_for_datagram};
+use super::socket::{Batch, bind_socket, raise_thread_priority, wait_for_datagram};
 
 /// A gateway that has not heard the emulator for this long announces itself.
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,6 +74,7 @@ struct Forwarder {
 
 impl Forwarder {
     fn run_loop(mut self) -> io::Result<()> {
+        raise_thread_priority();
         let mut announce_at = Instant::now();
         while !self.is_stopped.load(Ordering::Relaxed) {
             if self.forward_to_nodes() {

@@ -10,8 +10,15 @@ use rustix::net::sockopt;
 
 /// The kernel lowers this to its own limit.
 const SOCKET_BUFFER_BYTES: usize = 32 << 20;
+const THREAD_NICENESS: i32 = -10;
 /// A batch exceeds this only if its single datagram does.
 const BATCH_BYTES: usize = 16 << 10;
+
+/// Lets the calling thread preempt the nodes, of which thousands may be runnable at once. Without
+/// the privilege for that, the lag is higher while the processors are saturated.
+pub(super) fn raise_thread_priority() {
+    let _ = rustix::process::setpriority_process(None, THREAD_NICENESS);
+}
 
 /// Returns a non-blocking socket with large buffers.
 pub(super) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
