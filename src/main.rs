@@ -14,6 +14,11 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// The system allocator takes a sixth of a simulation's time. Huge pages are off, since they would
+/// add 5 MiB to every node process (`journal/simulator-speed.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Payments over a radio mesh, with or without the internet.
 #[derive(Parser)]
 #[command(name = "meshpay", version)]

@@ -1,0 +1,117 @@
+//! A fixed slice of the fault search, and proof that it can fail.
+
+use meshpay_sim::fuzz::{generate_case, run_case, search_seeds};
+
+/// `FUZZ_SEED_COUNT` lengthens the slice.
+const DEFAULT_SEED_COUNT: u64 = 60;
+
+#[test]
+fn promises_hold_and_towns_converge_under_every_fault_kind() {
+    let seed_count =
+        std::env::var("FUZZ_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
+    let summary = search_seeds(0..seed_count, &[], 2, |_| {}).unwrap();
+    let failures: Vec<_> =
+        summary.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let expected_names = [
+        "fault Reboot",
+        "fault Pause",
+        "fault StaleDisk",
+        "fault EmptyDisk",
+        "fault ClockSkew",
+        "crash aimed DuringWrite",
+        "crash aimed AfterWrite",
+        "crash aimed BeforeSend",
+        "crash aimed AfterSend",
+        "crash aimed BeforeReply",
+        "partition",
+        "seed on redb",
+        "attempt over 4 hops",
+        "lock Recovered",
+        "payment Recovering",
+        "payment Saved",
+        "payment Failed",
+    ];
+    for name in expected_names {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let run_seed = |seed| run_case(&generate_case(seed, &[]).unwrap()).coverage;
+    assert_eq!(run_seed(3), run_seed(3));
+    assert_ne!(run_seed(3), run_seed(4));
+}
+
+#[cfg(not(debug_assertions))]
+#[test]
+fn release_build_has_no_defect_switch() {
+    let error = generate_case(0, &["experiments.defect=no_fsync".parse().unwrap()]).unwrap_err();
+    assert!(error.to_string().starts_with("unknown setting"), "{error}");
+}
+
+/// Each test gives every node one deliberate bug, and expects the checker to name the promise.
+#[cfg(debug_assertions)]
+mod defects {
+    use meshpay_sim::fuzz::Failure;
+
+    use super::{generate_case, run_case};
+
+    const MAX_SEED_COUNT: u64 = 300;
+
+    fn assert_caught(defect: &str, promise_number: usize) {
+        let settings = [format!("experiments.defect={defect}").parse().unwrap()];
+        let breaks_promise =
+            |seed: &u64| match run_case(&generate_case(*seed, &settings).unwrap()).failure {
+                Some(Failure::Violation(verdict)) => !verdict.promises[promise_number - 1].is_kept,
+                _ => false,
+            };
+        let seed = (0..MAX_SEED_COUNT).find(breaks_promise);
+        let seed = seed.unwrap_or_else(|| {
+            panic!("no seed shows that {defect} breaks promise {promise_number}")
+        });
+        let control = run_case(&generate_case(seed, &[]).unwrap());
+        assert!(control.failure.is_none(), "seed {seed} also fails without {defect}");
+    }
+
+    #[test]
+    fn saving_without_a_receipt_breaks_promise_1() {
+        assert_caught("save_without_receipt", 1);
+    }
+
+    #[test]
+    fn refunding_on_the_clock_breaks_promise_2() {
+        assert_caught("refund_on_clock", 2);
+    }
+
+    #[test]
+    fn dropping_a_settled_lock_early_breaks_promise_2() {
+        assert_caught("early_drop", 2);
+    }
+
+    #[test]
+    fn failing_a_payment_after_a_boot_breaks_promise_2() {
+        assert_caught("fail_after_boot", 2);
+    }
+
+    #[test]
+    fn never_countersigning_breaks_promise_3() {
+        assert_caught("no_countersignature", 3);
+    }
+
+    #[test]
+    fn ignoring_the_deadline_breaks_promise_4() {
+        assert_caught("ignore_deadline", 4);
+    }
+
+    #[test]
+    fn sending_before_the_fsync_breaks_promise_5() {
+        assert_caught("no_fsync", 5);
+    }
+
+    #[test]
+    fn skipping_the_resume_breaks_promise_5() {
+        assert_caught("no_resume", 5);
+    }
+}
