@@ -77,7 +77,11 @@ export function createForm(buttonLabel, submit, ...fields) {
     event.preventDefault();
     button.disabled = true;
     setChildren(errorSlot);
-    await submit().catch((error) => setChildren(errorSlot, createErrorCard(error)));
+    try {
+      await submit();
+    } catch (error) {
+      setChildren(errorSlot, createErrorCard(error));
+    }
     button.disabled = false;
   });
   return form;

@@ -33,7 +33,7 @@ const STATUS_TEXTS = {
     "The payment will be paid, and the receipt has not arrived yet. Do not pay again.",
   ],
   saved: ["success", "Paid", "You hold the payee's signed receipt."],
-  failed: ["failure", "Not paid", "No money has left your wallet."],
+  failed: ["failure", "Not paid", "Nothing is paid. Any funds locked for it return by themselves."],
 };
 
 /**
@@ -106,6 +106,7 @@ function showConfirmation(root, signal, text, target) {
       amount_cents: target.amount_cents ?? parseAmount(amount.value),
       max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
       timeout_ms: timeout.valueAsNumber * 1000,
+      sent_at_ms: Date.now(),
       is_repeat: false,
       wait: "none",
     });
@@ -179,6 +180,11 @@ async function followPayment(root, signal, repeat, payment) {
         setChildren(slot, createPaymentCard(payment, signal));
       }
       if (payment?.status === "saved" || payment?.status === "failed") {
+        // The result stays through a reload, until the user leaves the view.
+        signal.addEventListener(
+          "abort",
+          () => slot.isConnected && sessionStorage.removeItem(REQUEST_KEY),
+        );
         return;
       }
       payment = await retryCall(loadPayment, showError, signal);

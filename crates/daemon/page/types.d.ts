@@ -24,6 +24,7 @@ interface PayRequest {
   amount_cents: number;
   max_fee_cents: number | null;
   timeout_ms: number;
+  sent_at_ms: number;
   is_repeat: boolean;
   wait: "none";
 }

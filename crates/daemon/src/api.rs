@@ -175,7 +175,7 @@ async fn finish_response(mut response: Response) -> Response {
 impl IntoResponse for ErrorBody {
     fn into_response(self) -> Response {
         let status = match self.code {
-            ErrorCode::InvalidRequest => StatusCode::BAD_REQUEST,
+            ErrorCode::InvalidRequest | ErrorCode::Expired => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
             ErrorCode::NotFound => StatusCode::NOT_FOUND,
             ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
+use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
     InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Wait,
@@ -110,9 +111,10 @@ impl Client {
         self.get(&format!("/v1/invoices/{id}?wait=final&timeout_ms={}", timeout.as_millis())).await
     }
 
-    /// Sends one request to pay.
+    /// Sends one request to pay, with `sent_at_ms` set to now unless the caller has set it.
     pub async fn pay(&self, request: &PayRequest) -> Result<Payment, ClientError> {
-        self.post("/v1/payments", request).await
+        let sent_at_ms = request.sent_at_ms.or(Some(get_system_time().as_millis() as u64));
+        self.post("/v1/payments", &PayRequest { sent_at_ms, ..request.clone() }).await
     }
 
     /// Pays, and repeats the request until its deadline while the node restarts (S8). After an
@@ -123,7 +125,7 @@ impl Client {
             Err(error) if error.is_ambiguous() => error,
             result => return result,
         };
-        request.is_repeat = true;
+        (request.is_repeat, request.sent_at_ms) = (true, None);
         while start.elapsed() < timeout {
             tokio::time::sleep(REPEAT_INTERVAL).await;
             request.timeout_ms = Some(timeout.saturating_sub(start.elapsed()).as_millis() as u64);

@@ -130,10 +130,11 @@ impl Home {
     ) -> Result<(), HomeError> {
         config.validate().map_err(HomeError::wrap_invalid(&self.get_config_path()))?;
         create_private_directory(&self.directory)?;
-        let _lock = lock_directory(&self.directory)?;
+        let lock = lock_directory(&self.directory);
         if self.is_initialized() {
             return Err(HomeError::AlreadyInitialized(self.directory.clone()));
         }
+        let _lock = lock?;
         self.write_config(config)?;
         self.write_channel_list(channel_list)?;
         let token = hex::encode(rand::random::<[u8; 32]>());

@@ -13,6 +13,8 @@ pub use meshpay_protocol::{ChannelPhase, ChannelView, LockView, LockWait};
 
 /// The most entries that one [`Request::ListHistory`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
+/// The shortest timeout of a payment and lifetime of an invoice.
+pub const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A client's request. Each variant names its [`Response`].
 #[derive(Clone, Debug)]

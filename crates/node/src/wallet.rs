@@ -11,7 +11,8 @@ use meshpay_protocol::{
 };
 
 use crate::api::{
-    ApiError, InvoiceView, MAX_HISTORY_PAGE_SIZE, NodeInfo, PayRequest, Request, Response, Wait,
+    ApiError, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo, PayRequest, Request,
+    Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -20,7 +21,6 @@ use crate::transport::encode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_DEFAULT_FEE_LIMIT: Amount = Amount(50);
 
 /// Why a request ended without a response.

@@ -18,6 +18,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
     HistoryQuery, Info, Invoice, InvoiceRequest, InvoiceStatus, OpenChannelRequest,
@@ -166,7 +167,11 @@ async fn get_invoice(
 #[utoipa::path(post, path = "/v1/payments",
     responses((status = OK, description = "The payment", body = Payment)))]
 async fn create_payment(State(handle): Handle, Json(body): Json<PayRequest>) -> Answer<Payment> {
-    Ok(Json((&*call_node!(handle, Request::Pay(body.into()), Response::Payment)).into()))
+    let sent_at = body.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
+    match handle.call_node_since(Request::Pay(body.into()), sent_at).await? {
+        Response::Payment(payment) => Ok(Json((&*payment).into())),
+        other => unreachable!("expected a payment, got {other:?}"),
+    }
 }
 
 /// Returns the payments that are not final.

@@ -2,8 +2,8 @@
 //!
 //! A datagram is `"MP", version, sender's session, echo of the receiver's session, frame`, with
 //! 8-byte sessions. One without a frame is a keep-alive. A link is up while datagrams arrive that
-//! echo this end's session. An end that times a link out draws a new session, so both ends see
-//! every end of a link.
+//! echo this end's session. An end whose link goes down takes a new session, so both ends see
+//! every end of a link, and a link that works in one direction stays down.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -51,6 +51,13 @@ struct Neighbor {
 }
 
 impl Neighbor {
+    fn end_link(&mut self, link: LinkId) -> LinkEvent {
+        tracing::info!(neighbor = %self.address, "link down");
+        self.expiry = None;
+        self.own_session = self.own_session.wrapping_add(1);
+        LinkEvent::LinkDown { link }
+    }
+
     fn encode_datagram(&self, frame: &[u8]) -> (SocketAddr, Vec<u8>) {
         let datagram = Datagram { session: self.own_session, echo: self.peer_session, frame };
         (self.address, datagram.encode())
@@ -91,8 +98,8 @@ impl DatagramProtocol for NeighborTable {
         if datagram.session != neighbor.peer_session {
             neighbor.peer_session = datagram.session;
             neighbor.keep_alive_deadline = now;
-            if neighbor.expiry.take().is_some() {
-                self.events.push_back(LinkEvent::LinkDown { link });
+            if neighbor.expiry.is_some() {
+                self.events.push_back(neighbor.end_link(link));
             }
         }
         if datagram.echo != neighbor.own_session {
@@ -110,10 +117,8 @@ impl DatagramProtocol for NeighborTable {
 
     fn handle_timeout(&mut self, now: Instant) {
         for (index, neighbor) in self.neighbors.iter_mut().enumerate() {
-            if neighbor.expiry.take_if(|expiry| *expiry <= now).is_some() {
-                tracing::info!(neighbor = %neighbor.address, "link down");
-                neighbor.own_session = neighbor.own_session.wrapping_add(1);
-                self.events.push_back(LinkEvent::LinkDown { link: LinkId(index as u32) });
+            if neighbor.expiry.is_some_and(|expiry| expiry <= now) {
+                self.events.push_back(neighbor.end_link(LinkId(index as u32)));
             }
             if neighbor.keep_alive_deadline <= now {
                 neighbor.keep_alive_deadline = now + KEEP_ALIVE_INTERVAL;

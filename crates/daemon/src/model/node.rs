@@ -144,6 +144,8 @@ impl From<&api::WalletEvent> for Event {
 pub enum ErrorCode {
     /// 400: the request is malformed, or a value is out of range.
     InvalidRequest,
+    /// 400: the request to pay reached the node too late for its deadline, and had no effect.
+    Expired,
     /// 401: the bearer token is missing or wrong.
     Unauthorized,
     /// 404: no such route, payment, invoice or channel.

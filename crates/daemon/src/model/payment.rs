@@ -59,6 +59,9 @@ pub struct PayRequest {
     pub max_fee_cents: Option<u64>,
     /// From now to the deadline; 30,000 by default. In a repeat it only bounds the wait.
     pub timeout_ms: Option<u64>,
+    /// The system clock when the client sent the request, in milliseconds since the Unix epoch.
+    /// The timeout then counts from that time, also if the request waits for a frozen node.
+    pub sent_at_ms: Option<u64>,
     /// For the payer's own history; the invoice's memo by default.
     pub memo: Option<String>,
     /// Must be true if an earlier request with this `id` may have reached the node.
@@ -80,6 +83,7 @@ impl PayRequest {
             amount_cents: None,
             max_fee_cents: None,
             timeout_ms: None,
+            sent_at_ms: None,
             memo: None,
             is_repeat: false,
             wait: None,

@@ -11,9 +11,10 @@ use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
 use tokio::task::JoinSet;
 
-use super::handle::{Call, ReplySender};
+use super::handle::{Call, ReplySender, deduct_delay};
 use super::{Daemon, Fault};
 use crate::RedbStore;
+use crate::clock::get_system_time;
 use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode};
 
@@ -27,13 +28,13 @@ pub(super) struct EventLoop<'a, L> {
     /// At most one commit and one ledger visit.
     tasks: JoinSet<Result<Input, Fault>>,
     replies: HashMap<RequestId, ReplySender>,
-    next_request_id: u64,
+    request_count: u64,
 }
 
 impl<'a, L: LinkDriver> EventLoop<'a, L> {
     pub fn new(daemon: &'a mut Daemon<L>, node: Node, store: RedbStore) -> Self {
         let (store, tasks, replies) = (Arc::new(store), JoinSet::new(), HashMap::new());
-        Self { daemon, node, store, tasks, replies, next_request_id: 0 }
+        Self { daemon, node, store, tasks, replies, request_count: 0 }
     }
 
     /// Runs until a stop signal or a fault. On return no commit is in progress.
@@ -118,20 +119,27 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     /// Handles `first` and every queued call, so that they share one commit.
     fn handle_calls(&mut self, first: Call) -> Result<(), Fault> {
         let mut next = Some(first);
-        while let Some(Call { request, reply }) = next {
-            if self.replies.len() < MAX_OPEN_REQUEST_COUNT {
-                let id = RequestId(self.next_request_id);
-                self.next_request_id += 1;
-                self.replies.insert(id, reply);
-                self.give_input(Input::Request { id, request })?;
-            } else {
-                let message =
-                    format!("the limit of {MAX_OPEN_REQUEST_COUNT} open requests is reached");
-                reply.send(Err(ErrorBody::new(ErrorCode::LimitReached, message))).ok();
+        while let Some(Call { mut request, sent_at, reply }) = next {
+            let delay = get_system_time().saturating_sub(sent_at);
+            match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
+                Ok(id) => {
+                    self.replies.insert(id, reply);
+                    self.give_input(Input::Request { id, request })?;
+                }
+                Err(error) => drop(reply.send(Err(error))),
             }
             next = self.daemon.calls.try_recv().ok();
         }
         Ok(())
+    }
+
+    fn allocate_request_id(&mut self) -> Result<RequestId, ErrorBody> {
+        if self.replies.len() >= MAX_OPEN_REQUEST_COUNT {
+            let message = format!("the limit of {MAX_OPEN_REQUEST_COUNT} open requests is reached");
+            return Err(ErrorBody::new(ErrorCode::LimitReached, message));
+        }
+        self.request_count += 1;
+        Ok(RequestId(self.request_count))
     }
 
     fn handle_output(&mut self, output: Output) {

@@ -1,14 +1,18 @@
 //! What the HTTP handlers share with the event loop.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use meshpay_node::api::{Request, Response, WalletEvent};
+use meshpay_node::api::{MIN_TIMEOUT, PayRequest, Request, Response, WalletEvent};
+use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, get_system_time};
 use crate::metrics::Metrics;
 use crate::model::{ErrorBody, ErrorCode};
 
+/// Lets a request with the shortest timeout pass. The node decides that much before its deadline.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
 const CALL_QUEUE_LENGTH: usize = 1024;
 /// A subscriber that is this many events behind is disconnected.
 const EVENT_QUEUE_LENGTH: usize = 8192;
@@ -18,7 +22,29 @@ pub(super) type ReplySender = oneshot::Sender<Result<Response, ErrorBody>>;
 /// A request on its way to the event loop.
 pub(super) struct Call {
     pub request: Request,
+    /// The system time at which the client sent the request.
+    pub sent_at: Duration,
     pub reply: ReplySender,
+}
+
+/// Deducts from a request's timeout the `delay` with which it reached the node, so that the node
+/// keeps the client's deadline.
+pub(super) fn deduct_delay(request: &mut Request, delay: Duration) -> Result<(), ErrorBody> {
+    let Request::Pay(PayRequest { timeout, is_repeat, .. }) = request else { return Ok(()) };
+    let remaining = timeout.saturating_sub(delay);
+    if *is_repeat {
+        *timeout = remaining;
+    } else if (MIN_TIMEOUT..=MAX_TIMEOUT).contains(timeout) {
+        if remaining + DELAY_TOLERANCE < MIN_TIMEOUT {
+            let message = format!(
+                "the request took {delay:.1?} to reach the node, which leaves less than \
+                 {MIN_TIMEOUT:?} of its timeout; nothing was paid"
+            );
+            return Err(ErrorBody::new(ErrorCode::Expired, message));
+        }
+        *timeout = remaining.max(MIN_TIMEOUT);
+    }
+    Ok(())
 }
 
 pub(crate) struct NodeHandle {
@@ -37,9 +63,18 @@ impl NodeHandle {
 
     /// Passes `request` to the node and waits for its answer.
     pub async fn call_node(&self, request: Request) -> Result<Response, ErrorBody> {
+        self.call_node_since(request, get_system_time()).await
+    }
+
+    /// Like [`call_node`](Self::call_node), for a request that was sent at the system time `sent_at`.
+    pub async fn call_node_since(
+        &self,
+        request: Request,
+        sent_at: Duration,
+    ) -> Result<Response, ErrorBody> {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which `receiver` reports.
-        self.calls.send(Call { request, reply }).await.ok();
+        self.calls.send(Call { request, sent_at, reply }).await.ok();
         let interrupted = || Err(ErrorBody::new(ErrorCode::Interrupted, "the node is stopping"));
         receiver.await.unwrap_or_else(|_| interrupted())
     }

@@ -1,0 +1,174 @@
+//! The wallet commands, without faults.
+
+use std::process::Stdio;
+
+use meshpay_protocol::{Amount, Receipt};
+
+use crate::network::{
+    DEPOSIT_CENTS, FEE_CENTS, Network, Node, decode_qr_code, get_text, start_single_node,
+};
+use crate::process::{Exit, Process, assert_contains, create_command, wait_until};
+
+#[test]
+fn four_hop_payment_shows_in_every_history_and_payout() {
+    let mut network = Network::start_line(5);
+    let (invoice_id, invoice) = network.nodes[4].create_invoice("12.50", "water");
+    let mut till =
+        Process::spawn(network.nodes[4].create_command(&["status", &invoice_id, "--wait"]));
+    let payment = network.nodes[0].run_json(&["pay", &invoice]);
+    assert_eq!(payment["path"].as_array().unwrap().len(), 4);
+    assert_eq!(payment["fee_cents"], 3 * FEE_CENTS);
+    assert_eq!(till.wait_for_exit(), Some(0));
+    assert_eq!(network.nodes[0].run_json(&["status", &get_text(&payment["id"])]), payment);
+    network.nodes[4].run_json(&["pay", &network.nodes[0].get_address(), "1.00"]);
+
+    let relay = 2 * DEPOSIT_CENTS + 2 * FEE_CENTS;
+    let [payer, payee] = [-1150, 1150].map(|change| DEPOSIT_CENTS + change - 3 * FEE_CENTS);
+    let expected_balances = [payer, relay, relay, relay, payee];
+    assert_eq!(network.get_idle_balances(), expected_balances);
+    assert_eq!(network.nodes[0].list_history_kinds(), ["deposit", "sent", "received", "balance"]);
+    assert_eq!(network.nodes[4].list_history_kinds(), ["deposit", "received", "sent", "balance"]);
+    let relay_kinds = ["deposit", "deposit", "relay_fee", "relay_fee", "balance"];
+    assert_eq!(network.nodes[2].list_history_kinds(), relay_kinds);
+
+    network.start_ledger();
+    for node in [&network.nodes[1], &network.nodes[3]] {
+        for channel in node.run_json(&["channel", "list"]).as_array().unwrap() {
+            node.run_json(&["channel", "close", &get_text(&channel["id"])]);
+        }
+    }
+    for (node, expected_balance) in network.nodes.iter().zip(expected_balances) {
+        wait_until("the node's channels are closed", || {
+            let channels = node.run_json(&["channel", "sync"]);
+            channels.as_array().unwrap().iter().all(|channel| channel["phase"] == "closed")
+        });
+        assert_eq!(node.run_json(&["balance"])["account_cents"], expected_balance);
+        assert_eq!(node.get_balance(), 0);
+        assert!(!node.list_history_kinds().contains(&"adjustment".to_owned()));
+    }
+    network.run_ledger_command(&["audit"]);
+}
+
+#[test]
+fn receipt_verifies_without_a_node() {
+    let network = Network::start_line(2);
+    let receipt = get_text(&network.pay_invoice(0, 1, "2.50")["receipt"]);
+    let [payer, payee] = [0, 1].map(|index| network.nodes[index].get_address());
+    drop(network);
+    let verify = |receipt: &str, payee: &str| {
+        Exit::run(&mut create_command(&["receipt", "verify", receipt, "--payee", payee]))
+    };
+    assert_contains(&verify(&receipt, &payee).expect_code(0).stdout, "paid it 2.50");
+    assert_contains(&verify(&receipt, &payer).expect_code(3).stdout, "not the node of --payee");
+    let mut altered: Receipt = receipt.parse().unwrap();
+    altered.terms.amount = Amount(25_000);
+    assert_contains(&verify(&altered.to_string(), &payee).expect_code(3).stdout, "signature");
+    verify(&receipt[..receipt.len() - 1], &payee).expect_error(1, "incomplete or mistyped");
+}
+
+#[test]
+fn failed_payments_give_a_reason_and_move_no_money() {
+    let network = Network::start_line(3);
+    let payer = &network.nodes[0];
+    let (_, paid_invoice) = network.nodes[2].create_invoice("1.00", "");
+    payer.run_json(&["pay", &paid_invoice]);
+    let balances = network.get_idle_balances();
+    let address = network.nodes[2].get_address();
+    for (arguments, expected_reason) in [
+        (&[&paid_invoice[..]][..], "(invoice_taken)"),
+        (&[&address, "500.00"], "(no_liquidity)"),
+        (&[&address, "1.00", "--max-fee", "1c"], "(fee_too_high)"),
+    ] {
+        let exit = payer.run(&[&["pay", "--timeout", "8"], arguments].concat()).expect_code(3);
+        assert_contains(&exit.stdout, expected_reason);
+        assert_contains(&exit.stdout, "What to do");
+    }
+    assert_eq!(network.get_idle_balances(), balances);
+    assert_eq!(
+        payer.list_history_kinds(),
+        ["deposit", "sent", "failed", "failed", "failed", "balance"]
+    );
+}
+
+#[test]
+fn invalid_requests_name_the_cause_and_change_nothing() {
+    let network = Network::start_line(2);
+    let (node, address) = (&network.nodes[0], network.nodes[1].get_address());
+    let (_, invoice) = network.nodes[1].create_invoice("1.00", "");
+    for (arguments, expected_code, expected_message) in [
+        (&["pay", "hello"][..], 1, "expected an invoice"),
+        (&["pay", &invoice[..invoice.len() - 2]], 1, "incomplete or mistyped"),
+        (&["pay", &invoice, "2.00"], 1, "the invoice is for 100 cents"),
+        (&["pay", &address], 1, "amount is required"),
+        (&["pay", &address, "0"], 1, "amount is 0"),
+        (&["pay", &address, "250"], 2, "as in 2.50"),
+        (&["pay", &node.get_address(), "1.00"], 1, "belongs to this node"),
+        (&["invoice", "1.00", "--memo", &"é".repeat(33)], 1, "memo has 66 bytes"),
+        (&["status", "0123456789abcdef"], 1, "no invoice has id"),
+        (&["status", "x"], 1, "not a payment id"),
+        (&["channel", "close", "0123456789abcdef"], 1, "no channel has id"),
+        (&["channel", "sync"], 5, "ledger is unreachable"),
+        (&["init"], 1, "already holds a wallet"),
+    ] {
+        node.run(arguments).expect_error(expected_code, expected_message);
+    }
+    let error = node.run(&["pay", "hello", "--json"]).expect_code(1).parse_json();
+    assert_eq!(error["error"]["code"], "invalid_request");
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
+    assert_eq!(node.list_history_kinds(), ["deposit", "balance"]);
+}
+
+#[test]
+fn commands_explain_a_missing_wallet_node_or_setting() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet");
+    for command in ["balance", "node", "wallet"] {
+        Exit::run(create_command(&[command, "--home"]).arg(&path)).expect_error(1, "meshpay init");
+    }
+    let mut node = Node::initialize(&path, &[]);
+    node.run(&["balance"]).expect_error(5, "start it with `meshpay node`");
+    node.start();
+    node.kill();
+    node.run(&["wallet"]).expect_error(5, "start it with `meshpay node`");
+    std::fs::write(node.home.get_config_path(), "version = 1\nneighbours = []\n").unwrap();
+    node.run(&["node"]).expect_error(1, "config.toml: TOML parse error at line 2");
+}
+
+#[test]
+fn memo_stays_text_in_the_terminal_and_the_csv() {
+    let network = Network::start_line(2);
+    let memo = "=1+1,\"a\"\n\x1b[2J";
+    let (_, invoice) = network.nodes[1].create_invoice("1.00", memo);
+    let payer = &network.nodes[0];
+    for arguments in [&["pay", &invoice][..], &["history"]] {
+        assert_contains(&payer.run(arguments).expect_code(0).stdout, r#"=1+1,"a"\n\u{1b}[2J"#);
+    }
+    network.wait_until_idle();
+    assert_eq!(payer.export_history()[1]["memo"], format!("'{memo}"));
+    assert_eq!(payer.run_json(&["history"])["entries"][0]["memo"], memo);
+}
+
+#[test]
+fn printed_qr_code_can_be_paid() {
+    const SCALE: usize = 4;
+    let network = Network::start_line(2);
+    let output = network.nodes[1].run(&["invoice", "3.00", "--qr"]).expect_code(0).stdout;
+    let (code, text) = output.trim_end().rsplit_once('\n').unwrap();
+    let rows: Vec<Vec<char>> = code.lines().map(|line| line.chars().collect()).collect();
+    let scanned = decode_qr_code(rows[0].len() * SCALE, rows.len() * 2 * SCALE, |x, y| {
+        let half_block = if (y / SCALE).is_multiple_of(2) { '▀' } else { '▄' };
+        if ['█', half_block].contains(&rows[y / SCALE / 2][x / SCALE]) { 255 } else { 0 }
+    });
+    assert_eq!(scanned, text.to_uppercase());
+    assert_eq!(network.nodes[0].run_json(&["pay", &scanned])["amount_cents"], 300);
+}
+
+#[test]
+fn closed_output_pipe_is_not_an_error() {
+    let (node, _directory) = start_single_node(|_| {});
+    for arguments in [&["history", "--csv"][..], &["status"]] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let exit = Exit::run(node.create_command(arguments).stdout(Stdio::from(writer)));
+        assert_eq!(exit.expect_code(0).stderr, "");
+    }
+}

@@ -1,0 +1,232 @@
+//! A ledger and a line of nodes, set up with the commands that a user runs.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::Command;
+
+use meshpay_daemon::{Config, Home};
+use meshpay_protocol::FeePolicy;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::process::{Exit, Process, create_command, wait_until};
+
+/// What each end puts into each channel.
+pub const DEPOSIT_CENTS: i64 = 10_000;
+/// What each relay keeps.
+pub const FEE_CENTS: i64 = 2;
+
+/// Returns a random loopback address, so that parallel tests can use the same fixed ports.
+pub fn draw_loopback_address() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))
+}
+
+pub fn get_text(value: &Value) -> String {
+    value.as_str().unwrap_or_else(|| panic!("expected a string, got {value}")).to_owned()
+}
+
+pub struct Node {
+    pub home: Home,
+    pub process: Option<Process>,
+}
+
+impl Node {
+    /// Creates a wallet with `init` and `arguments`, without starting its node.
+    pub fn initialize(directory: &Path, arguments: &[&str]) -> Self {
+        let node = Self { home: Home::new(directory), process: None };
+        node.run(&[&["init"], arguments].concat()).expect_code(0);
+        node
+    }
+
+    pub fn edit_config(&self, edit: impl FnOnce(&mut Config)) {
+        let mut config = self.home.read_config().unwrap();
+        edit(&mut config);
+        self.home.write_config(&config).unwrap();
+    }
+
+    pub fn start(&mut self) {
+        let mut process = Process::spawn(self.create_command(&["node"]));
+        wait_until("the node has started", || {
+            assert!(process.is_running(), "the node has exited");
+            process.get_log().contains("node started")
+        });
+        self.process = Some(process);
+    }
+
+    /// Ends the node with SIGKILL.
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub fn get_process(&self) -> &Process {
+        self.process.as_ref().expect("the node is running")
+    }
+
+    pub fn create_command(&self, arguments: &[&str]) -> Command {
+        let mut command = create_command(arguments);
+        command.env("MESHPAY_HOME", self.home.get_directory());
+        command
+    }
+
+    pub fn run(&self, arguments: &[&str]) -> Exit {
+        Exit::run(&mut self.create_command(arguments))
+    }
+
+    /// Runs a command with `--json`, and expects success.
+    #[track_caller]
+    pub fn run_json(&self, arguments: &[&str]) -> Value {
+        self.run(&[arguments, &["--json"]].concat()).expect_code(0).parse_json()
+    }
+
+    pub fn get_address(&self) -> String {
+        get_text(&self.run_json(&["address"])["address"])
+    }
+
+    /// Returns the id and the text of a new invoice.
+    pub fn create_invoice(&self, amount: &str, memo: &str) -> (String, String) {
+        let invoice = self.run_json(&["invoice", amount, &format!("--memo={memo}")]);
+        (get_text(&invoice["id"]), get_text(&invoice["text"]))
+    }
+
+    pub fn get_balance(&self) -> i64 {
+        self.run_json(&["balance"])["balance_cents"].as_i64().unwrap()
+    }
+
+    /// Whether the node runs and every channel is resumed, countersigned and free of locks.
+    pub fn is_idle(&self) -> bool {
+        let statistics = &self.run(&["status", "--json"]).parse_json()["node"]["statistics"];
+        statistics["busy_channel_count"] == 0 && statistics["link_count"] != 0
+    }
+
+    /// Exports the history, checks that it adds up to the balance, and returns its rows.
+    #[track_caller]
+    pub fn export_history(&self) -> Vec<HashMap<String, String>> {
+        let text = self.run(&["history", "--csv"]).expect_code(0).stdout;
+        let rows: Vec<HashMap<String, String>> =
+            csv::Reader::from_reader(text.as_bytes()).deserialize().map(Result::unwrap).collect();
+        let sum: i64 = rows.iter().map(|row| row["change_cents"].parse::<i64>().unwrap()).sum();
+        assert_eq!(sum, self.get_balance(), "{text}");
+        rows
+    }
+
+    /// Returns the `kind` column of [`export_history`](Self::export_history).
+    #[track_caller]
+    pub fn list_history_kinds(&self) -> Vec<String> {
+        self.export_history().iter().map(|row| row["kind"].clone()).collect()
+    }
+}
+
+pub struct Network {
+    pub nodes: Vec<Node>,
+    ledger: Option<Process>,
+    ledger_address: String,
+    /// Dropped last, after the processes.
+    pub directory: TempDir,
+}
+
+impl Network {
+    /// Starts a line of nodes with a channel along each link, and stops the ledger.
+    pub fn start_line(node_count: usize) -> Self {
+        let channels: Vec<_> = (1..node_count).map(|index| [index - 1, index]).collect();
+        Self::start(node_count, &channels)
+    }
+
+    /// Starts a line of nodes, opens `channels` and stops the ledger. The inner nodes are kiosks.
+    pub fn start(node_count: usize, channels: &[[usize; 2]]) -> Self {
+        let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address());
+        let ledger_address = format!("{ip}:7400");
+        let mut network = Self { nodes: Vec::new(), ledger: None, ledger_address, directory };
+        network.start_ledger();
+        for index in 0..node_count {
+            network.add_node(ip, index, node_count);
+        }
+        let addresses: Vec<String> = network.nodes.iter().map(Node::get_address).collect();
+        let deposit = format!("{DEPOSIT_CENTS}c");
+        for &[first, second] in channels {
+            for (own, peer) in [(first, second), (second, first)] {
+                network.run_ledger_command(&["fund", &addresses[own], &deposit]);
+                let arguments = ["channel", "open", &addresses[peer], &deposit];
+                network.nodes[own]
+                    .run_json(&[&arguments[..], &["--peer-deposit", &deposit]].concat());
+            }
+            network.nodes[first].run_json(&["channel", "sync"]);
+        }
+        network.ledger = None;
+        network.wait_until_idle();
+        network
+    }
+
+    fn add_node(&mut self, ip: Ipv4Addr, index: usize, node_count: usize) {
+        let format_address = |index| format!("{ip}:{}", 7500 + index);
+        let mut arguments = vec![
+            format!("--ledger={}", self.ledger_address),
+            format!("--udp-listen={}", format_address(index)),
+            format!("--api-listen={}", format_address(index)),
+        ];
+        let neighbors = (0..node_count).filter(|other| other.abs_diff(index) == 1);
+        arguments.extend(neighbors.map(|other| format!("--neighbor={}", format_address(other))));
+        arguments.extend((1..node_count - 1).contains(&index).then(|| "--kiosk".to_owned()));
+        let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+        let mut node = Node::initialize(&self.directory.path().join(index.to_string()), &arguments);
+        node.edit_config(|it| it.fees = FeePolicy { base_cents: FEE_CENTS as u64, rate_ppm: 0 });
+        node.start();
+        self.nodes.push(node);
+    }
+
+    fn create_ledger_command(&self, arguments: &[&str]) -> Command {
+        let mut command = create_command(&[&["ledger"], arguments].concat());
+        command.arg("--data-dir").arg(self.directory.path().join("ledger"));
+        command
+    }
+
+    pub fn start_ledger(&mut self) {
+        let command = self.create_ledger_command(&["serve", "--listen", &self.ledger_address]);
+        self.ledger.insert(Process::spawn(command)).wait_for_log("\"key\"");
+    }
+
+    pub fn run_ledger_command(&self, arguments: &[&str]) {
+        let mut command = self.create_ledger_command(arguments);
+        Exit::run(command.args(["--ledger", &self.ledger_address])).expect_code(0);
+    }
+
+    #[track_caller]
+    pub fn wait_until_idle(&self) {
+        wait_until("all nodes are idle", || self.nodes.iter().all(Node::is_idle));
+    }
+
+    /// Returns every node's balance once all are idle.
+    #[track_caller]
+    pub fn get_idle_balances(&self) -> Vec<i64> {
+        self.wait_until_idle();
+        self.nodes.iter().map(Node::get_balance).collect()
+    }
+
+    /// Pays a new invoice, and expects a receipt.
+    #[track_caller]
+    pub fn pay_invoice(&self, payer: usize, payee: usize, amount: &str) -> Value {
+        let (_, invoice) = self.nodes[payee].create_invoice(amount, "");
+        self.nodes[payer].run_json(&["pay", &invoice])
+    }
+}
+
+/// Starts a node without neighbours or a ledger.
+pub fn start_single_node(edit_config: impl FnOnce(&mut Config)) -> (Node, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = Node::initialize(&directory.path().join("wallet"), &[]);
+    node.edit_config(edit_config);
+    node.start();
+    (node, directory)
+}
+
+/// Returns the text of the one QR code in a greyscale image.
+pub fn decode_qr_code(
+    width: usize,
+    height: usize,
+    get_pixel: impl FnMut(usize, usize) -> u8,
+) -> String {
+    let mut image = rqrr::PreparedImage::prepare_from_greyscale(width, height, get_pixel);
+    let grids = image.detect_grids();
+    assert_eq!(grids.len(), 1);
+    grids[0].decode().unwrap().1
+}

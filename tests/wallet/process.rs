@@ -1,0 +1,135 @@
+//! Child processes and their results.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+/// Bounds every wait, so that a defect fails a test instead of hanging it.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Returns a `meshpay` command with `arguments`.
+pub fn create_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    command.args(arguments).env_remove("MESHPAY_HOME");
+    command
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_met() {
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+/// The result of a command.
+#[derive(Debug)]
+pub struct Exit {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl From<Output> for Exit {
+    fn from(output: Output) -> Self {
+        let decode = |bytes| String::from_utf8(bytes).unwrap();
+        Self {
+            code: output.status.code(),
+            stdout: decode(output.stdout),
+            stderr: decode(output.stderr),
+        }
+    }
+}
+
+impl Exit {
+    pub fn run(command: &mut Command) -> Self {
+        command.output().unwrap().into()
+    }
+
+    #[track_caller]
+    pub fn expect_code(self, expected_code: i32) -> Self {
+        assert_eq!(self.code, Some(expected_code), "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub fn expect_error(self, expected_code: i32, expected_message: &str) {
+        assert_contains(&self.expect_code(expected_code).stderr, expected_message);
+    }
+
+    #[track_caller]
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:#?}"))
+    }
+}
+
+/// A background process, killed when it is dropped.
+pub struct Process {
+    child: Child,
+    log: Arc<Mutex<String>>,
+}
+
+impl Process {
+    /// Starts `command` and collects its standard output and error.
+    pub fn spawn(mut command: Command) -> Self {
+        let (reader, writer) = std::io::pipe().unwrap();
+        command.stdin(Stdio::null()).stdout(writer.try_clone().unwrap()).stderr(writer);
+        let child = command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let log = Arc::<Mutex<String>>::default();
+        let shared_log = log.clone();
+        std::thread::spawn(move || {
+            for line in BufReader::new(reader).lines().map_while(Result::ok) {
+                shared_log.lock().unwrap().extend([&line, "\n"]);
+            }
+        });
+        Self { child, log }
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    pub fn get_log(&self) -> String {
+        self.log.lock().unwrap().clone()
+    }
+
+    #[track_caller]
+    pub fn wait_for_log(&self, expected: &str) {
+        wait_until(&format!("the log has {expected:?}"), || self.get_log().contains(expected));
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(self.get_pid(), signal).unwrap();
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    /// Returns the exit code, or `None` after a fatal signal.
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until("the process has exited", || !self.is_running());
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+        if std::thread::panicking() {
+            eprintln!("--- log of process {}:\n{}", self.child.id(), self.get_log());
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Lost homes, lost connections and wrong clocks.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use meshpay_daemon::Home;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::api::{format_request, open_connection, send_request};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
+use crate::process::{Exit, Process, assert_contains, wait_until};
+
+const PAYMENT_ID: &str = "00112233445566778899aabbccddeeff";
+
+fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(input.as_bytes()).unwrap();
+    Exit::run(node.create_command(arguments).stdin(File::open(file.path()).unwrap()))
+}
+
+#[test]
+fn restore_recovers_balances_from_the_peers() {
+    let mut network = Network::start_line(3);
+    let backup = network.directory.path().join("backup.bin");
+    let node = &network.nodes[1];
+    fs::copy(node.home.get_channel_list_path(), &backup).unwrap();
+    let (config, phrase) = (node.home.read_config().unwrap(), node.run(&["phrase"]).stdout);
+    network.pay_invoice(0, 2, "7.00");
+    network.pay_invoice(1, 0, "3.00");
+    let balances = network.get_idle_balances();
+    let other_phrase = network.nodes[0].run(&["phrase"]).stdout;
+
+    network.nodes[1] =
+        Node { home: Home::new(network.directory.path().join("new")), process: None };
+    let node = &mut network.nodes[1];
+    let arguments = ["restore", "--channel-list", backup.to_str().unwrap()];
+    run_with_input(node, &arguments, &other_phrase).expect_error(1, "another wallet");
+    run_with_input(node, &arguments, "one two").expect_error(1, "has 2 words");
+    assert!(!node.home.is_initialized());
+    run_with_input(node, &arguments, &phrase).expect_code(0);
+    node.edit_config(|restored| *restored = config);
+    node.start();
+
+    assert_eq!(network.get_idle_balances(), balances);
+    let channels = network.nodes[1].run_json(&["channel", "list"]);
+    assert_eq!([&channels[0]["phase"], &channels[1]["phase"]], ["open", "open"]);
+    let rows = network.nodes[1].export_history();
+    assert!(rows.iter().any(|row| row["kind"] == "adjustment"), "{rows:?}");
+    network.pay_invoice(0, 2, "1.00");
+}
+
+#[test]
+fn client_that_disconnects_and_repeats_pays_once() {
+    let network = Network::start_line(2);
+    let (payer, address) = (&network.nodes[0], network.nodes[1].get_address());
+    network.nodes[1].get_process().send_signal(Signal::STOP);
+    let body = json!({ "id": PAYMENT_ID, "target": address, "amount_cents": 400 }).to_string();
+    let mut connection = open_connection(payer);
+    connection.write_all(format_request(payer, "POST", "/v1/payments", &body).as_bytes()).unwrap();
+    wait_until("the payment has started", || payer.run(&["status", PAYMENT_ID]).code == Some(4));
+    drop(connection);
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID];
+    let payment = payer.run_json(&[&arguments[..], &["--repeat"]].concat());
+    assert_eq!(payer.run_json(&arguments), payment);
+    payer.run(&["pay", &address, "5.00", "--id", PAYMENT_ID]).expect_error(1, "already used");
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 400, DEPOSIT_CENTS + 400]);
+}
+
+#[test]
+fn repeat_after_the_loss_of_the_store_returns_the_receipt() {
+    let mut network = Network::start_line(2);
+    let address = network.nodes[1].get_address();
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID];
+    let receipt = get_text(&network.nodes[0].run_json(&arguments)["receipt"]);
+    let balances = network.get_idle_balances();
+    let payer = &mut network.nodes[0];
+    payer.kill();
+    fs::remove_dir_all(payer.home.get_data_directory()).unwrap();
+    payer.start();
+    assert_eq!(payer.run_json(&[&arguments[..], &["--repeat"]].concat())["receipt"], receipt);
+    assert_eq!(network.get_idle_balances(), balances);
+}
+
+#[test]
+fn pay_command_outlives_a_crash_of_its_node() {
+    let mut network = Network::start_line(2);
+    let address = network.nodes[1].get_address();
+    network.nodes[1].get_process().send_signal(Signal::STOP);
+    let payer = &mut network.nodes[0];
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--timeout", "80"];
+    let mut command = Process::spawn(payer.create_command(&arguments));
+    wait_until("the payment has started", || payer.run(&["status", PAYMENT_ID]).code == Some(4));
+    payer.kill();
+    payer.start();
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    assert_eq!(command.wait_for_exit(), Some(3));
+    command.wait_for_log("(interrupted)");
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
+}
+
+#[test]
+fn request_that_outwaits_its_deadline_at_a_frozen_node_pays_nothing() {
+    let network = Network::start_line(2);
+    let (payer, address) = (&network.nodes[0], network.nodes[1].get_address());
+    payer.get_process().send_signal(Signal::STOP);
+    payer.run(&["pay", &address, "4.00", "--timeout", "2"]).expect_error(4, "--repeat");
+    payer.get_process().send_signal(Signal::CONT);
+    let request =
+        json!({ "id": PAYMENT_ID, "target": address, "amount_cents": 1, "sent_at_ms": 0 });
+    assert_contains(
+        &send_request(payer, "POST", "/v1/payments", &request.to_string()).body,
+        "expired",
+    );
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
+    assert_eq!(payer.list_history_kinds(), ["deposit", "balance"]);
+}
+
+fn set_clock_offset(node: &Node, offset_s: i64) {
+    node.home.write_clock_offset(offset_s).unwrap();
+    node.get_process().send_signal(Signal::HUP);
+    let expected_time = (jiff::Timestamp::now().as_second() + offset_s).max(0);
+    wait_until("the clock has stepped", || {
+        node.run_json(&["status"])["node"]["time"].as_i64().unwrap().abs_diff(expected_time) < 600
+    });
+}
+
+#[test]
+fn wrong_clock_is_named_and_costs_nothing() {
+    const HOUR_S: i64 = 3600;
+    let network = Network::start_line(3);
+    let (payer, address) = (&network.nodes[0], network.nodes[2].get_address());
+    let offset_to_1970_s = -jiff::Timestamp::now().as_second();
+    for offset_s in [-3 * HOUR_S, 100 * HOUR_S, offset_to_1970_s] {
+        set_clock_offset(payer, offset_s);
+        let exit = payer.run(&["pay", &address, "1.00", "--timeout", "8"]).expect_code(3);
+        assert_contains(&exit.stdout, "(clock)");
+        assert_eq!(payer.run(&["balance"]).stdout.contains("clock is at least"), offset_s < 0);
+    }
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS, 2 * DEPOSIT_CENTS, DEPOSIT_CENTS]);
+    set_clock_offset(payer, 0);
+    network.pay_invoice(0, 2, "1.00");
+    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS - 100 - FEE_CENTS);
+}

@@ -1,0 +1,40 @@
+//! Runs the commands of `docs/tutorial.md`.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process_group};
+
+use crate::network::draw_loopback_address;
+use crate::process::{Process, assert_contains};
+
+/// A shell whose background jobs end with it.
+struct Shell(Process);
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        kill_process_group(self.0.get_pid(), Signal::KILL).ok();
+    }
+}
+
+#[test]
+fn tutorial_runs_as_written() {
+    let page =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/docs/tutorial.md")).unwrap();
+    let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let script =
+        blocks.collect::<String>().replace("127.0.0.1", &draw_loopback_address().to_string());
+    let directory = tempfile::tempdir().unwrap();
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_meshpay")).parent().unwrap();
+    let path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
+    let mut command = Command::new("bash");
+    command.args(["-euxc", &script]).current_dir(&directory).env("PATH", path).process_group(0);
+
+    let mut shell = Shell(Process::spawn(command));
+    assert_eq!(shell.0.wait_for_exit(), Some(0));
+    shell.0.wait_for_log("At the ledger  3.50");
+    for expected in ["Paid 2.50", "Valid receipt", "At the ledger  96.50"] {
+        assert_contains(&shell.0.get_log(), expected);
+    }
+}
