@@ -9,12 +9,13 @@ use std::process::Command;
 use fantoccini::elements::Element;
 use fantoccini::{Client, ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
+use meshpay_daemon::Home;
 use rustix::process::{Signal, kill_process_group};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, decode_qr_code, get_text};
-use crate::process::{Process, TIMEOUT, assert_contains};
+use crate::network::{Network, Node, decode_qr_code, get_text};
+use crate::process::{Process, TIMEOUT, assert_contains, create_command, wait_until};
 use crate::storage::limit_file_size;
 
 const SCREEN_WIDTH: u32 = 360;
@@ -101,6 +102,28 @@ impl Browser {
     }
 }
 
+/// Starts `cluster up` with two phones and a kiosk between them. Returns it with the phones.
+fn start_cluster(directory: &Path) -> (Process, [Node; 2]) {
+    for (name, content) in [
+        (
+            "scenario.toml",
+            "name = 'till'\nduration_s = 900\npre_storm_s = 2\nfees.base_cents = 2\n",
+        ),
+        ("nodes.csv", "id,kind\n0,phone\n1,kiosk\n2,phone\n"),
+        ("channels.csv", "node_a,node_b,balance_a,balance_b\n0,1,10000,10000\n1,2,10000,10000\n"),
+        ("contacts.csv", "start_s,end_s,node_a,node_b\n0,900,0,1\n0,900,1,2\n0,900,0,2\n"),
+        ("payments.csv", "time_s,payer,payee,amount,timeout_s,method\n"),
+    ] {
+        std::fs::write(directory.join(name), content).unwrap();
+    }
+    let mut command = create_command(&["cluster", "up", ".", "--out", "out"]);
+    command.current_dir(directory);
+    let cluster = Process::spawn(command);
+    cluster.wait_for_log("The storm has started");
+    let homes = ["0", "2"].map(|id| Home::new(directory.join("out/processes/homes").join(id)));
+    (cluster, homes.map(|home| Node { home, process: None }))
+}
+
 fn scan_picture(picture: &[u8]) -> String {
     let mut reader = png::Decoder::new(Cursor::new(picture)).read_info().unwrap();
     let mut pixels = vec![0; reader.output_buffer_size().unwrap()];
@@ -112,9 +135,10 @@ fn scan_picture(picture: &[u8]) -> String {
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
 async fn resident_pays_the_code_on_the_vendors_till() {
-    let network = Network::start_line(3);
-    let resident = Browser::open_wallet(&network.nodes[0]).await;
-    let vendor = Browser::open_wallet(&network.nodes[2]).await;
+    let directory = tempfile::tempdir().unwrap();
+    let (_cluster, [payer, payee]) = start_cluster(directory.path());
+    let resident = Browser::open_wallet(&payer).await;
+    let vendor = Browser::open_wallet(&payee).await;
     assert_eq!(resident.client.current_url().await.unwrap().fragment(), Some("balance"));
 
     vendor.click_label("Receive").await;
@@ -136,19 +160,17 @@ async fn resident_pays_the_code_on_the_vendors_till() {
     }
     resident.client.refresh().await.unwrap();
     resident.wait_for_text("Paid").await;
-    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS - 250 - FEE_CENTS);
+    wait_until("the payer is idle", || payer.is_idle());
+    assert_eq!(payer.get_balance(), 10_000 - 250 - 2);
 
     let markup = "<img src=x onerror=alert(1)><b>bold</b>";
-    network.nodes[0].run_json(&["pay", &network.nodes[2].create_invoice("1.00", markup).1]);
+    payer.run_json(&["pay", &payee.create_invoice("1.00", markup).1]);
     resident.click_label("History").await;
     resident.wait_for_text(markup).await;
     resident.capture_view("history").await;
     resident.click_label("Receipt").await;
     let receipt = resident.find_element("//details[@open]/p").await.text().await.unwrap();
-    assert_eq!(
-        network.nodes[0].run_json(&["receipt", "verify", &receipt])["receipt"]["amount_cents"],
-        100
-    );
+    assert_eq!(payer.run_json(&["receipt", "verify", &receipt])["receipt"]["amount_cents"], 100);
     for (label, name) in [("Channels", "channels"), ("Balance", "balance")] {
         resident.click_label(label).await;
         resident.wait_for_text("96.46").await;
