@@ -13,6 +13,10 @@ const EXCHANGE_MESSAGE_COUNT: f64 = 6.0;
 const EXCHANGE_MESSAGE_BYTES: f64 = 1500.0;
 /// A message is allowed so many tries that all are lost with at most this probability.
 const EXCHANGE_LOSS_PROBABILITY: f64 = 1e-9;
+/// A link backs off during a run of losses. The slack covers its first tries, and each further try
+/// of one such run may wait for the link's longest probe interval.
+const QUICK_TRY_COUNT: f64 = 6.0;
+const PROBE_INTERVAL_US: f64 = 4e6;
 
 /// How the history is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,9 +93,12 @@ fn compute_exchange_us(scenario: &Scenario) -> u64 {
     let frame_count = (EXCHANGE_MESSAGE_BYTES / f64::from(link.mtu_bytes)).ceil();
     let byte_count = EXCHANGE_MESSAGE_BYTES + frame_count * f64::from(link.frame_overhead_bytes);
     let try_us = 8e6 * byte_count / rate_bps as f64 + 2.0 * link.latency_us as f64;
-    let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / link.loss_rate.ln()).abs().ceil().max(1.0);
+    // A try fails if the frame or its acknowledgement is lost.
+    let failure_rate = 1.0 - (1.0 - link.loss_rate).powi(2);
+    let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / failure_rate.ln()).abs().ceil().max(1.0);
+    let backoff_us = (try_count - QUICK_TRY_COUNT).max(0.0) * PROBE_INTERVAL_US;
     let message_us = try_count * try_us + 2.0 * scenario.settings.disk.fsync_us as f64;
-    let total_us = (EXCHANGE_MESSAGE_COUNT * message_us) as u64;
+    let total_us = (EXCHANGE_MESSAGE_COUNT * message_us + backoff_us) as u64;
     total_us.min(meshpay_scenario::MAX_TIME_US) + link.setup_us + EXCHANGE_SLACK_US
 }
 

@@ -16,7 +16,8 @@ pub(crate) fn format_number(value: impl Into<Option<f64>>, decimal_count: usize)
 }
 
 fn format_times(times: &Distribution) -> String {
-    [times.p50, times.p99, times.max].map(|seconds| format_number(seconds, 2)).join(" / ")
+    let format = |seconds| format_number(seconds, if seconds < Some(100.0) { 2 } else { 0 });
+    [times.p50, times.p99, times.max].map(format).join(" / ")
 }
 
 /// A line of the payment table: its title, and how to format a column.
