@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshpay_daemon::ClientError;
-use meshpay_daemon::model::{self, PayRequest, Wait};
+use meshpay_daemon::model::{self, ErrorBody, ErrorCode, PayRequest, Wait};
 use meshpay_history::{Entry, PaymentStatus, Time};
 use meshpay_scenario::{Method, Payment};
 use meshpay_sim::plan;
@@ -43,6 +43,15 @@ impl Run {
                 tasks.spawn(client.offer_payment(state.targets.get(&index).cloned(), crash_time));
             }
         }
+    }
+}
+
+/// Returns the reason for a first request that had no effect.
+fn get_failure_reason(error: &ClientError) -> &'static str {
+    match error {
+        ClientError::Api(ErrorBody { code: ErrorCode::Expired, .. }) => "timeout",
+        ClientError::NotRunning(_) => "node_down",
+        _ => "refused",
     }
 }
 
@@ -105,9 +114,8 @@ impl PayerClient {
                 invoice.ok_or("node_down")?
             }
         };
-        // The API's timeout is relative, so a request must not wait in a frozen node's socket.
         self.node.wait_for_phase(&[Phase::Running]).await;
-        Ok(target)
+        if self.get_remaining() < MIN_TIMEOUT { Err("timeout") } else { Ok(target) }
     }
 
     /// Repeats the request after every loss of the connection, until the status is final (S8).
@@ -120,9 +128,7 @@ impl PayerClient {
         };
         while !self.is_final() {
             self.node.wait_for_phase(&[Phase::Running]).await;
-            let timeout = self.get_remaining();
-            let timeout = if request.is_repeat { timeout } else { timeout.max(MIN_TIMEOUT) };
-            request.timeout_ms = Some(timeout.as_millis() as u64);
+            request.timeout_ms = Some(self.get_remaining().as_millis() as u64);
             request.wait = Some(if request.is_repeat { Wait::None } else { Wait::Decided });
             self.run.record_entry(plan::build_request_entry(
                 self.index,
@@ -131,8 +137,9 @@ impl PayerClient {
             ));
             match self.node.client.pay(&request).await {
                 Ok(answer) => self.poll_status(answer).await,
-                Err(error @ ClientError::Api(_)) if !request.is_repeat && !error.is_transient() => {
-                    return self.run.record_entry(plan::build_failure_entry(self.index, "refused"));
+                Err(error) if !request.is_repeat && !error.is_ambiguous() => {
+                    let entry = plan::build_failure_entry(self.index, get_failure_reason(&error));
+                    return self.run.record_entry(entry);
                 }
                 Err(_) => {}
             }
