@@ -206,8 +206,9 @@ proptest! {
         for (payment, optimum) in scenario.payments.iter().zip(optima) {
             let expected_us = solver.find_duration_us(payment, 5000, |path| {
                 let (payer, last_sender, payee) = (path[0], path[path.len() - 2], payment.payee);
+                let reply_count = if last_sender == payer { 3 } else { 5 };
                 let replies = [(payer, short_us), (payee, short_us), (last_sender, settlement_us), (payee, short_us), (payer, short_us)];
-                path[1..].iter().map(|node| (*node, lock_us)).chain(replies).collect()
+                path[1..].iter().map(|node| (*node, lock_us)).chain(replies.into_iter().take(reply_count)).collect()
             });
             prop_assert_eq!(optimum.map(|optimum| optimum.duration_us), expected_us);
         }

@@ -42,7 +42,6 @@ fn village_is_within_its_ranges() {
 }
 
 #[test]
-#[ignore = "takes minutes without --release"]
 fn port_halder_is_within_its_ranges() {
     let scenario = generate_scenario(&GeneratorOptions::new(Preset::PortHalder, 1)).unwrap();
     assert_calibrated(&scenario);

@@ -25,8 +25,8 @@ pub struct Optimum {
 ///
 /// The messages are lock (per channel hop), accept, secret, settlement, countersignature (P10) and
 /// receipt. Each takes latency and serialization time per radio link, and each is preceded by one
-/// commit. One more commit stores the receipt. A payment costs tens of milliseconds of CPU in a
-/// town of 6,300 nodes, so pass a sample.
+/// commit. One more commit stores the receipt. On a direct channel the settlement brings the
+/// receipt. A payment costs several times as much CPU as in the bound, so pass a sample.
 pub fn compute_roofline(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Optimum>> {
     let link = &scenario.settings.link;
     let short_flight_us = compute_flight_us(link, SHORT_MESSAGE_BYTES);

@@ -15,7 +15,8 @@ use crate::{NodeId, Payment};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
     Payer,
-    /// The node before the payee on the channel path.
+    /// The node before the payee on the channel path. If that is the payer, this message ends the
+    /// payment, so it must not be faster than the flow's last one.
     LastSender,
     Payee,
 }
@@ -196,6 +197,9 @@ impl<'a> Solver<'a> {
             holder =
                 self.forward.find_arrival(holder, *flight_us, limit_us, |node| node == target)?;
             holder.time_us += self.flow.commit_us;
+            if *role == Role::LastSender && target == self.payment.payer {
+                break;
+            }
         }
         let Arrival { time_us: finish_us, link_count, .. } = holder;
         (finish_us <= limit_us).then_some(Schedule { finish_us, hop_count, link_count })

@@ -1,7 +1,7 @@
 //! Keeps `village` within its stated ranges.
 //!
 //! A village has 14 kiosks, so one flat kiosk or one poor site moves its bound by many points.
-//! Its generator draws towns until one is typical. Larger presets are typical for every seed.
+//! Its generator draws towns until one is typical. Port Halder needs no such selection.
 
 use std::ops::RangeInclusive;
 
