@@ -81,7 +81,7 @@ pub(crate) enum Request {
     ListChannels,
     /// Starts a cooperative close of every open channel. `usize`: the nodes that have a channel
     /// whose close is not yet signed by both ends.
-    RequestCloses,
+    StartCloses,
     /// Visits the ledger for closing channels. `usize`: the nodes that had a channel left.
     SubmitCloses,
     /// `Vec<Record>`: the events of `node`, or with none the share's own records.

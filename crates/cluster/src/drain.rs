@@ -93,7 +93,7 @@ impl Cluster {
     /// Closes every channel through the wallet API. Once both ends have signed, and before the
     /// ledger is back, it records their views; then it records what the ledger paid.
     pub async fn close_channels(&mut self) -> Result<()> {
-        self.repeat_until_done(&Request::RequestCloses).await?;
+        self.repeat_until_done(&Request::StartCloses).await?;
         self.record_final_views().await?;
         self.restore_ledger().await?;
         self.repeat_until_done(&Request::SubmitCloses).await?;

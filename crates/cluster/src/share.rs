@@ -262,7 +262,7 @@ impl Share {
             Request::GetProgress => encode_response(Ok(run?.get_progress())),
             Request::GetActivity => encode_response(Ok(site?.get_activity().await)),
             Request::ListChannels => encode_response(Ok(site?.list_channels().await)),
-            Request::RequestCloses => encode_response(Ok(site?.request_closes().await)),
+            Request::StartCloses => encode_response(Ok(site?.start_closes().await)),
             Request::SubmitCloses => encode_response(Ok(site?.submit_closes().await)),
             Request::ReadRecords { node } => encode_response(run?.read_records(node)),
             Request::ListOriginatedBytes => encode_response(Ok(site?.list_originated_bytes())),

@@ -75,7 +75,7 @@ impl Site {
         self.nodes.len() - answers.values().filter(|is_finished| **is_finished).count()
     }
 
-    pub(super) async fn request_closes(&self) -> usize {
+    pub(super) async fn start_closes(&self) -> usize {
         self.count_unfinished_nodes(|node| async move {
             let channels = node.client.list_channels().await?;
             for channel in channels.iter().filter(|it| it.phase == ChannelPhase::Open) {
