@@ -26,8 +26,8 @@ pub enum RequestError {
     /// A deposit is zero or above [`Amount::MAX`].
     #[error("a deposit of {0} is outside 1 to {max}", max = Amount::MAX)]
     InvalidAmount(Amount),
-    /// A deposit names an account that no private key controls.
-    #[error("the account is not a valid public key")]
+    /// A deposit names an invalid key, or one whose address another account has.
+    #[error("the account is not a valid public key, or another key has its address")]
     InvalidAccount,
     /// A deposit id was used before, with another account or amount.
     #[error("the deposit id was already used with another account or amount")]
@@ -79,6 +79,9 @@ pub enum ActionError {
     /// Another opening has the same channel id.
     #[error("channel id {0} belongs to another opening; change a deposit by one cent")]
     ChannelIdCollision(ChannelId),
+    /// Two keys have the same address.
+    #[error("address {0} belongs to another key; create a new identity")]
+    AddressTaken(Address),
     /// A party is at [`MAX_CHANNEL_COUNT`].
     #[error("account {0} already has {MAX_CHANNEL_COUNT} channels")]
     TooManyChannels(Address),

@@ -7,7 +7,7 @@ mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::Timestamp;
+use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::ledger::{
     AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, Visit,
 };
@@ -32,6 +32,8 @@ pub struct Ledger {
     channels: BTreeMap<ChannelId, Channel>,
     filings: BTreeMap<Condition, Filing>,
     deposits: BTreeMap<DepositId, Deposit>,
+    /// Index: the accounts' addresses. Routes name a peer by its address, so each has one key.
+    addresses: BTreeSet<Address>,
     /// Index: the proposers of each recipient.
     proposers: BTreeMap<NodeKey, BTreeSet<NodeKey>>,
     /// Index: the closed channels that had a pending lock with a condition that is not yet filed.
@@ -74,6 +76,7 @@ impl Ledger {
             channels: BTreeMap::new(),
             filings: BTreeMap::new(),
             deposits: BTreeMap::new(),
+            addresses: BTreeSet::new(),
             proposers: BTreeMap::new(),
             claimants: BTreeMap::new(),
             timers: BTreeSet::new(),
@@ -156,7 +159,7 @@ impl Ledger {
         if deposit.amount == Amount::ZERO || deposit.amount > Amount::MAX {
             return Err(RequestError::InvalidAmount(deposit.amount));
         }
-        if !deposit.account.is_valid() {
+        if !deposit.account.is_valid() || self.is_address_taken(&deposit.account) {
             return Err(RequestError::InvalidAccount);
         }
         match self.deposits.get(&deposit.id) {
@@ -205,7 +208,9 @@ impl Ledger {
         match action {
             Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
             _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
-            Action::Submit { channel, evidence } => self.submit(visitor, *channel, evidence),
+            Action::Submit { channel, evidence, offered } => {
+                self.submit(visitor, *channel, evidence, offered)
+            }
             Action::FileProof { condition, proof } => {
                 self.check_proof(condition, proof)?;
                 self.file_proof(*condition, proof);
@@ -213,6 +218,11 @@ impl Ledger {
             }
             Action::Release { channel, index } => self.release_lock(visitor, *channel, *index),
         }
+    }
+
+    /// Whether the account of another key has the address of `key`.
+    fn is_address_taken(&self, key: &NodeKey) -> bool {
+        !self.accounts.contains_key(key) && self.addresses.contains(&key.to_address())
     }
 
     fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {

@@ -76,6 +76,10 @@ impl Signable for Visit {
     const DOMAIN: &'static str = "visit";
 }
 
+/// The locks in the submitter's own lists for the two versions after its evidence. The submitter
+/// declares them, because a counterparty that forwarded one may have lost the signature (L7).
+pub type OfferedLocks = [Vec<Arc<Lock>>; 2];
+
 /// One action of a [`Visit`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
@@ -83,7 +87,7 @@ pub enum Action {
     Open { opening: Opening, signature: Signature },
     /// Submits the counterparty's newest signed state. If that state, with its list applied, is
     /// final, the channel closes at once; otherwise this starts or answers a dispute.
-    Submit { channel: ChannelId, evidence: SignedState },
+    Submit { channel: ChannelId, evidence: SignedState, offered: OfferedLocks },
     /// Files a proof. It pays every lock with this condition, on any channel that is closed now or
     /// later, whose claim expiry is not before the time of filing (L1).
     FileProof { condition: Condition, proof: Proof },

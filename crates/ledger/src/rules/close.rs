@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{Claim, LockOutcome, Outcome};
+use meshpay_protocol::ledger::{Claim, LockOutcome, OfferedLocks, Outcome};
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_protocol::state::{ChannelState, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
@@ -25,10 +25,11 @@ impl Ledger {
         visitor: NodeKey,
         id: ChannelId,
         evidence: &SignedState,
+        offered: &OfferedLocks,
     ) -> Result<(), ActionError> {
         let (channel, side) = self.find_own_channel(&visitor, id)?;
         let signer = side.opposite();
-        check_evidence(channel.get_opening(), signer, evidence)?;
+        check_evidence(channel.get_opening(), signer, evidence, offered)?;
         for (condition, proof) in iter_proofs(signer, evidence) {
             self.check_proof(condition, proof)?;
         }
@@ -41,7 +42,7 @@ impl Ledger {
             self.file_proof(*condition, proof);
         }
         let Some(mut dispute) = dispute else { return Ok(()) };
-        dispute.insert_evidence(side, evidence);
+        dispute.insert_evidence(side, evidence, offered);
         let state = dispute.decide_state();
         if state.is_final() {
             self.timers.remove(&(dispute.ends_at, id));
@@ -98,7 +99,7 @@ impl Ledger {
 
     pub(super) fn handle_timer(&mut self, id: ChannelId) {
         match &self.channels[&id].stage {
-            Stage::Disputed(dispute) => self.close_channel(id, &dispute.decide_state()),
+            Stage::Disputed(dispute) => self.end_dispute(id, &dispute.clone()),
             Stage::Open | Stage::Closed(_) => self.decide_claims(id),
         }
     }
@@ -122,6 +123,34 @@ impl Ledger {
     ) -> Result<(&Channel, Side), ActionError> {
         let channel = self.channels.get(&id).ok_or(ActionError::UnknownChannel(id))?;
         Ok((channel, channel.get_opening().find_side(visitor).ok_or(ActionError::NotParty)?))
+    }
+
+    /// Closes the channel with the decided state. Then each unproven lock becomes pending at the
+    /// expense of its offerer's payout, which by now includes the locks that the offerer settled.
+    fn end_dispute(&mut self, id: ChannelId, dispute: &Dispute) {
+        let state = dispute.decide_state();
+        self.close_channel(id, &state);
+        for offerer in Side::BOTH {
+            let account = self.channels[&id].get_opening().parties[offerer].key;
+            let indices = state.sides[offerer].next_lock_index..u64::MAX;
+            for (index, lock) in indices.zip(dispute.iter_unproven_locks(offerer)) {
+                let outcome = self.edit_outcome(id);
+                let Some(payout) = outcome.payouts[offerer].checked_sub(lock.amount) else {
+                    continue;
+                };
+                outcome.payouts[offerer] = payout;
+                outcome.locks.push(LockOutcome {
+                    offerer,
+                    index,
+                    lock: lock.clone(),
+                    claim: Claim::Pending,
+                });
+                let balance = &mut self.edit_account(account).balance;
+                *balance = balance.checked_sub(lock.amount).expect("the payout was just credited");
+            }
+        }
+        self.decide_claims(id);
+        self.index_channel(id);
     }
 
     /// Pays the balances of `state` and makes its open locks pending.

@@ -1,10 +1,12 @@
 //! The evidence of a close, and the state that it decides.
 
+use std::sync::Arc;
+
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::ledger::{LedgerStatus, OfferedLocks};
 use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_PAYLOAD_BYTES};
 use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState, SignedState};
-use meshpay_protocol::{Condition, Proof};
+use meshpay_protocol::{Amount, Condition, Lock, Proof};
 use serde::{Deserialize, Serialize};
 
 use super::open::sum_deposits;
@@ -17,19 +19,27 @@ pub(super) struct Dispute {
     pub ends_at: Timestamp,
     /// What each side submitted. The opposite side signed it.
     submitted: [Option<SignedState>; 2],
+    /// The locks that each side declared with its submission.
+    offered: [OfferedLocks; 2],
 }
 
 impl Dispute {
     pub fn new(ends_at: Timestamp) -> Self {
-        Self { ends_at, submitted: [None, None] }
+        Self { ends_at, submitted: [None, None], offered: Default::default() }
     }
 
     /// Keeps `evidence` if it is newer than what `submitter` gave before. An equal rank does not
     /// replace, so a replayed visit changes nothing.
-    pub fn insert_evidence(&mut self, submitter: Side, evidence: &SignedState) {
+    pub fn insert_evidence(
+        &mut self,
+        submitter: Side,
+        evidence: &SignedState,
+        offered: &OfferedLocks,
+    ) {
         let current = &mut self.submitted[submitter];
         if current.as_ref().map(SignedState::get_rank) < Some(evidence.get_rank()) {
             *current = Some(evidence.clone());
+            self.offered[submitter].clone_from(offered);
         }
     }
 
@@ -39,17 +49,31 @@ impl Dispute {
     }
 
     /// The newest submitted state, advanced by every submitted list that was signed on it.
-    ///
-    /// Two different states of equal rank need both parties to have signed twice, which is outside
-    /// the guarantee. Side B's submission then wins.
     pub fn decide_state(&self) -> ChannelState {
+        let [list_a, list_b] = Side::BOTH.map(|signer| self.find_list(signer).unwrap_or(&[]));
+        self.get_base().advance(Side::A, list_a, list_b).expect("valid lists on one state merge")
+    }
+
+    /// The declared locks of the versions for which no signature of `offerer` was submitted (L7).
+    /// A list that the counterparty holds replaces the declaration, so a fence voids it (S5).
+    pub fn iter_unproven_locks(&self, offerer: Side) -> impl Iterator<Item = &Arc<Lock>> {
+        let own_version = self.submitted[offerer].as_ref().map_or(0, |own| own.state.version);
+        let proven_version = self.get_base().version + u64::from(self.find_list(offerer).is_some());
+        let proven_count = usize::try_from(proven_version - own_version).unwrap_or(usize::MAX);
+        self.offered[offerer].iter().skip(proven_count).flatten()
+    }
+
+    /// The newest submitted state. Two different states of equal rank need both parties to have
+    /// signed twice, which is outside the guarantee; side B's submission then wins.
+    fn get_base(&self) -> &ChannelState {
         let newest = self.submitted.iter().flatten().max_by_key(|evidence| evidence.get_rank());
-        let base = &newest.expect("a dispute starts with a submission").state;
-        let [list_a, list_b] = Side::BOTH.map(|signer| {
-            let evidence = self.submitted[signer.opposite()].as_ref();
-            evidence.filter(|e| e.state == *base).and_then(|e| e.list.as_deref()).unwrap_or(&[])
-        });
-        base.advance(Side::A, list_a, list_b).expect("valid lists on one state merge")
+        &newest.expect("a dispute starts with a submission").state
+    }
+
+    /// The list that `signer` signed on the newest state, if its counterparty submitted one.
+    fn find_list(&self, signer: Side) -> Option<&[Operation]> {
+        let evidence = self.submitted[signer.opposite()].as_ref();
+        evidence.filter(|evidence| evidence.state == *self.get_base())?.list.as_deref()
     }
 }
 
@@ -58,10 +82,15 @@ pub(super) fn check_evidence(
     opening: &Opening,
     signer: Side,
     evidence: &SignedState,
+    offered: &OfferedLocks,
 ) -> Result<(), ActionError> {
+    let is_bounded = |locks: &Vec<Arc<Lock>>| {
+        locks.len() <= MAX_LOCK_COUNT && locks.iter().all(|lock| is_well_formed(lock))
+    };
     let state = &evidence.state;
     if state.version == u64::MAX
         || !state.sides.iter().all(is_within_limits)
+        || !offered.iter().all(is_bounded)
         || state.sum_total() != sum_deposits(opening)
     {
         return Err(ActionError::InvalidState);
@@ -77,10 +106,14 @@ fn is_within_limits(side: &SideState) -> bool {
     side.locks.len() <= MAX_LOCK_COUNT
         && side.locks.iter().all(|(index, entry)| {
             // An add would overwrite a lock at or after the next index, and destroy its amount.
-            *index < side.next_lock_index
-                && entry.lock.route.len() < MAX_HOP_COUNT
-                && entry.lock.payload.len() <= MAX_PAYLOAD_BYTES
+            *index < side.next_lock_index && is_well_formed(&entry.lock)
         })
+}
+
+fn is_well_formed(lock: &Lock) -> bool {
+    lock.amount > Amount::ZERO
+        && lock.route.len() < MAX_HOP_COUNT
+        && lock.payload.len() <= MAX_PAYLOAD_BYTES
 }
 
 /// The proofs of the settled locks in the state of `evidence` and of the settlements in its list.

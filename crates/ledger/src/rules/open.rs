@@ -112,6 +112,12 @@ impl Ledger {
         }
         let count_channels = |key: &NodeKey| self.accounts.get(key).map_or(0, |a| a.channels.len());
         let mut keys = opening.parties.map(|party| party.key);
+        if let Some(key) = keys
+            .iter()
+            .find(|key| self.is_address_taken(key) || keys[0].to_address() == keys[1].to_address())
+        {
+            return Err(ActionError::AddressTaken(key.to_address()));
+        }
         keys.sort_by_key(count_channels);
         if count_channels(&keys[1]) >= MAX_CHANNEL_COUNT {
             return Err(ActionError::TooManyChannels(keys[1].to_address()));

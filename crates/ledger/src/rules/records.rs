@@ -108,6 +108,7 @@ impl Ledger {
                     for proposal in &account.proposals {
                         ledger.proposers.entry(proposal.recipient).or_default().insert(key);
                     }
+                    ledger.addresses.insert(key.to_address());
                     ledger.accounts.insert(key, account);
                 }
                 Record::Channel(id, channel) => {
@@ -149,7 +150,10 @@ impl Ledger {
     /// The account of `key`, which is created if it does not exist.
     pub(super) fn edit_account(&mut self, key: NodeKey) -> &mut Account {
         self.mark_changed(RecordKey::Account(key));
-        self.accounts.entry(key).or_default()
+        self.accounts.entry(key).or_insert_with(|| {
+            self.addresses.insert(key.to_address());
+            Account::default()
+        })
     }
 
     pub(super) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {

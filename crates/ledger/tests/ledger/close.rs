@@ -63,7 +63,7 @@ fn one_close_flag_or_an_open_lock_starts_a_dispute() {
 fn opening_is_evidence_without_a_signature() {
     let mut fixture = Fixture::open();
     let (channel, evidence) = (fixture.opening.to_channel_id(), SignedState::new(&fixture.opening));
-    fixture.apply(A, Action::Submit { channel, evidence });
+    fixture.apply(A, Action::Submit { channel, evidence, offered: Default::default() });
     fixture.set_time(START + DISPUTE_WINDOW);
     fixture.assert_payouts([100, 100]);
 }
@@ -241,5 +241,38 @@ fn release_needs_a_closed_channel_and_an_unpaid_lock() {
     fixture.apply(B, build_filing(&locked, proof));
     fixture.set_time(START + DISPUTE_WINDOW);
     fixture.assert_rejected(&receiver, release, &ActionError::LockPaid(0));
+    fixture.assert_payouts([70, 130]);
+}
+
+#[test]
+fn declared_lock_counts_unless_a_signed_list_covers_its_version() {
+    let (_, locked, _) = open_with_lock();
+    let initial = Fixture::open().build_state(&[]);
+    let first_list = vec![Add(build_lock(1, 30).0)];
+    for (state, list, expected) in [
+        (&initial, None, 100 - 30 - 5),
+        (&initial, Some(first_list), 100 - 30 - 5),
+        (&initial, Some(vec![Close]), 100 - 5),
+        (&locked, None, 100 - 30 - 5),
+        (&locked, Some(vec![Close]), 100 - 30),
+    ] {
+        let mut fixture = Fixture::open();
+        let offered = [vec![build_lock(1, 30).0], vec![build_lock(2, 5).0]];
+        fixture.apply(A, declare_locks(fixture.sign_state(B, &initial, Some(vec![])), offered));
+        fixture.submit(B, state, list);
+        fixture.set_time(START + DISPUTE_WINDOW);
+        fixture.assert_payouts([expected, 100]);
+    }
+}
+
+#[test]
+fn declared_lock_may_spend_a_settled_lock_and_no_more() {
+    let (mut fixture, locked, proof) = open_with_lock();
+    let offered = [vec![], vec![build_lock(2, 125).0, build_lock(3, 6).0]];
+    fixture.apply(B, declare_locks(fixture.sign_state(A, &locked, Some(vec![])), offered));
+    fixture.apply(B, build_filing(&locked, proof));
+    fixture.set_time(START + DISPUTE_WINDOW);
+    fixture.assert_payouts([70, 5]);
+    fixture.set_time(Timestamp(u64::MAX));
     fixture.assert_payouts([70, 130]);
 }

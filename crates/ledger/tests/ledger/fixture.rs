@@ -6,7 +6,7 @@ use meshpay_base::{NodeKind, Timestamp};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_ledger::{ActionError, Ledger};
 use meshpay_protocol::ledger::{
-    AccountView, Action, LedgerStatus, Outcome, Signed, Visit, VisitNonce,
+    AccountView, Action, LedgerStatus, OfferedLocks, Outcome, Signed, Visit, VisitNonce,
 };
 use meshpay_protocol::state::{
     ChannelState, Opening, Operation, OperationList, Party, Side, SignedState, hash_signed_state,
@@ -58,6 +58,14 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
     };
     let lock = Lock::new(&payer, &terms, Vec::new(), &[]).unwrap();
     (Arc::new(lock), Proof { secret, receipt: Receipt::sign(&payee, terms).signature })
+}
+
+/// Adds the declaration of `locks` to the submission `action`.
+pub fn declare_locks(mut action: Action, locks: OfferedLocks) -> Action {
+    if let Action::Submit { offered, .. } = &mut action {
+        *offered = locks;
+    }
+    action
 }
 
 #[derive(Clone)]
@@ -141,7 +149,11 @@ impl Fixture {
             hash_signed_state(&self.opening.to_digest(), signer, &state.to_digest(), list.as_ref());
         let signature = Some(self.parties[signer].sign(&digest));
         let evidence = SignedState { state: state.clone(), list, signature };
-        Action::Submit { channel: self.opening.to_channel_id(), evidence }
+        Action::Submit {
+            channel: self.opening.to_channel_id(),
+            evidence,
+            offered: Default::default(),
+        }
     }
 
     #[track_caller]

@@ -126,7 +126,7 @@ fn pair_reopens_only_after_a_close_and_with_the_next_generation() {
     fixture.assert_rejected(&a, sign_opening(&a, &second), &ActionError::PairHasChannel(first_id));
 
     let final_state = fixture.build_state(&[[&[Close], &[Close]]]);
-    let Action::Submit { evidence, .. } = fixture.sign_state(B, &final_state, None) else {
+    let Action::Submit { evidence, offered, .. } = fixture.sign_state(B, &final_state, None) else {
         panic!()
     };
     fixture.submit(A, &final_state, None);
@@ -135,7 +135,7 @@ fn pair_reopens_only_after_a_close_and_with_the_next_generation() {
 
     fixture.open_generation(1);
     assert_eq!(fixture.get_status(), LedgerStatus::Open);
-    let replayed = Action::Submit { channel: second.to_channel_id(), evidence };
+    let replayed = Action::Submit { channel: second.to_channel_id(), evidence, offered };
     fixture.assert_rejected(&a, replayed, &ActionError::InvalidSignature);
 }
 

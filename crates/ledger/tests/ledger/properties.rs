@@ -60,7 +60,11 @@ fn apply_step(fixture: &mut Fixture, states: &mut Vec<ChannelState>, step: Step)
         }
         Step::Wait(duration) => return fixture.set_time(fixture.now + duration),
         Step::Submit(side, age, list) => {
-            (side, fixture.sign_state(side.opposite(), get_state(age), list))
+            let offered = [0, 1].map(|seed| vec![build_lock(seed, 30).0; age]);
+            (
+                side,
+                declare_locks(fixture.sign_state(side.opposite(), get_state(age), list), offered),
+            )
         }
         Step::FileProof(seed) => {
             let (lock, proof) = build_lock(seed, 30);

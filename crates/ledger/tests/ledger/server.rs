@@ -83,8 +83,11 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     let town = build_ring(3);
     let lists = town.provision_remotely(&server.client, &server.operator).await.unwrap();
     let (holder, opening) = (&town.nodes[0].0, town.build_opening(&town.channels[0]));
-    let action =
-        Action::Submit { channel: opening.to_channel_id(), evidence: SignedState::new(&opening) };
+    let action = Action::Submit {
+        channel: opening.to_channel_id(),
+        evidence: SignedState::new(&opening),
+        offered: Default::default(),
+    };
     let later = lists[0].ledger_time + Duration::from_secs(1_000_000);
     server.client.advance_clock(&server.operator, later).await.unwrap();
     let before = server.client.visit(sign_visit(holder, vec![action])).await.unwrap().body;

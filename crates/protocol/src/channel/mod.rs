@@ -197,7 +197,7 @@ impl Channel {
     /// How this end resolves the open incoming lock `index`, if it has decided.
     pub fn get_resolution(&self, index: u64) -> Option<Resolution> {
         let signed =
-            self.replica.get_pending_operations().iter().find_map(|operation| match operation {
+            self.replica.iter_unconfirmed_operations().find_map(|operation| match operation {
                 Operation::Settle { index: other, proof } if *other == index => {
                     Some(Resolution::Settle(proof.clone()))
                 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Digest;
 use crate::keys::{Identity, Signature};
+use crate::ledger::OfferedLocks;
 use crate::lock::{Lock, ReleaseReason};
 use crate::message::{Snapshot, Update};
 use crate::state::{
@@ -262,6 +263,20 @@ impl Replica {
     /// The operations of the pending list.
     pub fn get_pending_operations(&self) -> &[Operation] {
         self.record.pending_list.as_deref().unwrap_or_default()
+    }
+
+    /// This end's operations whose result the peer has not signed.
+    pub fn iter_unconfirmed_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.record.last_list.iter().flatten().chain(self.get_pending_operations())
+    }
+
+    /// The locks that this end added after the state of its evidence, by version (L7).
+    pub fn list_offered_locks(&self) -> OfferedLocks {
+        let mut lists = self.record.last_list.iter().chain(&self.record.pending_list);
+        std::array::from_fn(|_| {
+            let list = lists.next().map_or(&[][..], Vec::as_slice);
+            iter_adds(&self.state, self.side, list).map(|(_, lock)| lock.clone()).collect()
+        })
     }
 
     /// The locks that the pending list adds, with the indices that they will have.

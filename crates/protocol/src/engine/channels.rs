@@ -14,11 +14,12 @@ use crate::channel::{
 use crate::codec::{DecodeError, encode, hash};
 use crate::keys::NodeKey;
 use crate::ledger::ListedChannel;
-use crate::lock::{ChannelId, LockReference};
+use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::{Handshake, IssuedToken, Message, Token, Update};
 use crate::records::Activity;
 use crate::state::BootNonce;
 use crate::store::StoreError;
+use crate::terms::Proof;
 
 impl Engine {
     /// Adds the channel of `listing`, with what the store holds of it, and starts its resume.
@@ -281,17 +282,33 @@ impl Engine {
 
     /// The settled outgoing locks whose proof no upstream channel needs any more (C4).
     fn find_droppable_locks(&self, id: ChannelId) -> BTreeSet<u64> {
-        let is_safe = |reference: LockReference| {
-            self.channels.get(&reference.channel).is_some_and(|upstream| {
-                (upstream.is_resumed || upstream.is_closed())
-                    && upstream.is_resolution_countersigned(reference.index)
-            }) || self.config.has_defect(Defect::EarlyDrop)
-        };
+        let is_safe =
+            |lock: &Lock| !self.is_proof_needed(lock) || self.config.has_defect(Defect::EarlyDrop);
         let locks = self.channels[&id].own_state().locks.iter();
         locks
-            .filter(|(_, entry)| entry.proof.is_some() && entry.lock.reference.is_none_or(is_safe))
+            .filter(|(_, entry)| entry.proof.is_some() && is_safe(&entry.lock))
             .map(|(index, _)| *index)
             .collect()
+    }
+
+    /// The paid outgoing locks of `channel` whose proof an upstream channel still needs.
+    pub(super) fn iter_needed_proofs<'a>(
+        &'a self,
+        channel: &'a Channel,
+    ) -> impl Iterator<Item = (&'a Arc<Lock>, &'a Proof)> {
+        let outgoing = channel.iter_locks(channel.replica.side);
+        let paid = outgoing.filter_map(|known| Some((known.lock, known.proof?)));
+        paid.filter(|(lock, _)| self.is_proof_needed(lock))
+    }
+
+    /// Whether `outgoing` has an incoming lock that is not known to be resolved for good.
+    fn is_proof_needed(&self, outgoing: &Lock) -> bool {
+        outgoing.reference.is_some_and(|reference| {
+            !self.channels.get(&reference.channel).is_some_and(|upstream| {
+                (upstream.is_resumed || upstream.is_closed())
+                    && upstream.is_resolution_countersigned(reference.index)
+            })
+        })
     }
 
     fn flush_channel(&mut self, id: ChannelId) {

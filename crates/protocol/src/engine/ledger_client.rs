@@ -20,6 +20,10 @@ use crate::state::{Opening, Party};
 use crate::store::StoreError;
 use crate::view::Refusal;
 
+/// The number of channels from which on a node agrees to no proposal by itself, so that strangers
+/// cannot use up [`MAX_CHANNEL_COUNT`].
+const MAX_AUTOMATIC_CHANNEL_COUNT: usize = MAX_CHANNEL_COUNT / 2;
+
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ViewError {
@@ -67,7 +71,8 @@ impl Engine {
             self.make_opening((peer.key, peer.kind), Amount::ZERO, peer.deposit).as_ref()
                 == Ok(opening)
         };
-        view.proposals.iter().filter(is_free).cloned().collect()
+        let max_count = MAX_AUTOMATIC_CHANNEL_COUNT.saturating_sub(self.channels.len());
+        view.proposals.iter().filter(is_free).take(max_count).cloned().collect()
     }
 
     /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.
@@ -92,7 +97,14 @@ impl Engine {
             opening: opening.clone(),
             signature: self.identity.sign(&opening.to_digest()),
         });
-        let actions = opens.chain(self.channels.values().flat_map(list_actions)).collect();
+        let mut actions =
+            Vec::from_iter(opens.chain(self.channels.values().flat_map(list_actions)));
+        // The incoming lock of such a proof may be missing from an old copy of its channel (L3).
+        let needed = self.channels.values().flat_map(|channel| self.iter_needed_proofs(channel));
+        actions.extend(needed.map(|(lock, proof)| Action::FileProof {
+            condition: lock.condition,
+            proof: proof.clone(),
+        }));
         let nonce = VisitNonce(self.draw_random());
         Signed::sign(&self.identity, Visit { nonce, actions })
     }
@@ -262,7 +274,8 @@ fn list_actions(channel: &Channel) -> Vec<Action> {
         LedgerStatus::Closed(_) => false,
     };
     if must_submit {
-        actions.push(Action::Submit { channel: channel.id, evidence: evidence.clone() });
+        let (evidence, offered) = (evidence.clone(), channel.replica.list_offered_locks());
+        actions.push(Action::Submit { channel: channel.id, evidence, offered });
     }
     for known in channel.iter_locks(channel.peer_side()) {
         if channel.is_resolution_countersigned(known.index) {

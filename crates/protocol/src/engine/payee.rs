@@ -11,7 +11,7 @@ use super::outbox::Key;
 use super::{Context, Effect, Engine, Topic};
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
-use crate::limits::MAX_LOCATOR_BYTES;
+use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::message::{CompactReceipt, Message, hash_accept, hash_refusal};
 use crate::records::Activity;
@@ -256,7 +256,10 @@ impl Engine {
     ) -> Result<(), StoreError> {
         let SaleLock { lock, terms, .. } = self.payee.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        if self.check_stored_invoice(context, &terms)?.is_none()
+        // The settlement gives the receipt away, so there must be time to enforce it (L5).
+        let is_enforceable = lock.get_claim_expiry() > self.ledger.time + OFF_LEDGER_MARGIN;
+        if is_enforceable
+            && self.check_stored_invoice(context, &terms)?.is_none()
             && self.load_sale(context, key)?.is_none()
         {
             self.take_invoice(context, &terms)?;

@@ -11,9 +11,6 @@ use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReas
 use crate::store::StoreError;
 use crate::terms::Proof;
 
-/// The slots of one outgoing channel that locks from one incoming channel may hold.
-const MAX_LOCK_COUNT_PER_SENDER: usize = MAX_LOCK_COUNT * 3 / 4;
-
 /// Whether a lock that this node does not see on its channels with a peer can still exist.
 enum Absence {
     /// It cannot.
@@ -73,7 +70,7 @@ impl Engine {
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest_channel(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        check_capacity(channel, &lock)?;
+        self.check_capacity(channel, &lock)?;
         let now = context.now;
         let time_left = lock.deadline - now.wall;
         let unresolved = || channel.iter_unresolved_locks();
@@ -90,6 +87,33 @@ impl Engine {
         })?;
         let expires_at = now.monotonic + wait.min(time_left);
         self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at });
+        Ok(())
+    }
+
+    /// Checks the funds and slots of `channel`, and the share of the incoming channel of `lock`.
+    fn check_capacity(&self, channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
+        let spendable = channel.get_spendable();
+        if spendable < lock.amount {
+            return Err(ReleaseCause::NoLiquidity);
+        }
+        let unresolved = || channel.iter_unresolved_locks();
+        if unresolved().count() >= MAX_LOCK_COUNT {
+            return Err(ReleaseCause::TooManyLocks);
+        }
+        let get_source = |lock: &Lock| lock.reference.map(|reference| reference.channel);
+        let is_from_source =
+            |other: &&Arc<Lock>| lock.reference.is_some() && get_source(other) == get_source(lock);
+        // A settled lock keeps its slot until its sender countersigns (C4).
+        let occupying =
+            || unresolved().chain(self.iter_needed_proofs(channel).map(|(paid, _)| paid));
+        let held_slot_count = occupying().filter(is_from_source).count() as u64;
+        let free_slot_count = MAX_LOCK_COUNT.saturating_sub(occupying().count()) as u64;
+        let held_cents = unresolved().filter(is_from_source).map(|open| open.amount.0).sum();
+        if exceeds_share(held_slot_count, 1, free_slot_count)
+            || exceeds_share(held_cents, lock.amount.0, spendable.0)
+        {
+            return Err(ReleaseCause::TooManyLocks);
+        }
         Ok(())
     }
 
@@ -176,7 +200,9 @@ impl Engine {
         let mut unknown_peers = std::collections::BTreeSet::new();
         for (reference, lock) in self.list_relayed_locks() {
             let peer = lock.route[0].node;
-            let is_forward = |other: &Lock| other.reference == Some(reference);
+            let is_forward = |other: &Lock| {
+                other.reference == Some(reference) && other.condition == lock.condition
+            };
             let forward =
                 self.iter_channels_with(peer).find_map(|next| next.find_outgoing(is_forward));
             match forward.map(|proof| proof.cloned()) {
@@ -242,25 +268,8 @@ fn make_reason(cause: ReleaseCause, remaining_hop_count: usize) -> ReleaseReason
     }
 }
 
-/// Checks the funds and slots of `channel`. Locks from one incoming channel never take all slots,
-/// and take more than three quarters of the funds only as a single lock.
-fn check_capacity(channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
-    let spendable = channel.get_spendable();
-    if spendable < lock.amount {
-        return Err(ReleaseCause::NoLiquidity);
-    }
-    if channel.iter_unresolved_locks().count() >= MAX_LOCK_COUNT {
-        return Err(ReleaseCause::TooManyLocks);
-    }
-    let Some(source) = lock.reference.map(|reference| reference.channel) else { return Ok(()) };
-    let from_source = || {
-        let locks = channel.iter_unresolved_locks();
-        locks.filter(|open| open.reference.is_some_and(|reference| reference.channel == source))
-    };
-    let held: u64 = from_source().map(|open| open.amount.0).sum();
-    let exceeds_share = held > 0 && 4 * (held + lock.amount.0) > 3 * (held + spendable.0);
-    if exceeds_share || from_source().count() >= MAX_LOCK_COUNT_PER_SENDER {
-        return Err(ReleaseCause::TooManyLocks);
-    }
-    Ok(())
+/// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets
+/// three quarters of what the others leave, and more only as a single lock.
+fn exceeds_share(held: u64, requested: u64, free: u64) -> bool {
+    held > 0 && 4 * (held + requested) > 3 * (held + free)
 }
