@@ -1,0 +1,13 @@
+//! A test harness of real protocol engines, stores and the real ledger, with control over every
+//! message, boot and clock. `docs/conformance.md` describes the tests and model checks on top of it.
+
+mod cache;
+mod node;
+mod packet;
+mod world;
+
+pub use packet::{Kind, Packet};
+pub use world::{
+    DAY, DEPOSIT, FEE, Forgery, NodeIndex, PaymentIndex, START, Setup, Status, TIMEOUT, Violation,
+    World,
+};

@@ -1,0 +1,159 @@
+//! One engine with its disk, as a pure function from inputs to effects.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use meshpay_base::Now;
+use meshpay_protocol::codec::hash;
+use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
+use meshpay_protocol::state::BootNonce;
+use meshpay_protocol::{
+    Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, Hop, Identity, InvoiceId,
+    LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId, ReleaseCause, Topic, WriteBatch,
+};
+
+use crate::TIMEOUT;
+use crate::cache::Shared;
+
+/// Admits every lock, so that only the protocol's own rules refuse one.
+struct AdmitAll;
+
+impl Admission for AdmitAll {
+    fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
+        Ok(offer.time_left)
+    }
+}
+
+fn build_context(now: Now, disk: &Disk) -> Context<'_> {
+    Context { now, store: &disk.store, admission: &AdmitAll }
+}
+
+/// What survives a power loss.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Disk {
+    pub store: MemoryStore,
+    pub list: ChannelList,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) enum Input {
+    Message {
+        sender: NodeKey,
+        nonce: BootNonce,
+        message: Shared<Message>,
+    },
+    Retransmit,
+    Timeout,
+    /// Loses the memory and a stalled commit, and boots from this disk.
+    Boot(Disk),
+    /// While `true`, the next commit does not finish.
+    SetStalled(bool),
+    CreateInvoice(Amount),
+    Pay {
+        order: Order,
+        is_repeat: bool,
+    },
+    Attempt {
+        id: PaymentId,
+        route: Vec<Hop>,
+    },
+    Close {
+        channel: ChannelId,
+        force: bool,
+    },
+    View(Shared<Signed<AccountView>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Node {
+    pub identity: Identity,
+    pub engine: Engine,
+    pub disk: Disk,
+    pub is_stalled: bool,
+    pub newest_invoice: Option<InvoiceId>,
+    config: EngineConfig,
+    boot_count: u32,
+    /// The messages that wait for an answer.
+    topics: BTreeSet<Topic>,
+    unfinished_commit: Option<WriteBatch>,
+}
+
+impl Node {
+    /// The node's first messages come out with its first input.
+    pub fn boot(
+        now: Now,
+        identity: Identity,
+        config: EngineConfig,
+        disk: Disk,
+        boot_count: u32,
+    ) -> Self {
+        let seed = hash("test-boot", &(identity.key(), boot_count)).0;
+        let context = build_context(now, &disk);
+        let engine =
+            Engine::boot(context, config.clone(), identity.clone(), disk.list.clone(), seed);
+        Self {
+            identity,
+            engine: engine.unwrap(),
+            disk,
+            is_stalled: false,
+            newest_invoice: None,
+            config,
+            boot_count,
+            topics: BTreeSet::new(),
+            unfinished_commit: None,
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Now, input: Input) -> Vec<Effect> {
+        let (engine, context) = (&mut self.engine, build_context(now, &self.disk));
+        match input {
+            Input::Message { sender, nonce, message } => {
+                engine.handle_message(context, sender, nonce, Message::clone(&message)).unwrap();
+            }
+            Input::Retransmit => self.topics.retain(|topic| engine.retransmit(*topic)),
+            Input::Timeout => engine.handle_timeout(context),
+            Input::Boot(disk) => {
+                let (identity, config) = (self.identity.clone(), self.config.clone());
+                *self = Self::boot(now, identity, config, disk, self.boot_count + 1);
+            }
+            Input::SetStalled(is_stalled) => self.is_stalled = is_stalled,
+            Input::CreateInvoice(amount) => {
+                let invoice = engine.create_invoice(context, amount, String::new(), TIMEOUT);
+                self.newest_invoice = Some(invoice.unwrap().id);
+            }
+            Input::Pay { order, is_repeat } => {
+                engine.start_payment(context, order, TIMEOUT, is_repeat).unwrap();
+            }
+            Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
+            // A node with an old channel list does not know the channel.
+            Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
+            Input::View(view) => {
+                engine.handle_account_view(context, view.body.nonce, &view).unwrap()
+            }
+        }
+        self.run_commits(now);
+        let effects: Vec<_> = std::iter::from_fn(|| self.engine.poll_effect()).collect();
+        self.topics.extend(effects.iter().filter_map(|effect| match effect {
+            Effect::Send(outgoing) => outgoing.topic,
+            _ => None,
+        }));
+        // Topics that are answered would only distinguish equivalent states.
+        let mut probe = self.engine.clone();
+        self.topics.retain(|topic| probe.retransmit(*topic));
+        effects
+    }
+
+    fn run_commits(&mut self, now: Now) {
+        loop {
+            if self.unfinished_commit.is_none() {
+                self.unfinished_commit = self.engine.begin_commit(build_context(now, &self.disk));
+            }
+            let Some(batch) = self.unfinished_commit.take_if(|_| !self.is_stalled) else { return };
+            self.disk.store.apply(&batch);
+            if let Some(list) = batch.channel_list {
+                self.disk.list = list;
+            }
+            self.engine.finish_commit();
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! A few nodes, the messages between them, the ledger and the clock.
+
+mod adversary;
+mod ledger;
+mod network;
+mod oracle;
+mod payments;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_base::{Instant, NodeKind, Now, Timestamp};
+use meshpay_ledger::Ledger;
+use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_protocol::ledger::{AccountView, Signed, Visit};
+use meshpay_protocol::{
+    Amount, ChannelView, Effect, Engine, EngineConfig, Experiments, FeePolicy, Identity,
+    MemoryStore, NodeKey,
+};
+
+pub use self::adversary::Forgery;
+use self::adversary::Knowledge;
+pub use self::oracle::Violation;
+use self::payments::Observations;
+pub use self::payments::{PaymentIndex, Status};
+use crate::Packet;
+use crate::cache::{Memo, Shared};
+use crate::node::{Disk, Input, Node};
+
+/// A node's position in a [`World`].
+pub type NodeIndex = usize;
+
+/// The true time at which a world starts.
+pub const START: Timestamp = Timestamp(1_800_000_000);
+/// The timeout of every payment and the lifetime of every invoice.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// One day.
+pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// The cents that each end deposits in each channel.
+pub const DEPOSIT: u64 = 1000;
+/// The cents that each relay keeps.
+pub const FEE: u64 = 1;
+
+/// What a [`World`] starts with.
+#[derive(Clone, Debug, Default)]
+pub struct Setup {
+    pub channels: Vec<[NodeIndex; 2]>,
+    /// Applies to every node.
+    pub experiments: Experiments,
+}
+
+impl Setup {
+    /// A channel between each of `node_count` nodes and the next.
+    pub fn build_line(node_count: usize) -> Self {
+        Self::build_graph(&Vec::from_iter((1..node_count).map(|index| [index - 1, index])))
+    }
+
+    /// The nodes that `channels` name.
+    pub fn build_graph(channels: &[[NodeIndex; 2]]) -> Self {
+        Self { channels: channels.to_vec(), ..Self::default() }
+    }
+}
+
+/// The node after an input, the messages that it sent, and its other effects.
+type Transition = Arc<(Shared<Node>, Vec<Packet>, Vec<Effect>)>;
+
+/// What all worlds that descend from one setup have in common. It is no part of their state.
+#[derive(Default)]
+struct Environment {
+    identities: Vec<Identity>,
+    nodes: Memo<Shared<Node>>,
+    ledgers: Memo<Shared<Ledger>>,
+    transitions: Memo<Transition>,
+    visits: Memo<Shared<Signed<Visit>>>,
+    views: Memo<(Shared<Ledger>, Shared<Signed<AccountView>>)>,
+    forgeries: Memo<Option<Packet>>,
+    verdicts: Memo<Result<(), Violation>>,
+}
+
+#[derive(Clone)]
+struct SharedEnvironment(Arc<Environment>);
+
+impl Hash for SharedEnvironment {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
+impl PartialEq for SharedEnvironment {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// A node and what the harness knows of it.
+#[derive(Clone, PartialEq, Hash)]
+struct Host {
+    node: Shared<Node>,
+    backup: Option<Shared<Disk>>,
+    clock_offset_s: i64,
+    has_lost_disk: bool,
+    /// The node's money at the start, and all later deposits.
+    funding: u64,
+    /// Present once the node is dishonest.
+    knowledge: Option<Shared<Knowledge>>,
+}
+
+/// The whole system. Nothing happens in it unless the caller makes it happen, and a clone is cheap.
+#[derive(Clone, PartialEq, Hash)]
+pub struct World {
+    environment: SharedEnvironment,
+    hosts: Vec<Host>,
+    /// Sorted by link, and within a link in the order of sending.
+    network: Vec<Packet>,
+    ledger: Shared<Ledger>,
+    elapsed: Duration,
+    observations: Shared<Observations>,
+}
+
+impl World {
+    /// Opens the channels of `setup`, boots the nodes and lets them resume.
+    pub fn new(setup: &Setup) -> Self {
+        let node_count = setup.channels.iter().flatten().max().map_or(0, |index| index + 1);
+        let create_identity = |index| Identity::from_seed(&[index as u8; 32]);
+        let identities: Vec<_> = (0..node_count).map(create_identity).collect();
+        let deposits = [Amount(DEPOSIT); 2];
+        let town = Town {
+            nodes: identities.iter().map(|identity| (identity.clone(), NodeKind::Kiosk)).collect(),
+            channels: setup.channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect(),
+        };
+        let mut ledger = Ledger::new(create_identity(255));
+        let lists = town.provision(&mut ledger, START).unwrap();
+        let config = EngineConfig {
+            kind: NodeKind::Kiosk,
+            fees: FeePolicy { base_cents: FEE, rate_ppm: 0 },
+            record_history: false,
+            experiments: setup.experiments.clone(),
+        };
+        let now = Now { monotonic: Instant(0), wall: START };
+        let hosts = identities.iter().zip(lists).map(|(identity, list)| {
+            let funding = DEPOSIT * list.channels.len() as u64;
+            let disk = Disk { store: MemoryStore::default(), list };
+            let node = Shared::new(Node::boot(now, identity.clone(), config.clone(), disk, 0));
+            Host {
+                node,
+                backup: None,
+                clock_offset_s: 0,
+                has_lost_disk: false,
+                funding,
+                knowledge: None,
+            }
+        });
+        let mut world = Self {
+            hosts: hosts.collect(),
+            environment: SharedEnvironment(Arc::new(Environment {
+                identities,
+                ..Environment::default()
+            })),
+            network: Vec::new(),
+            ledger: Shared::new(ledger),
+            elapsed: Duration::ZERO,
+            observations: Shared::new(Observations::default()),
+        };
+        world.advance_time(Duration::ZERO);
+        world.deliver_all();
+        world
+    }
+
+    /// All node indices.
+    pub fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {
+        0..self.hosts.len()
+    }
+
+    /// The key pair of `node`.
+    pub fn get_identity(&self, node: NodeIndex) -> &Identity {
+        &self.environment.0.identities[node]
+    }
+
+    /// The engine of the current boot of `node`.
+    pub fn get_engine(&self, node: NodeIndex) -> &Engine {
+        &self.hosts[node].node.engine
+    }
+
+    /// The newest channel with `peer` as `node` sees it.
+    #[track_caller]
+    pub fn get_channel(&self, node: NodeIndex, peer: NodeIndex) -> ChannelView {
+        self.get_engine(node).get_channel_with(self.get_identity(peer).address()).unwrap()
+    }
+
+    /// The true time.
+    pub fn get_time(&self) -> Timestamp {
+        START + self.elapsed
+    }
+
+    /// Advances every clock, and fires the nodes' timers.
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.elapsed += duration;
+        for node in self.iter_nodes() {
+            self.apply_input(node, Input::Timeout);
+        }
+    }
+
+    /// Makes the wall clock of `node` differ from the true time by `offset_s`.
+    pub fn set_clock_offset(&mut self, node: NodeIndex, offset_s: i64) {
+        self.hosts[node].clock_offset_s = offset_s;
+        self.apply_input(node, Input::Timeout);
+    }
+
+    /// While `is_stalled`, a commit of `node` does not finish, and a boot loses it.
+    pub fn set_stalled(&mut self, node: NodeIndex, is_stalled: bool) {
+        self.apply_input(node, Input::SetStalled(is_stalled));
+    }
+
+    /// Whether the disk of `node` is stalled.
+    pub fn is_stalled(&self, node: NodeIndex) -> bool {
+        self.hosts[node].node.is_stalled
+    }
+
+    /// Cuts the power of `node` and boots it.
+    pub fn reboot(&mut self, node: NodeIndex) {
+        self.apply_input(node, Input::Boot(self.hosts[node].node.disk.clone()));
+    }
+
+    /// Copies the store and the channel list of `node`.
+    pub fn back_up(&mut self, node: NodeIndex) {
+        self.hosts[node].backup = Some(Shared::new(self.hosts[node].node.disk.clone()));
+    }
+
+    /// Whether [`back_up`](Self::back_up) was called for `node`.
+    pub fn has_backup(&self, node: NodeIndex) -> bool {
+        self.hosts[node].backup.is_some()
+    }
+
+    /// Boots `node` from the store and the channel list of its backup.
+    pub fn restore(&mut self, node: NodeIndex) {
+        let disk = Disk::clone(self.hosts[node].backup.as_ref().expect("the node has a backup"));
+        self.replace_disk(node, disk);
+    }
+
+    /// Boots `node` with an empty store and its current channel list.
+    pub fn wipe(&mut self, node: NodeIndex) {
+        let list = self.hosts[node].node.disk.list.clone();
+        self.replace_disk(node, Disk { store: MemoryStore::default(), list });
+    }
+
+    fn replace_disk(&mut self, node: NodeIndex, disk: Disk) {
+        self.hosts[node].has_lost_disk = true;
+        self.apply_input(node, Input::Boot(disk));
+    }
+
+    fn find_node(&self, key: &NodeKey) -> NodeIndex {
+        self.iter_nodes().find(|node| self.get_identity(*node).key() == *key).unwrap()
+    }
+
+    fn read_clocks(&self, node: NodeIndex) -> Now {
+        let wall_s = self.get_time().0.saturating_add_signed(self.hosts[node].clock_offset_s);
+        Now { monotonic: Instant(0) + self.elapsed, wall: Timestamp(wall_s) }
+    }
+
+    fn apply_input(&mut self, node: NodeIndex, input: Input) {
+        let (next, packets, effects) = &*self.compute_transition(node, input);
+        self.hosts[node].node = next.clone();
+        for packet in packets {
+            self.send(packet.clone());
+        }
+        for effect in effects {
+            self.observe_effect(node, effect);
+        }
+        self.share_evidence(packets);
+    }
+
+    /// What `node` would do with `input`.
+    fn compute_transition(&self, node: NodeIndex, input: Input) -> Transition {
+        let (environment, now) = (&self.environment.0, self.read_clocks(node));
+        let current = &self.hosts[node].node;
+        environment.transitions.get_or_compute(&(current, now, &input), || {
+            let mut next = Node::clone(current);
+            let (mut packets, mut effects) = (Vec::new(), Vec::new());
+            for effect in next.handle_input(now, input.clone()) {
+                match effect {
+                    Effect::Send(outgoing) => {
+                        let is_receiver = |each: &Identity| each.address() == outgoing.receiver;
+                        let receiver = environment.identities.iter().position(is_receiver);
+                        packets.extend(receiver.map(|receiver| Packet {
+                            sender: node,
+                            receiver,
+                            nonce: next.engine.boot_nonce(),
+                            message: Shared::new(outgoing.message),
+                        }));
+                    }
+                    Effect::Payment(_) | Effect::Received(_) | Effect::AttemptFailed { .. } => {
+                        effects.push(effect);
+                    }
+                    _ => {}
+                }
+            }
+            Arc::new((environment.nodes.intern(next), packets, effects))
+        })
+    }
+}
+
+impl std::fmt::Debug for World {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        writeln!(formatter, "in flight: {:?}\n{:?}", self.network, *self.observations)?;
+        for node in self.iter_nodes() {
+            for channel in self.get_engine(node).iter_channels() {
+                let ChannelView { phase, version, own_balance, locks, .. } = &channel;
+                let peer = self.find_node(&channel.peer);
+                let waits = Vec::from_iter(locks.iter().map(|lock| (lock.is_outgoing, lock.wait)));
+                writeln!(formatter, "{node}-{peer}: {phase:?} v{version} {own_balance} {waits:?}")?;
+            }
+        }
+        Ok(())
+    }
+}

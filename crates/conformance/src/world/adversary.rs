@@ -1,0 +1,274 @@
+//! Dishonest nodes. One keeps running the real engine, and can also sign anything with its key. It
+//! reads what its peers send it at once, and uses nothing that they would not tell it.
+
+use std::sync::Arc;
+
+use meshpay_protocol::ledger::Action;
+use meshpay_protocol::message::{Handshake, IssuedToken, Snapshot, Token, Update};
+use meshpay_protocol::state::{
+    ChannelState, Operation, OperationList, Side, SignedState, hash_signed_state,
+};
+use meshpay_protocol::{
+    Amount, Condition, Lock, Message, PaymentId, Proof, Receipt, Secret, Terms,
+};
+
+use super::{NodeIndex, TIMEOUT, World};
+use crate::Packet;
+use crate::cache::Shared;
+
+/// What a dishonest node has collected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Knowledge {
+    /// Every state that a peer signed for it, by peer and then oldest first.
+    evidence: Vec<(NodeIndex, SignedState)>,
+}
+
+/// Where a forged list goes in the channel's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Forgery {
+    /// It is for the version after the peer's committed state, and ignores the peer's pending list.
+    Concurrent,
+    /// The message countersigns the peer's pending list, and the forged list follows that.
+    Countersigning,
+    /// A resume claims that the evidence with this index is the peer's newest, and that the forged
+    /// list was merged with it.
+    Resume(usize),
+}
+
+impl World {
+    /// Exempts `node` from the oracle. It takes no part in [`heal`](Self::heal).
+    pub fn make_dishonest(&mut self, node: NodeIndex) {
+        self.hosts[node].knowledge.get_or_insert_with(|| Shared::new(Knowledge::default()));
+        for peer in self.list_peers(node) {
+            let opening = &self.get_opening(peer, node);
+            self.learn_evidence(node, peer, SignedState::new(opening));
+        }
+    }
+
+    /// Whether `node` follows the protocol.
+    pub fn is_honest(&self, node: NodeIndex) -> bool {
+        self.hosts[node].knowledge.is_none()
+    }
+
+    /// The nodes with which `node` knows a channel.
+    pub fn list_peers(&self, node: NodeIndex) -> Vec<NodeIndex> {
+        let has_channel = |peer: &NodeIndex| {
+            self.get_engine(node).get_peer_key(self.get_identity(*peer).address()).is_some()
+        };
+        self.iter_nodes().filter(has_channel).collect()
+    }
+
+    /// The committed state of the channel with `peer` at `node`, and the side of `node`.
+    pub fn get_state(&self, node: NodeIndex, peer: NodeIndex) -> (&ChannelState, Side) {
+        let state = self.get_engine(node).get_channel_state(self.get_channel(node, peer).id);
+        let is_first = self.get_identity(node).key() < self.get_identity(peer).key();
+        (state.unwrap(), if is_first { Side::A } else { Side::B })
+    }
+
+    /// Every state that `peer` signed for the dishonest `node`, oldest first.
+    pub fn list_evidence(&self, node: NodeIndex, peer: NodeIndex) -> Vec<&SignedState> {
+        let known = self.hosts[node].knowledge.iter().flat_map(|knowledge| &knowledge.evidence);
+        known.filter(|(signer, _)| *signer == peer).map(|(_, evidence)| evidence).collect()
+    }
+
+    /// Every proof in the states and lists that the dishonest `node` was sent.
+    pub fn list_known_proofs(&self, node: NodeIndex) -> Vec<(Condition, Proof)> {
+        let mut proofs = Vec::new();
+        for (peer, evidence) in self.hosts[node].knowledge.iter().flat_map(|known| &known.evidence)
+        {
+            let list = evidence.list.as_deref().unwrap_or_default();
+            let state = evidence.state.advance(self.get_state(*peer, node).1, list, &[]).unwrap();
+            let states = [&evidence.state, &state];
+            for entry in states.iter().flat_map(|state| &state.sides).flat_map(|s| s.locks.values())
+            {
+                let proof = entry.proof.clone().map(|proof| (entry.lock.condition, proof));
+                proofs.extend(proof.filter(|proof| !proofs.contains(proof)));
+            }
+        }
+        proofs
+    }
+
+    /// Makes `node` submit the evidence with `index` from `peer` to the ledger.
+    pub fn submit_evidence(&mut self, node: NodeIndex, peer: NodeIndex, index: usize) {
+        let evidence = self.list_evidence(node, peer)[index].clone();
+        let channel = self.get_channel(node, peer).id;
+        self.submit_actions(
+            node,
+            vec![Action::Submit { channel, evidence, offered: Default::default() }],
+        );
+    }
+
+    /// A lock of the dishonest payer `path[0]` to the last node of `path`, with its terms and the
+    /// proof that the payee would give. Equal values of `seed` give equal secrets and payment ids.
+    pub fn forge_lock(
+        &self,
+        path: &[NodeIndex],
+        cents: u64,
+        seed: u8,
+    ) -> (Arc<Lock>, Terms, Proof) {
+        self.forge_lock_with(path, cents, seed, |_| {})
+    }
+
+    /// The same as [`forge_lock`](Self::forge_lock), with `change` applied to the terms.
+    pub fn forge_lock_with(
+        &self,
+        path: &[NodeIndex],
+        cents: u64,
+        seed: u8,
+        change: impl FnOnce(&mut Terms),
+    ) -> (Arc<Lock>, Terms, Proof) {
+        let (payer, payee) = (self.get_identity(path[0]), self.get_identity(path[path.len() - 1]));
+        let secret = Secret([seed; 20]);
+        let mut payment_id = PaymentId([0xff; 16]);
+        payment_id.0[15] = seed;
+        let mut terms = Terms {
+            payer: payer.key(),
+            payee: payee.key(),
+            payment_id,
+            invoice_id: None,
+            hash: secret.to_hash(),
+            amount: Amount(cents),
+            deadline: self.get_time() + TIMEOUT,
+        };
+        change(&mut terms);
+        let lock = Lock::new(payer, &terms, self.build_route(&path[2..]), &[]).unwrap();
+        let receipt = Receipt::sign(payee, terms.clone()).signature;
+        (Arc::new(lock), terms, Proof { secret, receipt })
+    }
+
+    /// Makes the dishonest `sender` deliver `message` to `receiver`.
+    pub fn deliver_forged(&mut self, sender: NodeIndex, receiver: NodeIndex, message: Message) {
+        self.make_dishonest(sender);
+        self.deliver(&self.build_packet(sender, receiver, message));
+    }
+
+    /// Makes the dishonest `node` sign `list` and deliver it to `peer`. Nothing happens if the peer
+    /// has stopped using the channel.
+    pub fn deliver_forged_list(
+        &mut self,
+        [node, peer]: [NodeIndex; 2],
+        forgery: Forgery,
+        list: &[Operation],
+    ) {
+        if self.is_honest(node) {
+            self.make_dishonest(node);
+        }
+        let evidence = match forgery {
+            Forgery::Resume(index) => Some(self.list_evidence(node, peer)[index]),
+            _ => None,
+        };
+        let arguments =
+            (&self.hosts[peer].node, self.get_engine(node).boot_nonce(), forgery, evidence, list);
+        let forge = || self.forge_packet([node, peer], forgery, list.to_vec());
+        if let Some(packet) = self.environment.0.forgeries.get_or_compute(&arguments, forge) {
+            self.deliver(&packet);
+        }
+    }
+
+    fn forge_packet(
+        &self,
+        [node, peer]: [NodeIndex; 2],
+        forgery: Forgery,
+        list: OperationList,
+    ) -> Option<Packet> {
+        let echo = self.probe_peer([node, peer], None)?.token?.token;
+        let (state, peer_side) = self.get_state(peer, node);
+        let sign = |state: &ChannelState, last_list, pending_list: Option<OperationList>| {
+            let opening_hash = self.get_opening(peer, node).to_digest();
+            let digest = hash_signed_state(
+                &opening_hash,
+                peer_side.opposite(),
+                &state.to_digest(),
+                pending_list.as_ref(),
+            );
+            let signature = Some(self.get_identity(node).sign(&digest));
+            Update { version: state.version, last_list, pending_list, signature }
+        };
+        let next_list = Some(list.clone()).filter(|list| !list.is_empty());
+        let message = match forgery {
+            Forgery::Concurrent => Message::Update { echo, update: sign(state, None, next_list) },
+            Forgery::Countersigning => {
+                let pending =
+                    self.probe_peer([node, peer], Some(echo))?.snapshot?.update.pending_list?;
+                let next = state.advance(peer_side, &pending, &[]).ok()?;
+                Message::Update { echo, update: sign(&next, Some(Vec::new()), next_list) }
+            }
+            Forgery::Resume(index) => {
+                let evidence = self.list_evidence(node, peer)[index].clone();
+                let update = match &evidence.list {
+                    Some(peer_list) => sign(
+                        &evidence.state.advance(peer_side, peer_list, &list).ok()?,
+                        Some(list),
+                        None,
+                    ),
+                    None => sign(&evidence.state, None, next_list),
+                };
+                let snapshot = Some(Box::new(Snapshot { evidence, update }));
+                Message::Handshake(Handshake {
+                    snapshot,
+                    ..self.build_handshake([node, peer], Some(echo))
+                })
+            }
+        };
+        Some(self.build_packet(node, peer, message))
+    }
+
+    /// The answer that `peer` would give to a request for its snapshot with `echo`.
+    fn probe_peer(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Option<Handshake> {
+        let request = Message::Handshake(self.build_handshake([node, peer], echo));
+        let input = self.convert_packet(&self.build_packet(node, peer, request));
+        self.compute_transition(peer, input).1.iter().find_map(|packet| {
+            match packet.get_message() {
+                Message::Handshake(handshake) if packet.receiver == node => Some(handshake.clone()),
+                _ => None,
+            }
+        })
+    }
+
+    fn build_handshake(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Handshake {
+        let token = Some(IssuedToken { epoch: 0, token: Token([0; 8]) });
+        let channel = self.get_channel(peer, node).id;
+        Handshake { channel, token, echo, snapshot: None, needs_snapshot: true }
+    }
+
+    fn build_packet(&self, sender: NodeIndex, receiver: NodeIndex, message: Message) -> Packet {
+        let nonce = self.get_engine(sender).boot_nonce();
+        Packet { sender, receiver, nonce, message: Shared::new(message) }
+    }
+
+    fn get_opening(&self, node: NodeIndex, peer: NodeIndex) -> meshpay_protocol::state::Opening {
+        let id = self.get_channel(node, peer).id;
+        let listings = self.ledger.list_channels(&self.get_identity(node).key());
+        let mut openings = listings.into_iter().map(|listing| listing.certificate.body.opening);
+        openings.find(|opening| opening.to_channel_id() == id).unwrap()
+    }
+
+    /// Records the signed states in `packets` that go to dishonest nodes.
+    pub(super) fn share_evidence(&mut self, packets: &[Packet]) {
+        for packet in packets {
+            let update = match packet.get_message() {
+                _ if self.is_honest(packet.receiver) => continue,
+                Message::Update { update, .. } => update,
+                Message::Handshake(Handshake { snapshot: Some(snapshot), .. }) => &snapshot.update,
+                _ => continue,
+            };
+            let state = self.get_state(packet.sender, packet.receiver).0.clone();
+            if state.version == update.version {
+                let (list, signature) = (update.pending_list.clone(), update.signature);
+                self.learn_evidence(
+                    packet.receiver,
+                    packet.sender,
+                    SignedState { state, list, signature },
+                );
+            }
+        }
+    }
+
+    fn learn_evidence(&mut self, node: NodeIndex, peer: NodeIndex, evidence: SignedState) {
+        let (knowledge, entry) = (self.hosts[node].knowledge.as_mut().unwrap(), (peer, evidence));
+        if !knowledge.evidence.contains(&entry) {
+            let index = knowledge.evidence.partition_point(|(signer, _)| *signer <= peer);
+            knowledge.edit(|knowledge| knowledge.evidence.insert(index, entry));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Visits to the ledger.
+
+use std::time::Duration;
+
+use meshpay_base::NodeKind;
+use meshpay_ledger::Ledger;
+use meshpay_ledger::wire::{Deposit, DepositId};
+use meshpay_protocol::Amount;
+use meshpay_protocol::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
+use meshpay_protocol::state::Opening;
+
+use super::{DAY, DEPOSIT, NodeIndex, World};
+use crate::cache::Shared;
+use crate::node::Input;
+
+/// The longest interval between an honest node's visits: just inside the dispute window (L2).
+const VISIT_INTERVAL: Duration = Duration::from_secs(29 * DAY.as_secs());
+
+impl World {
+    /// The ledger as of the last visit.
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.
+    pub fn close_channel(&mut self, node: NodeIndex, peer: NodeIndex, force: bool) {
+        let channel = self.get_channel(node, peer).id;
+        self.apply_input(node, Input::Close { channel, force });
+    }
+
+    /// Funds both nodes and opens their next channel.
+    pub fn open_channel(&mut self, nodes: [NodeIndex; 2]) {
+        let (peer, amount) =
+            ((self.get_identity(nodes[1]).key(), NodeKind::Kiosk), Amount(DEPOSIT));
+        let opening = self.get_engine(nodes[0]).make_opening(peer, amount, amount).unwrap();
+        for node in nodes {
+            let account = self.get_identity(node).key();
+            let id = meshpay_protocol::codec::hash("test-deposit", &(&opening, account));
+            let deposit = Deposit { id: DepositId(id.truncate()), account, amount };
+            self.ledger.edit(|ledger| ledger.deposit(deposit)).unwrap();
+            self.hosts[node].funding += DEPOSIT;
+            self.visit_once(node, std::slice::from_ref(&opening));
+        }
+        self.visit_ledger(nodes[0]);
+    }
+
+    /// Makes `node` visit the ledger until a visit changes nothing, as a node that is online does.
+    pub fn visit_ledger(&mut self, node: NodeIndex) {
+        assert!(!self.is_stalled(node), "a visit waits for the node's commit");
+        loop {
+            let before = (self.ledger.clone(), self.hosts[node].node.clone());
+            self.visit_once(node, &[]);
+            if before == (self.ledger.clone(), self.hosts[node].node.clone()) {
+                return;
+            }
+        }
+    }
+
+    /// Makes every honest node visit the ledger.
+    pub fn visit_with_honest_nodes(&mut self) {
+        for node in self.iter_nodes() {
+            if self.is_honest(node) {
+                self.visit_ledger(node);
+            }
+        }
+    }
+
+    /// Makes every honest node visit the ledger, lets 29 days pass, and makes them visit again.
+    pub fn pass_visit_interval(&mut self) {
+        self.visit_with_honest_nodes();
+        self.advance_time(VISIT_INTERVAL);
+        self.visit_with_honest_nodes();
+    }
+
+    /// Sends the ledger `actions` in the name of `node`, without its engine.
+    pub fn submit_actions(&mut self, node: NodeIndex, actions: Vec<Action>) -> AccountView {
+        let visit = Visit { nonce: VisitNonce([0; 16]), actions };
+        let sign = || Shared::new(Signed::sign(self.get_identity(node), visit.clone()));
+        let signed = self.environment.0.visits.get_or_compute(&(node, &visit), sign);
+        self.send_visit(&signed).body.clone()
+    }
+
+    fn visit_once(&mut self, node: NodeIndex, openings: &[Opening]) {
+        let current = &self.hosts[node].node;
+        // The copy keeps the visit's nonce out of the engine's state.
+        let prepare = || Shared::new(current.engine.clone().prepare_visit(openings));
+        let visit = self.environment.0.visits.get_or_compute(&(current, openings), prepare);
+        let view = self.send_visit(&visit);
+        self.apply_input(node, Input::View(view));
+    }
+
+    fn send_visit(&mut self, visit: &Shared<Signed<Visit>>) -> Shared<Signed<AccountView>> {
+        let (environment, now) = (&self.environment.0, self.get_time());
+        let (ledger, view) = environment.views.get_or_compute(&(&self.ledger, now, visit), || {
+            let mut ledger = Ledger::clone(&self.ledger);
+            let view = ledger.handle_visit(now, visit).unwrap();
+            (environment.ledgers.intern(ledger), Shared::new(view))
+        });
+        self.ledger = ledger;
+        view
+    }
+}

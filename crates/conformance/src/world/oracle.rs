@@ -1,0 +1,235 @@
+//! The promises, as checks on a [`World`]. They judge only honest nodes, and by what clients were
+//! shown and where the money is.
+
+use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::{ChannelPhase, ChannelView};
+
+use super::payments::ObservedPayment;
+use super::{DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
+
+/// Visit intervals after which every dispute has ended and every claim has expired.
+const HEALING_INTERVAL_COUNT: usize = 6;
+
+/// A broken promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Violation {
+    /// A payment was shown as failed, and also as saved or paid.
+    FailedButPaid(PaymentIndex),
+    /// A payment, or its invoice, was paid more than once.
+    PaidTwice(PaymentIndex),
+    /// A payment was shown as saved, and its honest payee never showed it as paid.
+    SavedButUnpaid(PaymentIndex),
+    /// A committed payment failed, although all are honest and its payer kept its disk.
+    CommittedButUnpaid(PaymentIndex),
+    /// A payment is pending after its deadline.
+    PastDeadline(PaymentIndex),
+    /// A payment between honest nodes is not final after healing.
+    Undecided(PaymentIndex),
+    /// The ends of a channel differ by more than one pending state, or differ after healing.
+    Diverged([NodeIndex; 2]),
+    /// A channel's total or the ledger's supply changed.
+    TotalChanged,
+    /// A channel has a lock or a pending list after healing, or is not usable.
+    Wedged([NodeIndex; 2]),
+    /// A node's money changed by `gain`, which the payments that it showed do not explain.
+    WrongBalance { node: NodeIndex, gain: i64 },
+}
+
+fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+    if condition { Ok(()) } else { Err(violation) }
+}
+
+impl World {
+    /// Checks what must hold now, and what must hold if the world heals now with every message in
+    /// flight lost.
+    pub fn check_promises(&self) -> Result<(), Violation> {
+        let arguments = (&self.hosts, &self.ledger, self.elapsed, &self.observations);
+        self.environment.0.verdicts.get_or_compute(&arguments, || {
+            let mut world = self.clone();
+            world.drop_packets();
+            world.heal()
+        })
+    }
+
+    /// Ends all faults and checks every promise. The honest nodes exchange messages, deadlines pass
+    /// and clients repeat their requests; dishonest nodes stay silent. Only if a node is dishonest
+    /// or a channel is closing does the ledger take part, until every claim is decided.
+    pub fn heal(&mut self) -> Result<(), Violation> {
+        self.check_invariants()?;
+        for node in self.iter_nodes() {
+            self.set_stalled(node, false);
+        }
+        self.run_honest_nodes();
+        self.advance_time(TIMEOUT);
+        for payment in 0..self.observations.payments.len() {
+            require(
+                self.get_status(payment) != Some(Status::Pending),
+                Violation::PastDeadline(payment),
+            )?;
+            self.request_payment(payment, true);
+        }
+        self.run_honest_nodes();
+        if self.needs_ledger() {
+            self.settle_on_ledger();
+        }
+        self.check_invariants()?;
+        self.check_outcomes()
+    }
+
+    /// Heals, and returns each node's gain in cents. Panics if a promise is broken.
+    #[track_caller]
+    pub fn assert_heals(&mut self) -> Vec<i64> {
+        if let Err(violation) = self.heal() {
+            panic!("{violation:?}\n{self:?}");
+        }
+        self.iter_nodes().map(|node| self.compute_gain(node)).collect()
+    }
+
+    /// The money in the account and the channels of `node`, less its funding and its open locks.
+    pub fn compute_gain(&self, node: NodeIndex) -> i64 {
+        let is_funded = |channel: &ChannelView| {
+            !matches!(self.ledger.get_status(channel.id), Some(LedgerStatus::Closed(_)))
+        };
+        let channels = self.get_engine(node).iter_channels().filter(is_funded);
+        let in_channels: u64 = channels.map(|channel| channel.own_balance.0).sum();
+        let in_account = self.ledger.get_balance(&self.get_identity(node).key()).0;
+        (in_channels + in_account) as i64 - self.hosts[node].funding as i64
+    }
+
+    fn run_honest_nodes(&mut self) {
+        let is_honest: Vec<_> = self.iter_nodes().map(|node| self.is_honest(node)).collect();
+        self.run_until_stable(|packet| is_honest[packet.sender] && is_honest[packet.receiver]);
+    }
+
+    fn are_all_honest(&self) -> bool {
+        self.iter_nodes().all(|node| self.is_honest(node))
+    }
+
+    /// Each honest node, with each of its channels and that channel's peer.
+    fn iter_honest_ends(&self) -> impl Iterator<Item = ([NodeIndex; 2], ChannelView)> {
+        self.iter_nodes().filter(|node| self.is_honest(*node)).flat_map(move |node| {
+            let channels = self.get_engine(node).iter_channels();
+            channels.map(move |channel| ([node, self.find_node(&channel.peer)], channel))
+        })
+    }
+
+    fn needs_ledger(&self) -> bool {
+        let is_closing = |channel: ChannelView| {
+            !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+                || self.ledger.get_status(channel.id) != Some(LedgerStatus::Open)
+        };
+        !self.are_all_honest() || self.iter_honest_ends().any(|(_, channel)| is_closing(channel))
+    }
+
+    /// The nodes close by their own rules first. Then they close what they still have with
+    /// dishonest peers, so that only the ledger's payouts count.
+    fn settle_on_ledger(&mut self) {
+        for _ in 0..HEALING_INTERVAL_COUNT {
+            self.visit_with_honest_nodes();
+            self.run_honest_nodes();
+            self.pass_visit_interval();
+            self.run_honest_nodes();
+        }
+        let ends: Vec<_> = self.iter_honest_ends().map(|(ends, _)| ends).collect();
+        for [node, peer] in ends {
+            if !self.is_honest(peer) {
+                self.close_channel(node, peer, true);
+            }
+        }
+        for _ in 0..2 {
+            self.pass_visit_interval();
+        }
+        self.run_honest_nodes();
+    }
+
+    /// What must hold in every state.
+    fn check_invariants(&self) -> Result<(), Violation> {
+        require(self.ledger.audit().is_balanced(), Violation::TotalChanged)?;
+        for (index, payment) in self.observations.payments.iter().enumerate() {
+            let sale_count = self.count_sales(index);
+            let is_paid = sale_count > 0 || payment.shown.contains(&Status::Saved);
+            let is_failed = payment.shown.contains(&Status::Failed);
+            require(!(is_paid && is_failed), Violation::FailedButPaid(index))?;
+            let invoice = payment.order.invoice_id;
+            let sales = self.observations.sales.values();
+            let invoice_sales =
+                sales.filter(|terms| invoice.is_some() && terms.invoice_id == invoice);
+            require(sale_count.max(invoice_sales.count()) <= 1, Violation::PaidTwice(index))?;
+        }
+        for (ends, channel) in self.iter_honest_ends() {
+            let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));
+            let own = own.expect("the node listed the channel");
+            require(own.sum_total().0 == 2 * DEPOSIT, Violation::TotalChanged)?;
+            let is_intact =
+                |node: &NodeIndex| self.is_honest(*node) && !self.hosts[*node].has_lost_disk;
+            if let Some(other) = other.filter(|_| ends.iter().all(is_intact)) {
+                require(
+                    own == other || own.version.abs_diff(other.version) == 1,
+                    Violation::Diverged(ends),
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What must hold after healing.
+    fn check_outcomes(&self) -> Result<(), Violation> {
+        for (ends, channel) in self.iter_honest_ends() {
+            let is_open = channel.phase == ChannelPhase::Open;
+            let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
+            let is_idle = channel.locks.is_empty() && !channel.is_pending;
+            require(is_idle && (is_open || is_closed), Violation::Wedged(ends))?;
+            let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));
+            require(is_closed || own == other, Violation::Diverged(ends))?;
+        }
+        for node in self.iter_nodes().filter(|node| self.is_honest(*node)) {
+            self.check_balance(node)?;
+        }
+        let mut payments = self.observations.payments.iter().enumerate();
+        payments.try_for_each(|(index, payment)| self.check_payment(index, payment))
+    }
+
+    fn check_payment(
+        &self,
+        index: PaymentIndex,
+        payment: &ObservedPayment,
+    ) -> Result<(), Violation> {
+        if !self.is_honest(payment.payer) || !self.is_honest(payment.payee) {
+            return Ok(());
+        }
+        let status = self.get_status(index);
+        require(status >= Some(Status::Saved), Violation::Undecided(index))?;
+        let is_paid = self.count_sales(index) > 0;
+        require(
+            is_paid || !payment.shown.contains(&Status::Saved),
+            Violation::SavedButUnpaid(index),
+        )?;
+        let must_be_paid = payment.shown.contains(&Status::Committed)
+            && self.are_all_honest()
+            && !self.hosts[payment.payer].has_lost_disk
+            && self.ledger.get_time() < super::START + meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+        require(is_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
+    }
+
+    /// A node has at least what its sales and saved payments explain. If all are honest it also has
+    /// no more than that and its relay fees.
+    fn check_balance(&self, node: NodeIndex) -> Result<(), Violation> {
+        let key = self.get_identity(node).key();
+        let sales = self.observations.sales.values().filter(|terms| terms.payee == key);
+        let mut min_gain = sales.map(|terms| terms.amount.0 as i64).sum::<i64>();
+        let mut max_gain = min_gain;
+        for payment in &self.observations.payments {
+            match payment.shown.contains(&Status::Saved) {
+                true if payment.payer == node => {
+                    min_gain -= (payment.order.amount.0 + payment.max_fee) as i64;
+                    max_gain -= payment.order.amount.0 as i64;
+                }
+                true => max_gain += (FEE * payment.max_fee) as i64,
+                false => {}
+            }
+        }
+        let gain = self.compute_gain(node);
+        let is_explained = gain >= min_gain && (gain <= max_gain || !self.are_all_honest());
+        require(is_explained, Violation::WrongBalance { node, gain })
+    }
+}

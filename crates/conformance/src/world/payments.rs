@@ -1,0 +1,186 @@
+//! The clients: what they ask of their nodes, and everything that they are ever shown.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_protocol::{
+    Amount, Effect, Hop, InvoiceId, Order, PaymentId, PaymentStatus, ReleaseCause, Terms,
+};
+
+use super::{FEE, NodeIndex, World};
+use crate::node::Input;
+
+/// A payment's position among those of a [`World`].
+pub type PaymentIndex = usize;
+
+/// A payment's status without its details.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Status {
+    Pending,
+    Recovering,
+    Committed,
+    Saved,
+    Failed,
+}
+
+impl From<&PaymentStatus> for Status {
+    fn from(status: &PaymentStatus) -> Self {
+        match status {
+            PaymentStatus::Pending => Self::Pending,
+            PaymentStatus::Recovering => Self::Recovering,
+            PaymentStatus::Committed { .. } => Self::Committed,
+            PaymentStatus::Saved { .. } => Self::Saved,
+            PaymentStatus::Failed(_) => Self::Failed,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ObservedPayment {
+    pub payer: NodeIndex,
+    pub payee: NodeIndex,
+    pub order: Order,
+    /// The fee of its longest route.
+    pub max_fee: u64,
+    /// Each of `Committed`, `Saved` and `Failed` that any boot of the payer showed.
+    pub shown: BTreeSet<Status>,
+    /// Why its attempts failed.
+    pub causes: Vec<ReleaseCause>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Observations {
+    pub payments: Vec<ObservedPayment>,
+    /// The terms that a payee showed as paid, by their hash. They include forged payments.
+    pub sales: BTreeMap<[u8; 32], Terms>,
+}
+
+fn convert_to_id(payment: PaymentIndex) -> PaymentId {
+    PaymentId((payment as u128).to_be_bytes())
+}
+
+fn convert_to_index(id: PaymentId) -> PaymentIndex {
+    u128::from_be_bytes(id.0) as PaymentIndex
+}
+
+impl World {
+    /// Creates an invoice at `payee`.
+    pub fn create_invoice(&mut self, payee: NodeIndex, cents: u64) -> InvoiceId {
+        self.apply_input(payee, Input::CreateInvoice(Amount(cents)));
+        self.hosts[payee].node.newest_invoice.expect("the invoice was just created")
+    }
+
+    /// Starts a payment without an attempt.
+    pub fn start_payment(
+        &mut self,
+        [payer, payee]: [NodeIndex; 2],
+        cents: u64,
+        invoice_id: Option<InvoiceId>,
+    ) -> PaymentIndex {
+        let payment = self.observations.payments.len();
+        let order = Order {
+            id: convert_to_id(payment),
+            payee: self.get_identity(payee).key(),
+            payee_locator: Vec::new(),
+            invoice_id,
+            amount: Amount(cents),
+            memo: String::new(),
+        };
+        let (shown, causes) = Default::default();
+        let observed = ObservedPayment { payer, payee, order, max_fee: 0, shown, causes };
+        self.observations.edit(|observations| observations.payments.push(observed));
+        self.request_payment(payment, false);
+        payment
+    }
+
+    /// Sends the client's request for `payment` to its payer, marked as a repeat or not (S8).
+    pub fn request_payment(&mut self, payment: PaymentIndex, is_repeat: bool) {
+        let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
+        self.apply_input(*payer, Input::Pay { order: order.clone(), is_repeat });
+    }
+
+    /// Starts an attempt along `path`, which runs from the payer to the payee.
+    pub fn start_attempt(&mut self, payment: PaymentIndex, path: &[NodeIndex]) {
+        let fee = FEE * (path.len() as u64 - 2);
+        if fee > self.observations.payments[payment].max_fee {
+            self.observations.edit(|observations| observations.payments[payment].max_fee = fee);
+        }
+        let route = self.build_route(&path[1..]);
+        self.apply_input(path[0], Input::Attempt { id: convert_to_id(payment), route });
+    }
+
+    /// The hops to `nodes`, each with the standard fee.
+    pub fn build_route(&self, nodes: &[NodeIndex]) -> Vec<Hop> {
+        let build_hop =
+            |node: &NodeIndex| Hop { node: self.get_identity(*node).address(), fee: Amount(FEE) };
+        nodes.iter().map(build_hop).collect()
+    }
+
+    /// Starts a payment to a static address, and one attempt along `path`.
+    pub fn pay(&mut self, path: &[NodeIndex], cents: u64) -> PaymentIndex {
+        self.pay_invoice(path, cents, None)
+    }
+
+    /// Starts a payment and one attempt along `path`.
+    pub fn pay_invoice(
+        &mut self,
+        path: &[NodeIndex],
+        cents: u64,
+        invoice_id: Option<InvoiceId>,
+    ) -> PaymentIndex {
+        let payment = self.start_payment([path[0], path[path.len() - 1]], cents, invoice_id);
+        self.start_attempt(payment, path);
+        payment
+    }
+
+    /// The status of `payment` in the payer's current boot, if it has a record.
+    pub fn get_status(&self, payment: PaymentIndex) -> Option<Status> {
+        let node = &self.hosts[self.observations.payments[payment].payer].node;
+        let record = node.engine.get_payment(&node.disk.store, convert_to_id(payment)).unwrap();
+        record.map(|record| Status::from(&record.status))
+    }
+
+    /// Whether any boot of the payer showed `status`, which is `Committed`, `Saved` or `Failed`.
+    pub fn was_shown(&self, payment: PaymentIndex, status: Status) -> bool {
+        self.observations.payments.get(payment).is_some_and(|each| each.shown.contains(&status))
+    }
+
+    /// Why the attempts of `payment` failed, in order.
+    pub fn get_causes(&self, payment: PaymentIndex) -> &[ReleaseCause] {
+        &self.observations.payments[payment].causes
+    }
+
+    /// The number of attempts of `payment` that any boot of the payee showed as paid.
+    pub fn count_sales(&self, payment: PaymentIndex) -> usize {
+        let payer = self.get_identity(self.observations.payments[payment].payer).key();
+        let key = (payer, convert_to_id(payment));
+        self.observations
+            .sales
+            .values()
+            .filter(|terms| (terms.payer, terms.payment_id) == key)
+            .count()
+    }
+
+    pub(super) fn observe_effect(&mut self, node: NodeIndex, effect: &Effect) {
+        if !self.is_honest(node) {
+            return;
+        }
+        match effect {
+            Effect::Payment(record) if Status::from(&record.status) >= Status::Committed => {
+                let (payment, status) =
+                    (convert_to_index(record.order.id), (&record.status).into());
+                if !self.was_shown(payment, status) {
+                    self.observations.edit(|all| all.payments[payment].shown.insert(status));
+                }
+            }
+            Effect::Received(receipt) => {
+                let terms = receipt.terms.clone();
+                self.observations.edit(|all| all.sales.insert(terms.to_digest().0, terms));
+            }
+            Effect::AttemptFailed { id, cause, .. } => {
+                self.observations
+                    .edit(|all| all.payments[convert_to_index(*id)].causes.push(*cause));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! Dishonest payers, relays and payees. `assert_heals` checks that no honest node loses money.
+
+use std::sync::Arc;
+
+use meshpay_conformance::{DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
+use meshpay_protocol::limits::MAX_LOCK_COUNT;
+use meshpay_protocol::state::Operation::Add;
+use meshpay_protocol::{Amount, Message, PaymentId, Proof, SecretHash, Terms};
+
+use crate::*;
+
+/// The dishonest payer of `path` commits the attempt with `terms`.
+pub fn reveal_secret(world: &mut World, path: &[NodeIndex], terms: &Terms, proof: &Proof) {
+    let last_hop = world.get_identity(path[path.len() - 2]).address();
+    let message = Message::Secret { payment_id: terms.payment_id, secret: proof.secret, last_hop };
+    world.deliver_forged(path[0], path[path.len() - 1], message);
+}
+
+fn deliver_without(world: &mut World, node: NodeIndex) {
+    world.deliver_matching(|packet| !packet.involves(node));
+}
+
+#[test]
+fn equivocating_payer_is_held_to_its_first_list() {
+    let mut world = create_line();
+    world.make_dishonest(PAYER);
+    // The relay's own pending list gives the payer a signed base for two different results.
+    world.pay(&[RELAY_1, PAYER], 1);
+    let (lock, terms, proof) = world.forge_lock(&PATH, AMOUNT, 1);
+    world.deliver_forged_list([PAYER, RELAY_1], Forgery::Concurrent, &[Add(lock)]);
+    deliver_without(&mut world, PAYER);
+    let state = world.get_state(RELAY_1, PAYER).0.clone();
+    for index in 0..2 {
+        let other = Add(world.forge_lock(&PATH, 1, 2).0);
+        for list in [&[][..], &[other]] {
+            world.deliver_forged_list([PAYER, RELAY_1], Forgery::Resume(index), list);
+            assert_eq!(*world.get_state(RELAY_1, PAYER).0, state);
+        }
+    }
+    reveal_secret(&mut world, &PATH, &terms, &proof);
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn rebooted_node_is_not_rolled_back_by_a_lying_resume() {
+    let mut world = create_line();
+    world.make_dishonest(PAYER);
+    world.pay(&PATH, AMOUNT);
+    world.deliver_all();
+    for index in 0..world.list_evidence(PAYER, RELAY_1).len() {
+        let mut world = world.clone();
+        world.reboot(RELAY_1);
+        world.deliver_forged_list([PAYER, RELAY_1], Forgery::Resume(index), &[]);
+        assert_eq!(world.assert_heals(), PAID);
+    }
+}
+
+#[test]
+fn replay_of_every_message_changes_no_balance() {
+    let (mut world, mut recorded) = (create_started(), Vec::new());
+    while !world.get_packets().is_empty() {
+        recorded.push(world.remove_packet(0));
+        world.deliver(recorded.last().unwrap());
+    }
+    for node in PATH {
+        for packet in recorded.iter().chain(recorded.iter().rev()) {
+            world.deliver(packet);
+            world.deliver_all();
+        }
+        assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+        world.reboot(node);
+    }
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn close_with_any_old_state_is_answered() {
+    for (node, peer) in [(PAYER, RELAY_1), (RELAY_1, RELAY_2), (RELAY_2, PAYEE)] {
+        let mut world = create_line();
+        world.make_dishonest(node);
+        for _ in 0..2 {
+            world.pay(&PATH, AMOUNT);
+            world.deliver_all();
+        }
+        let evidence_count = world.list_evidence(node, peer).len();
+        assert!(evidence_count >= 4);
+        for index in 0..evidence_count {
+            let mut world = world.clone();
+            world.submit_evidence(node, peer, index);
+            world.advance_time(29 * meshpay_conformance::DAY);
+            assert_eq!(world.assert_heals()[peer], 2 * PAID[peer]);
+        }
+    }
+}
+
+#[test]
+fn withheld_secret_is_refunded_at_claim_expiry() {
+    let mut world = create_locked();
+    world.make_dishonest(PAYER);
+    assert_eq!(world.assert_heals(), REFUNDED);
+}
+
+#[test]
+fn withheld_settlement_pays_nobody() {
+    let mut world = create_settling();
+    world.make_dishonest(PAYEE);
+    assert_eq!(world.assert_heals(), REFUNDED);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
+}
+
+#[test]
+fn silent_relay_costs_no_honest_node_money_at_any_step() {
+    for relay in [RELAY_1, RELAY_2] {
+        let mut world = create_started();
+        while !world.get_packets().is_empty() {
+            let mut fork = world.clone();
+            fork.make_dishonest(relay);
+            let gains = fork.assert_heals();
+            assert_eq!(gains[PAYEE] > 0, fork.get_status(PAYMENT) == Some(Status::Saved));
+            let packet = world.remove_packet(0);
+            world.deliver(&packet);
+        }
+    }
+}
+
+#[test]
+fn altered_route_pays_the_payee_in_full() {
+    let detour = 4;
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [1, 4], [4, 3]]));
+    world.pay(&PATH, AMOUNT);
+    world.deliver_one(PAYER, Kind::Update);
+    world.drop_packets();
+    let lock = strip_hop(&get_incoming_lock(&world, RELAY_1, PAYER));
+    world.deliver_forged_list([RELAY_1, detour], Forgery::Concurrent, &[Add(Arc::new(lock))]);
+    assert_eq!(world.assert_heals(), [-12, 1, 0, 10, 1]);
+}
+
+#[test]
+fn relay_that_takes_the_next_fee_is_refused() {
+    let mut world = create_started();
+    world.deliver_one(PAYER, Kind::Update);
+    world.drop_packets();
+    let mut lock = strip_hop(&get_incoming_lock(&world, RELAY_1, PAYER));
+    (lock.amount, lock.route[0].fee) = (Amount(AMOUNT), Amount::ZERO);
+    world.deliver_forged_list([RELAY_1, RELAY_2], Forgery::Concurrent, &[Add(Arc::new(lock))]);
+    assert_eq!(
+        (count_locks(&world, RELAY_2, RELAY_1), count_locks(&world, RELAY_2, PAYEE)),
+        (1, 0)
+    );
+    assert_eq!(world.assert_heals(), REFUNDED);
+}
+
+#[test]
+fn reused_lock_is_paid_once() {
+    let mut world = create_line();
+    let (lock, terms, proof) = world.forge_lock(&PATH, AMOUNT, 1);
+    world.deliver_forged_list(
+        [PAYER, RELAY_1],
+        Forgery::Concurrent,
+        &[Add(lock.clone()), Add(lock.clone())],
+    );
+    deliver_without(&mut world, PAYER);
+    reveal_secret(&mut world, &PATH, &terms, &proof);
+    deliver_without(&mut world, PAYER);
+    world.deliver_forged_list([PAYER, RELAY_1], Forgery::Countersigning, &[Add(lock)]);
+    deliver_without(&mut world, PAYER);
+    reveal_secret(&mut world, &PATH, &terms, &proof);
+    assert_eq!(world.assert_heals()[RELAY_2..], PAID[RELAY_2..]);
+}
+
+#[test]
+fn forged_accept_and_refusal_are_ignored() {
+    let mut world = create_locked();
+    let accept = world.take_packet(PAYEE, Kind::Accept);
+    world.deliver_forged(RELAY_1, PAYER, accept.get_message().clone());
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Pending));
+    let hash = get_incoming_lock(&world, PAYEE, RELAY_2).condition.hash;
+    world.deliver_forged(RELAY_1, PAYEE, Message::Abort { payment_id: PaymentId([0; 16]), hash });
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+const KIOSK: NodeIndex = 1;
+const VENDOR: NodeIndex = 2;
+const RESIDENT: NodeIndex = 3;
+const SECOND_KIOSK: NodeIndex = 4;
+const ATTACK_PATH: [NodeIndex; 3] = [PAYER, KIOSK, VENDOR];
+
+/// The dishonest payer reaches the kiosk directly and through a second kiosk.
+fn create_kiosk() -> World {
+    let spokes = [PAYER, VENDOR, RESIDENT, SECOND_KIOSK].map(|node| [KIOSK, node]);
+    World::new(&Setup::build_graph(&[&spokes[..], &[[PAYER, SECOND_KIOSK]]].concat()))
+}
+
+/// The dishonest payer offers one lock of `cents` per seed along `path`, and countersigns nothing.
+fn offer_locks(
+    world: &mut World,
+    path: &[NodeIndex],
+    cents: u64,
+    seeds: std::ops::Range<usize>,
+) -> Vec<(Terms, Proof)> {
+    let locks: Vec<_> = seeds.map(|seed| world.forge_lock(path, cents, seed as u8)).collect();
+    let list: Vec<_> = locks.iter().map(|(lock, ..)| Add(lock.clone())).collect();
+    world.deliver_forged_list([path[0], path[1]], Forgery::Concurrent, &list);
+    deliver_without(world, PAYER);
+    locks.into_iter().map(|(_, terms, proof)| (terms, proof)).collect()
+}
+
+#[track_caller]
+fn assert_resident_can_pay(world: &mut World) {
+    let payment = world.pay(&[RESIDENT, KIOSK, VENDOR], AMOUNT);
+    deliver_without(world, PAYER);
+    assert_eq!(world.get_status(payment), Some(Status::Saved), "{:?}", world.get_causes(payment));
+    world.assert_heals();
+}
+
+#[test]
+fn unresolved_locks_do_not_take_all_slots() {
+    let mut world = create_kiosk();
+    offer_locks(&mut world, &ATTACK_PATH, 1, 0..MAX_LOCK_COUNT);
+    assert!(count_locks(&world, KIOSK, VENDOR) >= MAX_LOCK_COUNT / 2);
+    assert_resident_can_pay(&mut world);
+}
+
+#[test]
+fn unresolved_locks_on_two_routes_do_not_take_all_slots() {
+    let mut world = create_kiosk();
+    offer_locks(&mut world, &ATTACK_PATH, 1, 0..MAX_LOCK_COUNT);
+    offer_locks(&mut world, &[PAYER, SECOND_KIOSK, KIOSK, VENDOR], 1, 100..100 + MAX_LOCK_COUNT);
+    assert_resident_can_pay(&mut world);
+}
+
+/// A settled lock keeps its slot until the upstream peer countersigns (C4).
+#[test]
+fn settlements_without_a_countersignature_do_not_take_all_slots() {
+    let mut world = create_kiosk();
+    for seeds in [0..48, 48..MAX_LOCK_COUNT] {
+        let locks = offer_locks(&mut world, &ATTACK_PATH, 1, seeds);
+        world.set_stalled(VENDOR, true);
+        for (terms, proof) in locks {
+            reveal_secret(&mut world, &ATTACK_PATH, &terms, &proof);
+        }
+        world.set_stalled(VENDOR, false);
+        deliver_without(&mut world, PAYER);
+    }
+    assert_resident_can_pay(&mut world);
+}
+
+#[test]
+fn unresolved_locks_do_not_take_all_liquidity() {
+    let mut world = create_kiosk();
+    offer_locks(&mut world, &ATTACK_PATH, DEPOSIT / 10 - 1, 0..10);
+    assert!(world.get_channel(KIOSK, VENDOR).own_balance >= Amount(DEPOSIT / 4));
+    assert_resident_can_pay(&mut world);
+}
+
+/// The engine's debug text shows all that it holds in memory.
+#[test]
+fn message_flood_leaves_nothing_in_memory() {
+    let mut world = create_kiosk();
+    let path = [PAYER, KIOSK];
+    let (terms, proof) = offer_locks(&mut world, &path, 1, 0..1).remove(0);
+    reveal_secret(&mut world, &path, &terms, &proof);
+    world.advance_time(TIMEOUT);
+    let mut measure_flood = |indices: std::ops::Range<u8>| {
+        for index in indices {
+            let (unknown_id, hash) = (PaymentId([index; 16]), SecretHash([index; 20]));
+            for payment_id in [unknown_id, terms.payment_id] {
+                let last_hop = meshpay_base::Address([index; 6]);
+                let secret = meshpay_protocol::Secret([index; 20]);
+                for message in [
+                    Message::Abort { payment_id, hash },
+                    Message::Secret { payment_id, secret, last_hop },
+                    Message::ClosePayment { payment_id, payer_locator: vec![1; 32] },
+                    Message::ChannelQuery,
+                ] {
+                    world.deliver_forged(PAYER, KIOSK, message);
+                }
+            }
+            world.drop_packets();
+        }
+        format!("{:?}", world.get_engine(KIOSK)).len()
+    };
+    assert_eq!(measure_flood(1..11), measure_flood(11..111));
+}

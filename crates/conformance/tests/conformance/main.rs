@@ -1,0 +1,78 @@
+//! The regression cases X1 to X43, dishonest peers and the model checks.
+
+mod channel;
+mod dishonest;
+mod ledger;
+mod payment;
+mod restart;
+
+use std::sync::Arc;
+
+use meshpay_conformance::{Kind, NodeIndex, PaymentIndex, Setup, World};
+use meshpay_protocol::state::Operation;
+use meshpay_protocol::{Lock, ReleaseCause, ReleaseReason};
+
+const PAYER: NodeIndex = 0;
+const RELAY_1: NodeIndex = 1;
+const RELAY_2: NodeIndex = 2;
+const PAYEE: NodeIndex = 3;
+const PATH: [NodeIndex; 4] = [PAYER, RELAY_1, RELAY_2, PAYEE];
+const AMOUNT: u64 = 10;
+/// Each node's gain when one payment of [`AMOUNT`] along [`PATH`] is paid.
+const PAID: [i64; 4] = [-12, 1, 1, 10];
+const REFUNDED: [i64; 4] = [0; 4];
+/// The first payment of a world.
+const PAYMENT: PaymentIndex = 0;
+
+fn create_line() -> World {
+    World::new(&Setup::build_line(PATH.len()))
+}
+
+/// The payer has signed its lock, and nothing is delivered.
+fn create_started() -> World {
+    let mut world = create_line();
+    world.pay(&PATH, AMOUNT);
+    world
+}
+
+/// The lock is open on all three channels, and the accept is in flight.
+fn create_locked() -> World {
+    let mut world = create_started();
+    world.deliver_channel_messages();
+    world
+}
+
+/// The payer has committed, and the secret is in flight.
+fn create_committed() -> World {
+    let mut world = create_locked();
+    world.deliver_one(PAYEE, Kind::Accept);
+    world
+}
+
+/// The payee has signed its settlement, which is in flight.
+fn create_settling() -> World {
+    let mut world = create_committed();
+    world.deliver_one(PAYER, Kind::Secret);
+    world
+}
+
+fn count_locks(world: &World, node: NodeIndex, peer: NodeIndex) -> usize {
+    world.get_channel(node, peer).locks.len()
+}
+
+/// The lock with index 0 that `offerer` offered `node`.
+fn get_incoming_lock(world: &World, node: NodeIndex, offerer: NodeIndex) -> Arc<Lock> {
+    let (state, side) = world.get_state(node, offerer);
+    state.sides[side.opposite()].locks[&0].lock.clone()
+}
+
+/// What an honest relay would forward for `incoming`, without its reference.
+fn strip_hop(incoming: &Lock) -> Lock {
+    let amount = incoming.amount.saturating_sub(incoming.route[0].fee);
+    Lock { amount, route: incoming.route[1..].to_vec(), reference: None, ..incoming.clone() }
+}
+
+fn build_release(index: u64) -> Operation {
+    let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+    Operation::Release { index, reason }
+}
