@@ -337,6 +337,7 @@ impl Node {
             Step::GiveUp(id, reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
             }
+            Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
             Step::Send(message) => self.mesh.send(now.monotonic, message),
         }
     }

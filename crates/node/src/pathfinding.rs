@@ -49,6 +49,7 @@ pub(crate) enum Step {
     Attempt(PaymentId, Vec<Hop>),
     GiveUp(PaymentId, FailureReason),
     Send(meshpay_mesh::Message),
+    AnnounceLocation,
 }
 
 /// The search of one pending payment.
@@ -189,6 +190,7 @@ impl Pathfinder {
                 Output::GiveUp { search, reason } => self.searches.get(&search).map(|search| {
                     Step::GiveUp(search.id, search.obstacle.unwrap_or(to_failure_reason(reason)))
                 }),
+                Output::AnnounceLocation => Some(Step::AnnounceLocation),
                 Output::Send { destination, is_upkeep, payload } => {
                     Some(Step::Send(pack_routing(destination, is_upkeep, &payload)))
                 }

@@ -103,6 +103,8 @@ pub enum Output {
         /// The cause to report.
         reason: GiveUpReason,
     },
+    /// This phone has settled: tell its channel peers where it is, unless they know.
+    AnnounceLocation,
     /// Send a routing message once.
     Send {
         /// A channel peer, a neighbour, a node near the payee of a running search, or the source

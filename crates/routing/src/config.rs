@@ -24,6 +24,10 @@ pub struct RouterOptions {
     pub hedge: bool,
     /// Before the first lock of an interactive payment, asks a kiosk in radio range for the route.
     pub ask_kiosk_first: bool,
+    /// The share of a kiosk's channel limit that holds reports of settled phones nearby.
+    pub bridge_percent: usize,
+    /// Tuning.
+    pub k: Vec<f32>,
     /// Sends a probe along each route and locks only after it has returned.
     pub probe_first: bool,
     /// Replaces tables and queries by one flood per search.
@@ -40,6 +44,8 @@ impl Default for RouterOptions {
     fn default() -> Self {
         Self {
             hedge: true,
+            bridge_percent: 30,
+            k: vec![800.0, 60.0, 0.3, 1.3, 15.0, 0.15],
             ask_kiosk_first: true,
             probe_first: false,
             flood_search: false,

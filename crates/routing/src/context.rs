@@ -37,7 +37,10 @@ impl Shared {
     pub fn send_message(&mut self, destination: Address, message: &Message) {
         let is_upkeep = matches!(
             message,
-            Message::TableRequest { .. } | Message::TableReply(_) | Message::TableUpdate(_)
+            Message::TableRequest { .. }
+                | Message::TableReply(_)
+                | Message::TableUpdate(_)
+                | Message::Report(_)
         );
         self.outputs.push_back(Output::Send {
             destination,

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::{Delay, Liquidity, Tick};
 
+/// A report that repeats a state after this long is passed on as a change.
+const RENEWAL_SECONDS: u32 = 120;
+
 /// What is known about one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vertex {
@@ -12,14 +15,14 @@ pub struct Vertex {
     pub kind: NodeKind,
     /// The number of the node's channels, or 0 if unknown.
     pub degree: u8,
-    /// The node's share of the town's channel count. Each channel counts at one of its ends only,
-    /// so a sum over distinct nodes is a lower bound of that count.
-    pub counted_channel_count: u8,
+    /// The node's share of the town's channel count, in quarters. The sum over distinct kiosks is
+    /// a lower bound of that count, and so is the sum over distinct phones.
+    pub census_share: u16,
 }
 
 impl Vertex {
     pub fn new(address: Address, kind: NodeKind) -> Self {
-        Self { address, kind, degree: 0, counted_channel_count: 0 }
+        Self { address, kind, degree: 0, census_share: 0 }
     }
 
     pub fn is_kiosk(&self) -> bool {
@@ -207,7 +210,9 @@ impl Graph {
             match self.edges[..known_count].get_mut(cursor) {
                 Some(known) if known.ends == offered.ends => {
                     if is_replaced(known, &offered) {
-                        let is_same = known.state == offered.state;
+                        let is_same = known.state == offered.state
+                            && known.observed_at.get_age_seconds(offered.observed_at)
+                                < RENEWAL_SECONDS;
                         let changed_at =
                             if is_same { known.changed_at } else { offered.changed_at };
                         *known = Edge { changed_at, ..offered };
@@ -232,7 +237,8 @@ impl Graph {
                 known_indices.push(merged.len() as u16);
                 if other.get_key() < vertex.get_key() {
                     merged.push(other);
-                } else if other.degree >= vertex.degree {
+                } else if (other.degree, other.census_share) >= (vertex.degree, vertex.census_share)
+                {
                     vertex = other;
                 }
             }

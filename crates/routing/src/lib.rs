@@ -5,6 +5,7 @@
 //! at once; it queries other nodes only if they do not meet. See `docs/routing.md`.
 
 mod api;
+mod bridges;
 mod cache;
 mod config;
 mod context;

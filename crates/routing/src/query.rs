@@ -3,12 +3,12 @@
 use meshpay_base::{Address, Instant, NodeKind};
 
 use crate::Radio;
+use crate::bridges::estimate_phone_delays;
 use crate::context::Shared;
-use crate::cost::compute_costs;
+use crate::cost::compute_payment_costs;
 use crate::graph::Graph;
 use crate::path::{BLOCKED, find_diverse_edges};
 use crate::selection::select_vicinity;
-use crate::units::{Delay, Tick};
 use crate::wire::{DecodeError, Message, Query, encode_value};
 
 /// The most edges in a payee's hints.
@@ -63,20 +63,6 @@ pub fn encode_hints(
         .unwrap_or_default()
 }
 
-/// A phone does not know how far its kiosks are. A kiosk next to it does.
-fn estimate_first_hops(graph: &mut Graph, payer: Address, now: Tick, radio: &dyn Radio) {
-    let Some(source) = graph.find_vertex(payer) else { return };
-    for index in 0..graph.get_edge_count() {
-        let edge = &graph.get_edges()[index];
-        let Some(side) = edge.find_side(source) else { continue };
-        let peer = *graph.get_edge_vertices(edge)[1 - side];
-        let delay = Delay::from_estimate(radio.estimate_path(peer.address));
-        if peer.is_kiosk() && delay != Delay::UNKNOWN {
-            graph.update_edge(index, now, |state| state.delay = delay);
-        }
-    }
-}
-
 /// Answers with the best paths from `payer` to the payee over this node's table and the query.
 pub fn answer_query(
     shared: &mut Shared,
@@ -88,9 +74,15 @@ pub fn answer_query(
     let tick = shared.get_tick(now);
     let mut graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
     if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_direct() {
-        estimate_first_hops(&mut graph, payer, tick, radio);
+        estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
-    let mut costs = compute_costs(&graph, Some(query.amount_cents), tick);
+    let mut costs = compute_payment_costs(
+        &graph,
+        query.payee,
+        query.amount_cents,
+        tick,
+        &shared.config.options,
+    );
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
             costs[edge][side] = BLOCKED;

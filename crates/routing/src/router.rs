@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
 use crate::context::Shared;
 use crate::graph::Graph;
@@ -79,6 +80,7 @@ impl Router {
     pub fn remove_channel(&mut self, now: Instant, peer: Address) {
         self.shared.table.remove_channel(peer);
         self.upkeep.remove_peer(&self.shared, now, peer);
+        self.searches.values_mut().for_each(|search| search.wake(now));
     }
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
@@ -103,6 +105,9 @@ impl Router {
             }
             Message::TableReply(graph) => self.import_table(now, source, &graph, true, radio)?,
             Message::TableUpdate(graph) => self.import_table(now, source, &graph, false, radio)?,
+            Message::Report(report) if self.query_limit.take_tokens(now, 1) => {
+                self.import_report(tick, source, &report.to_graph(tick)?, radio);
+            }
             Message::Query(query) if self.query_limit.take_tokens(now, 1) => {
                 answer_query(&mut self.shared, now, source, &query, radio)?;
             }
@@ -123,7 +128,7 @@ impl Router {
                     search.handle_probe_result(shared, now, route, failed_hop, radio);
                 });
             }
-            Message::Query(_) | Message::Probe(_) | Message::Flood(_) => {}
+            Message::Report(_) | Message::Query(_) | Message::Probe(_) | Message::Flood(_) => {}
         }
         Ok(())
     }
@@ -156,11 +161,26 @@ impl Router {
     ) -> Result<(), DecodeError> {
         let tick = self.shared.get_tick(now);
         let graph = graph.to_graph(tick)?;
-        self.shared.table.publish_opened_channels(tick, radio);
+        self.prepare_import(tick, radio);
+        self.upkeep.handle_table(&mut self.shared, now, source, &graph, is_reply, radio);
+        Ok(())
+    }
+
+    fn prepare_import(&mut self, now: Tick, radio: &dyn Radio) {
+        self.shared.table.publish_opened_channels(now, radio);
         let overlay_edge_count = self.count_overlay_edges();
         self.shared.table.reserve_edges(overlay_edge_count + Cache::MAX_EDGE_COUNT);
-        self.upkeep.handle_table(&mut self.shared, now, source, &graph, is_reply);
-        Ok(())
+    }
+
+    /// Takes a settled phone's report of its own channels.
+    fn import_report(&mut self, now: Tick, phone: Address, report: &Graph, radio: &dyn Radio) {
+        let vertex = report.find_vertex(phone).unwrap_or(usize::MAX);
+        let mut report = report.filter_edges(|index, edge| {
+            index < MAX_REPORT_EDGE_COUNT && edge.find_side(vertex).is_some()
+        });
+        estimate_phone_delays(&mut report, [self.shared.config.address, phone], now, radio);
+        self.prepare_import(now, radio);
+        self.shared.table.import_bridges(&report, now, radio);
     }
 
     /// Runs the timers that are due.

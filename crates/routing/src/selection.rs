@@ -1,6 +1,6 @@
 //! Chooses the channels that are worth holding or naming when not all fit.
 
-use crate::cost::compute_costs;
+use crate::cost::compute_radio_costs;
 use crate::graph::{Graph, Vertex};
 use crate::path::PathTree;
 use crate::units::Tick;
@@ -90,7 +90,7 @@ pub fn select_table(
     max_hop_count: usize,
     now: Tick,
 ) -> Graph {
-    let tree = PathTree::compute(graph, &compute_costs(graph, None, now), root, max_hop_count);
+    let tree = PathTree::compute(graph, &compute_radio_costs(graph, now), root, max_hop_count);
     let mut is_held: Vec<bool> =
         graph.get_edges().iter().map(|edge| edge.find_side(root).is_some()).collect();
     let mut free_count = foreign_edge_count;

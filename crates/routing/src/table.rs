@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind};
 
+use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
@@ -32,6 +33,10 @@ pub struct Table {
     /// Own channels that `graph` does not reflect yet, because they were just opened or closed.
     unpublished_peers: Vec<(Address, NodeKind)>,
     graph: Graph,
+    bridges: Bridges,
+    bridge_percent: usize,
+    /// The census shares of this node's phone peers.
+    delegated_shares: BTreeMap<Address, u16>,
     /// The edges of `graph` that are not this node's own.
     foreign_edge_count: usize,
     /// A lower bound of the number of channels in the town.
@@ -50,6 +55,9 @@ impl Table {
             own_channels: BTreeMap::new(),
             unpublished_peers: Vec::new(),
             graph: Graph::default(),
+            bridges: Bridges::default(),
+            bridge_percent: config.options.bridge_percent.min(60),
+            delegated_shares: BTreeMap::new(),
             foreign_edge_count: 0,
             town_channel_count: 0,
             reserved_count: SEARCH_RESERVE_COUNT,
@@ -70,7 +78,7 @@ impl Table {
     }
 
     pub fn get_foreign_edge_count(&self) -> usize {
-        self.foreign_edge_count
+        self.foreign_edge_count + self.bridges.get_graph().get_edge_count()
     }
 
     /// Keeps imports from growing the table into `edge_count` edges of the limit.
@@ -79,7 +87,9 @@ impl Table {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.graph.get_size_bytes() + self.own_channels.len() * size_of::<ChannelInfo>()
+        self.graph.get_size_bytes()
+            + self.bridges.get_graph().get_size_bytes()
+            + self.own_channels.len() * size_of::<ChannelInfo>()
     }
 
     /// Returns the previous value.
@@ -96,20 +106,27 @@ impl Table {
 
     pub fn remove_channel(&mut self, peer: Address) {
         if let Some(channel) = self.own_channels.remove(&peer) {
+            self.delegated_shares.remove(&peer);
             self.unpublished_peers.push((peer, channel.peer_kind));
         }
     }
 
     fn create_own_vertex(&self) -> Vertex {
-        // A channel counts at its kiosk end, or at the lower address if the kinds are equal.
-        let is_counted = |channel: &&ChannelInfo| match channel.peer_kind == self.kind {
-            true => self.address < channel.peer,
-            false => self.kind == NodeKind::Kiosk,
+        let kiosk_count = self.list_peers().filter(|&(_, kind)| kind == NodeKind::Kiosk).count();
+        let phone_count = self.own_channels.len() - kiosk_count;
+        // A channel between equal kinds counts half at each end, and any other at its kiosk. A
+        // phone divides its halves among its kiosks, which add them to their own shares.
+        let census_share = match self.kind {
+            NodeKind::Phone => 2 * phone_count / kiosk_count.max(1),
+            NodeKind::Kiosk => {
+                let delegated: usize =
+                    self.delegated_shares.values().copied().map(usize::from).sum();
+                2 * kiosk_count + 4 * phone_count + delegated
+            }
         };
-        let counted_channel_count = self.own_channels.values().filter(is_counted).count();
         Vertex {
             degree: self.own_channels.len().min(127) as u8,
-            counted_channel_count: counted_channel_count.min(255) as u8,
+            census_share: u16::try_from(census_share).unwrap_or(u16::MAX),
             ..Vertex::new(self.address, self.kind)
         }
     }
@@ -139,6 +156,7 @@ impl Table {
     /// The table with the current state of every own channel, under `overlays`.
     pub fn create_snapshot(&self, overlays: &[&Graph], now: Tick, radio: &dyn Radio) -> Graph {
         let mut graph = self.graph.clone();
+        graph.merge(self.bridges.get_graph());
         for overlay in overlays {
             graph.merge(&self.remove_own_edges(overlay));
         }
@@ -187,21 +205,66 @@ impl Table {
     /// Merges another node's edges and drops what exceeds the limit. Returns whether the table
     /// gained or changed an edge.
     pub fn import_edges(&mut self, source: Address, offered: &Graph, now: Tick) -> bool {
-        let previous_count = self.graph.get_edge_count();
         self.graph.merge(&self.remove_own_edges(offered));
         self.graph.copy_vertex(offered, source);
-        let vertices = self.graph.get_vertices().iter();
-        let counted = vertices.map(|vertex| usize::from(vertex.counted_channel_count)).sum();
-        self.town_channel_count = self.town_channel_count.max(counted);
-        if self.graph.get_edge_count() > previous_count {
-            let edge_count = self.get_channel_limit().saturating_sub(self.reserved_count);
-            self.graph = match self.graph.find_vertex(self.address) {
-                Some(root) => select_table(&self.graph, root, edge_count, self.max_hop_count, now),
-                None => Graph::default(),
-            };
-            self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
-        }
+        self.update_census(source, offered);
+        self.enforce_limit(now);
         self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
+    }
+
+    fn update_census(&mut self, source: Address, offered: &Graph) {
+        let is_own_phone =
+            self.own_channels.get(&source).is_some_and(|own| own.peer_kind == NodeKind::Phone);
+        if let Some(index) = offered.find_vertex(source).filter(|_| is_own_phone) {
+            self.delegated_shares.insert(source, offered.get_vertices()[index].census_share);
+        }
+        let mut shares = [0, 0];
+        for vertex in self.graph.get_vertices() {
+            shares[usize::from(vertex.is_kiosk())] += usize::from(vertex.census_share);
+        }
+        self.town_channel_count = self.town_channel_count.max(shares[0].max(shares[1]) / 4);
+    }
+
+    fn enforce_limit(&mut self, now: Tick) {
+        let bridge_count = self.bridges.get_graph().get_edge_count();
+        let edge_count =
+            self.get_channel_limit().saturating_sub(self.reserved_count + bridge_count);
+        self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
+        if self.foreign_edge_count <= edge_count {
+            return;
+        }
+        // The slack lets the next few imports pass without a selection.
+        let edge_count = edge_count - edge_count / 24;
+        self.graph = match self.graph.find_vertex(self.address) {
+            Some(root) => select_table(&self.graph, root, edge_count, self.max_hop_count, now),
+            None => Graph::default(),
+        };
+        self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
+    }
+
+    /// Merges reports of settled phones.
+    pub fn import_bridges(&mut self, offered: &Graph, now: Tick, radio: &dyn Radio) {
+        let free_count = self.get_channel_limit().saturating_sub(self.reserved_count);
+        self.bridges.import_edges(
+            self.address,
+            offered,
+            free_count * self.bridge_percent / 100,
+            now,
+            radio,
+        );
+        self.enforce_limit(now);
+    }
+
+    /// This phone's best funded channels with kiosks, if it can join two kiosks.
+    pub fn create_report(&self, now: Tick, radio: &dyn Radio) -> Option<Graph> {
+        let mut channels: Vec<_> = (self.own_channels.values())
+            .filter(|channel| channel.is_usable && channel.peer_kind == NodeKind::Kiosk)
+            .collect();
+        channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound_cents));
+        let peers =
+            channels.iter().take(MAX_REPORT_EDGE_COUNT).map(|own| (own.peer, own.peer_kind));
+        (channels.len() >= 2 && self.bridge_percent > 0)
+            .then(|| self.measure_channels(peers, now, radio))
     }
 
     /// The edges of `scope` that changed at or after `since`, for `receiver`.
@@ -217,6 +280,11 @@ impl Table {
             }
             Scope::Backbone => {
                 graph.filter_edges(|_, edge| is_changed(edge) && graph.is_backbone(edge))
+            }
+            Scope::Neighbourhood => {
+                let mut changes = self.export_edges(receiver, Scope::Backbone, since);
+                changes.merge(&self.bridges.get_graph().filter_edges(|_, edge| is_changed(edge)));
+                changes
             }
             Scope::Full if is_for_kiosk => {
                 let is_near = self.find_phone_region(root);

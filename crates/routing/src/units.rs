@@ -45,6 +45,7 @@ pub struct Delay(u8);
 
 impl Delay {
     pub const UNKNOWN: Self = Self(0);
+    pub const MIN: Self = Self(1);
     pub const UNREACHABLE: Self = Self(u8::MAX);
     const STEP_MS: u32 = 8;
 
@@ -62,6 +63,12 @@ impl Delay {
     pub fn get_ms(self) -> Option<u32> {
         (self != Self::UNKNOWN && self != Self::UNREACHABLE)
             .then(|| u32::from(self.0) * Self::STEP_MS)
+    }
+
+    /// The delay of this path followed by `other`, if both are live; otherwise this one's.
+    pub fn add_delay(self, other: Self) -> Self {
+        let is_live = self.get_ms().is_some() && other.get_ms().is_some();
+        if is_live { Self(self.0.saturating_add(other.0).min(254)) } else { self }
     }
 
     /// Whether the difference is large enough to change the choice of a route.

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 
+use crate::bridges::Anchor;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::units::Tick;
 use crate::wire::{Message, Scope};
-use crate::{PathEstimate, Radio};
+use crate::{Output, PathEstimate, Radio};
 
 /// How long changes accumulate before they are pushed.
 const KIOSK_PUSH_DELAY: Duration = Duration::from_millis(500);
@@ -21,9 +22,9 @@ const PHONE_PUSH_DELAY: Duration = Duration::from_secs(2);
 /// The shortest time between two pushes to one phone, whose many copies dominate the total.
 const PHONE_PUSH_INTERVAL: Duration = Duration::from_secs(4);
 /// The interval at which a kiosk measures its channels and pulls from the kiosks around it.
-const KIOSK_PULL_INTERVAL: Duration = Duration::from_secs(8);
-/// The interval at which a node retries while no neighbour has answered.
-const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const KIOSK_PULL_INTERVAL: Duration = Duration::from_secs(12);
+/// The interval at which a phone looks at its neighbours.
+const PHONE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// Covers the time that a change needs to spread from the last neighbour to the current one.
 const NEIGHBOUR_CHANGE_SLACK_SECONDS: u32 = 20;
 const MIN_PEER_PULL_INTERVAL: Duration = Duration::from_secs(4);
@@ -49,6 +50,7 @@ pub struct Upkeep {
     neighbours: BTreeMap<Address, Cursor>,
     /// When the last answered request to any neighbour was sent.
     backbone_pulled_at: Option<Tick>,
+    anchor: Anchor,
     push_at: Option<Instant>,
     neighbour_pull_at: Instant,
     peer_pull_at: Instant,
@@ -61,6 +63,7 @@ impl Upkeep {
             peers: BTreeMap::new(),
             neighbours: BTreeMap::new(),
             backbone_pulled_at: None,
+            anchor: Anchor::default(),
             push_at: None,
             neighbour_pull_at: now + shared.add_jitter(MIN_PEER_PULL_INTERVAL),
             peer_pull_at: now + shared.add_jitter(2 * MIN_PEER_PULL_INTERVAL),
@@ -139,6 +142,9 @@ impl Upkeep {
         let tick = shared.get_tick(now);
         let is_kiosk = shared.config.kind == NodeKind::Kiosk;
         let mut sources = radio.get_neighbours();
+        if !is_kiosk {
+            self.report_position(shared, now, &sources, radio);
+        }
         let has_kiosk = sources.iter().any(|&(_, kind)| kind == NodeKind::Kiosk);
         let is_due = self.backbone_pulled_at.is_none_or(|pulled_at| {
             pulled_at.get_age(tick).as_secs() >= shared.config.options.phone_refresh_seconds
@@ -160,16 +166,26 @@ impl Upkeep {
         for (source, _) in sources {
             let mut cursor = previous.get(&source).copied().unwrap_or_default();
             cursor.pulled_at = cursor.pulled_at.or(fallback);
-            request_table(shared, source, &mut cursor, Scope::Backbone, tick);
+            let scope = if is_kiosk { Scope::Neighbourhood } else { Scope::Backbone };
+            request_table(shared, source, &mut cursor, scope, tick);
             self.neighbours.insert(source, cursor);
         }
-        let interval = match (is_kiosk, is_due) {
-            (true, _) => KIOSK_PULL_INTERVAL,
-            (false, true) => RETRY_INTERVAL,
-            (false, false) => Duration::from_secs(shared.config.options.phone_refresh_seconds / 2)
-                .max(RETRY_INTERVAL),
-        };
+        let interval = if is_kiosk { KIOSK_PULL_INTERVAL } else { PHONE_CHECK_INTERVAL };
         self.neighbour_pull_at = now + shared.add_jitter(interval);
+    }
+
+    fn report_position(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        neighbours: &[(Address, NodeKind)],
+        radio: &dyn Radio,
+    ) {
+        let Some(kiosk) = self.anchor.poll_report(now, neighbours) else { return };
+        shared.outputs.push_back(Output::AnnounceLocation);
+        if let Some(report) = shared.table.create_report(shared.get_tick(now), radio) {
+            shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
+        }
     }
 
     /// Pulls from the channel peer that was asked longest ago.
@@ -217,6 +233,7 @@ impl Upkeep {
         source: Address,
         graph: &Graph,
         is_reply: bool,
+        radio: &dyn Radio,
     ) {
         let tick = shared.get_tick(now);
         let take_request = |cursor: &mut Cursor| {
@@ -226,6 +243,14 @@ impl Upkeep {
         };
         if let Some(requested_at) = self.neighbours.get_mut(&source).and_then(take_request) {
             self.backbone_pulled_at = Some(requested_at);
+            let backbone = graph.filter_edges(|_, edge| graph.is_backbone(edge));
+            if backbone.get_edge_count() > 0 {
+                shared.table.import_edges(source, &backbone, tick);
+            }
+            if backbone.get_edge_count() < graph.get_edge_count() {
+                shared.table.import_bridges(graph, tick, radio);
+            }
+            return;
         } else if let Some(cursor) = self.peers.get_mut(&source) {
             cursor.pulled_at = take_request(cursor).or(Some(tick));
         } else {
@@ -255,7 +280,8 @@ fn request_table(
 ) {
     cursor.requested_at = Some(now);
     // A full table is requested whole: the previous reply may have had a narrower scope.
-    let since = cursor.pulled_at.filter(|_| scope == Scope::Backbone);
+    let since =
+        cursor.pulled_at.filter(|_| matches!(scope, Scope::Backbone | Scope::Neighbourhood));
     let max_age_seconds = since.map(|since| since.get_age_seconds(now));
     shared.send_message(source, &Message::TableRequest { scope, max_age_seconds });
 }

@@ -10,7 +10,7 @@ use crate::units::Tick;
 const FORMAT_VERSION: u8 = 1;
 
 /// The largest routing message that is sent or parsed.
-pub const MAX_MESSAGE_BYTES: usize = 32 * 1024;
+pub const MAX_MESSAGE_BYTES: usize = 40 * 1024;
 
 /// The most edges in one encoded graph. That many always fit into [`MAX_MESSAGE_BYTES`].
 pub const MAX_WIRE_EDGE_COUNT: usize = 1100;
@@ -39,6 +39,8 @@ pub enum Scope {
     Vicinity,
     /// Channels between kiosks.
     Backbone,
+    /// The backbone, and the reports of the phones nearby.
+    Neighbourhood,
     /// Everything that is useful to a channel peer.
     Full,
 }
@@ -78,6 +80,8 @@ pub enum Message {
     TableReply(WireGraph),
     /// Changes that a channel peer sends unasked.
     TableUpdate(WireGraph),
+    /// A settled phone's channels with kiosks, for the kiosk beside it.
+    Report(WireGraph),
     Query(Query),
     Answer {
         search: u64,
@@ -106,7 +110,7 @@ struct WireVertex {
     address: Address,
     /// The degree, at most 127, above one bit that is set for a kiosk.
     degree_and_kind: u8,
-    counted_channel_count: u8,
+    census_share: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +130,7 @@ impl WireGraph {
         let encode_vertex = |vertex: &Vertex| WireVertex {
             address: vertex.address,
             degree_and_kind: vertex.degree.min(127) << 1 | u8::from(vertex.is_kiosk()),
-            counted_channel_count: vertex.counted_channel_count,
+            census_share: vertex.census_share,
         };
         let mut low_end = 0;
         let encode_edge = |edge: &Edge| WireEdge {
@@ -149,7 +153,7 @@ impl WireGraph {
             address: vertex.address,
             kind: if vertex.degree_and_kind & 1 == 1 { NodeKind::Kiosk } else { NodeKind::Phone },
             degree: vertex.degree_and_kind >> 1,
-            counted_channel_count: vertex.counted_channel_count,
+            census_share: vertex.census_share,
         };
         let mut low_end = 0u16;
         let decode_edge = |edge: &WireEdge| {

@@ -13,7 +13,7 @@ use self::failures::{Failures, penalize_vertex};
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
 use self::schedule::Schedule;
 use crate::context::Shared;
-use crate::cost::{UNREACHABLE_MS, compute_costs, get_delay_ms};
+use crate::cost::{UNREACHABLE_MS, compute_payment_costs, compute_radio_costs, get_delay_ms};
 use crate::graph::Graph;
 use crate::path::{BLOCKED, Costs, Hop, add_penalty, find_diverse_edges, find_path};
 use crate::query::{Direction, select_access_edges};
@@ -113,6 +113,11 @@ impl Search {
         if self.hedge_at <= now && old_cents < self.amount_cents && self.amount_cents <= new_cents {
             self.wake_at = now;
         }
+    }
+
+    /// Makes the search due.
+    pub fn wake(&mut self, now: Instant) {
+        self.wake_at = now;
     }
 
     pub fn handle_answer(&mut self, answer: &Graph) {
@@ -268,7 +273,7 @@ impl Search {
 
     fn compute_costs(&self, shared: &Shared, now: Instant, graph: &Graph) -> Costs {
         let address = shared.config.address;
-        let mut costs = compute_costs(graph, Some(self.amount_cents), shared.get_tick(now));
+        let mut costs = self.compute_base_costs(shared, now, graph);
         for channel in shared.table.get_own_channels().values() {
             if (!channel.is_usable || channel.outbound_cents < self.amount_cents)
                 && let Some((edge, side)) = graph.find_edge(address, channel.peer)
@@ -295,6 +300,16 @@ impl Search {
             }
         }
         costs
+    }
+
+    fn compute_base_costs(&self, shared: &Shared, now: Instant, graph: &Graph) -> Costs {
+        compute_payment_costs(
+            graph,
+            self.payee,
+            self.amount_cents,
+            shared.get_tick(now),
+            &shared.config.options,
+        )
     }
 
     fn find_ends(&self, shared: &Shared, graph: &Graph) -> Option<[usize; 2]> {
@@ -423,10 +438,7 @@ impl Search {
     fn diagnose_failure(&self, shared: &Shared, now: Instant, graph: &Graph) -> GiveUpReason {
         let mut channels = shared.table.get_own_channels().values();
         let is_funded = channels.any(|channel| channel.outbound_cents >= self.amount_cents);
-        let has_path = |amount_cents| {
-            let costs = compute_costs(graph, amount_cents, shared.get_tick(now));
-            self.find_path(shared, graph, &costs).is_some()
-        };
+        let has_path = |costs: Costs| self.find_path(shared, graph, &costs).is_some();
         match self.failures.get_last_cause() {
             _ if !self.open_attempts.is_empty() => GiveUpReason::Timeout,
             Some(FailureCause::NoLiquidity) => GiveUpReason::NoLiquidity,
@@ -435,8 +447,12 @@ impl Search {
                 GiveUpReason::NoRoute
             }
             Some(_) => GiveUpReason::Timeout,
-            None if !has_path(None) => GiveUpReason::NoRoute,
-            None if !is_funded || !has_path(Some(self.amount_cents)) => GiveUpReason::NoLiquidity,
+            None if !has_path(compute_radio_costs(graph, shared.get_tick(now))) => {
+                GiveUpReason::NoRoute
+            }
+            None if !is_funded || !has_path(self.compute_base_costs(shared, now, graph)) => {
+                GiveUpReason::NoLiquidity
+            }
             None => GiveUpReason::Timeout,
         }
     }

@@ -326,6 +326,7 @@ impl Network {
                     }
                 }
                 Output::Attempt { search, route } => self.send_lock(node, search, route),
+                Output::AnnounceLocation => {}
                 Output::GiveUp { reason, .. } => self.payment.result = Some(Err(reason)),
             }
         }
