@@ -50,6 +50,14 @@ appeared. A carrier that replays one old message could then keep displacing the 
 The token is now a keyed hash of the peer's nonce and a session counter, like a SYN cookie. A challenge
 stores nothing, and the counter voids all other outstanding challenges when one is answered.
 
+## Every channel is fenced at every boot
+
+At first a relay asked for a fence only when a recovered lock needed one, which made the common boot cheaper
+by one exchange per channel. The fault search (seed 230) showed that this breaks the lock bound: a relay
+with an old disk learns of the lock from its *upstream* resume, so it needed exchanges upstream, downstream
+and upstream again, one more than the path order allows. The fence now rides on the last message of every
+resume.
+
 ## The reply never carries operations of its own
 
 When the peer's list arrives, an end could merge its own waiting operations into the same version. It merges

@@ -77,6 +77,8 @@ pub(crate) struct Channel {
     pub queued_locks: Vec<QueuedLock>,
     /// By index of the incoming lock. An entry applies only to a lock with the same condition.
     pub resolutions: BTreeMap<u64, (Condition, Resolution)>,
+    /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
+    /// its resume, because a node with an old disk learns only later which locks need that.
     pub needs_fence: bool,
 }
 
@@ -100,7 +102,7 @@ impl Channel {
             pending_since: None,
             queued_locks: Vec::new(),
             resolutions: BTreeMap::new(),
-            needs_fence: false,
+            needs_fence: true,
         }
     }
 

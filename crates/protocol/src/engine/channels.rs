@@ -43,6 +43,7 @@ impl Engine {
         let mut channel = Channel::new(Arc::new(listing), replica, close_intent, session);
         channel.request_transmission(Transmission::Snapshot);
         channel.pending_since = Some(context.now.monotonic);
+        channel.needs_fence = !self.config.has_defect(Defect::NoFence);
         if is_new {
             self.outbox.put(Key::Channel(id), &(&channel.replica.record, close_intent));
             let deposit = channel.replica.opening.parties[side].deposit;

@@ -139,7 +139,8 @@ impl Engine {
 
     /// Fails the payment `id` if it is pending (P5).
     pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
-        if self.get_active_status(id) == Some(&PaymentStatus::Pending) {
+        let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
+        if is_pending && !self.config.has_defect(Defect::IgnoreDeadline) {
             self.set_status(context, id, PaymentStatus::Failed(reason));
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meshpay_base::Address;
 
-use super::{Context, Defect, Engine, LockOffer};
+use super::{Context, Engine, LockOffer};
 use crate::channel::{Channel, QueuedLock, Resolution};
 use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_LOCK_COUNT};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
@@ -15,11 +15,9 @@ use crate::terms::Proof;
 enum Absence {
     /// It cannot.
     Proven,
-    /// A list that was signed before the boot may still be on some disk (S5).
-    NeedsFence(ChannelId),
     /// The channel list may lack a channel with the peer (S9).
     NeedsChannel,
-    /// A resume or the ledger's outcome will tell.
+    /// A resume, its fence (S5) or the ledger's outcome will tell.
     Undecided,
 }
 
@@ -211,7 +209,6 @@ impl Engine {
                 None if self.is_old_copy(reference.channel) => {}
                 None => match self.judge_absence(peer) {
                     Absence::Proven => self.release_lock(reference, &lock, ReleaseCause::Restarted),
-                    Absence::NeedsFence(id) => self.touch(id).needs_fence = true,
                     Absence::NeedsChannel => {
                         unknown_peers.insert(peer);
                     }
@@ -242,16 +239,14 @@ impl Engine {
             Absence::Undecided
         } else if newest.is_closed() {
             if is_synchronized { Absence::Proven } else { Absence::NeedsChannel }
-        } else if !newest.is_resumed {
-            Absence::Undecided
-        } else if newest.is_fenced(self.boot_nonce) || self.config.has_defect(Defect::NoFence) {
+        } else if newest.is_resumed && !newest.needs_fence {
             Absence::Proven
         } else {
-            Absence::NeedsFence(newest.id)
+            Absence::Undecided
         }
     }
 
-    /// The bug of [`Defect::RefundOnClock`].
+    /// The bug of [`Defect::RefundOnClock`](super::Defect::RefundOnClock).
     pub(super) fn release_overdue_locks(&mut self, context: Context<'_>) {
         for (reference, lock) in self.list_relayed_locks() {
             if lock.deadline <= context.now.wall {
