@@ -36,6 +36,8 @@ pub(crate) struct Location {
 pub(crate) struct Visitor {
     pub version: Version,
     pub resolvers: Resolvers,
+    /// The earliest time of the next publication.
+    pub publish_at: Instant,
     /// When this kiosk noticed that it has no path to the phone.
     pub lost_at: Option<Instant>,
 }
@@ -61,7 +63,8 @@ impl Directory {
     }
 
     pub fn insert_visitor(&mut self, now: Instant, binding: Binding, resolvers: Resolvers) {
-        let visitor = Visitor { version: binding.version, resolvers, lost_at: None };
+        let visitor =
+            Visitor { version: binding.version, resolvers, publish_at: now, lost_at: None };
         self.visitors.insert(now, binding.phone, visitor, now + BINDING_LIFETIME);
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
+use crate::timer::schedule_earliest;
 use crate::wire::packet::Packet;
 
 /// How long after its first failure a packet is reported to its source.
@@ -29,7 +30,7 @@ impl HoldBuffer {
     pub fn push(&mut self, now: Instant, held_since: Instant, packet: Packet) -> Option<Packet> {
         let mut retry_times = RETRY_DELAYS.iter().map(|delay| held_since + *delay);
         let retry_at = retry_times.find(|at| *at > now).unwrap_or(now);
-        self.deadline = Some(self.deadline.map_or(retry_at, |deadline| deadline.min(retry_at)));
+        schedule_earliest(&mut self.deadline, retry_at);
         let was_full = self.byte_count >= MAX_HOLD_BYTES;
         let size_bytes = packet.get_size_bytes();
         let packets = self.entries.iter().map(|entry| &entry.0).enumerate().rev();

@@ -14,13 +14,14 @@ mod link;
 mod mesh;
 mod peers;
 mod registrant;
+mod timer;
 mod token_bucket;
 mod wire;
 
 pub use api::{
     Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message, PathEstimate, Priority,
 };
-pub use config::MeshConfig;
+pub use config::{MeshConfig, MeshOptions};
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
 pub use wire::WireError;

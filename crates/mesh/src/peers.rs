@@ -35,6 +35,11 @@ impl Whereabouts {
         if is_fresh { self.kiosk.or(locator) } else { locator.or(self.kiosk) }
     }
 
+    /// Whether the node was heard over a live path within [`FRESH_LOCATION_AGE`].
+    pub fn is_recently_live(&self, now: Instant) -> bool {
+        self.hop_count.is_some() && self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE)
+    }
+
     pub fn is_unreachable(&self, now: Instant) -> bool {
         self.failed_at.is_some_and(|at| now - at < UNREACHABLE_TIME)
     }
@@ -66,10 +71,6 @@ impl Peers {
         uninformed
     }
 
-    pub fn has_announced(&self) -> bool {
-        self.channel_peers.values().any(|peer| peer.1.announced_kiosk.is_some())
-    }
-
     /// Records that `address` was at `kiosk` `age` ago. Returns whether that is its first or a new location.
     pub fn record_carried(
         &mut self,
@@ -81,7 +82,11 @@ impl Peers {
         let old = self.get(now, address);
         let heard_at = Some(Instant(now.0.saturating_sub(age.as_micros() as u64)));
         if heard_at >= old.heard_at {
-            self.set(now, address, Whereabouts { kiosk: Some(kiosk), heard_at, ..old });
+            self.set(
+                now,
+                address,
+                Whereabouts { kiosk: Some(kiosk), heard_at, hop_count: None, ..old },
+            );
         }
         heard_at >= old.heard_at && old.kiosk != Some(kiosk)
     }

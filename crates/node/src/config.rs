@@ -1,6 +1,7 @@
 //! The settings of a node.
 
 use meshpay_base::NodeKind;
+use meshpay_mesh::MeshOptions;
 use meshpay_protocol::{Experiments, FeePolicy};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,7 @@ pub struct NodeConfig {
     /// How long the countersignature of a new lock waits for the lock's resolution.
     pub ack_delay_ms: u64,
     pub admission: AdmissionOptions,
+    pub mesh: MeshOptions,
     pub routing: RouterOptions,
     pub experiments: Experiments,
 }
@@ -37,6 +39,7 @@ impl Default for NodeConfig {
             ledger_interval_s: 120,
             ack_delay_ms: 900,
             admission: AdmissionOptions::default(),
+            mesh: MeshOptions::default(),
             routing: RouterOptions::default(),
             experiments: Experiments::default(),
         }

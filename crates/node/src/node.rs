@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, Now};
-use meshpay_mesh::{Mesh, MeshConfig};
+use meshpay_mesh::{Mesh, MeshConfig, PathEstimate};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
@@ -20,7 +20,7 @@ use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
 use crate::pathfinding::{MeshRadio, Pathfinder, Step};
-use crate::retransmit::Retransmitter;
+use crate::retransmit::{Path, Retransmitter};
 use crate::transport::{Received, Transport, decode_locator};
 use crate::visits::Visits;
 use crate::waiters::Waiters;
@@ -64,7 +64,8 @@ impl Node {
     ) -> Result<Self, StoreError> {
         let derive_seed = |component: &str| hash("component-seed", &(component, seed)).0;
         let (key, address, kind) = (identity.key(), identity.address(), config.kind);
-        let mesh = Mesh::new(MeshConfig::new(address, kind), derive_seed("mesh"), now.monotonic);
+        let mesh_config = MeshConfig { address, kind, options: config.mesh.clone() };
+        let mesh = Mesh::new(mesh_config, derive_seed("mesh"), now.monotonic);
         let max_hop_count = config.max_hop_count.min(MAX_HOP_COUNT) as u8;
         let router_config =
             RouterConfig { address, kind, max_hop_count, options: config.routing.clone() };
@@ -270,9 +271,16 @@ impl Node {
                 self.handle_payload(now, store, source, &payload)?;
             }
             meshpay_mesh::Event::Reachable(address) => {
-                self.retransmitter.handle_reachable(instant, address)
+                let is_neighbor = matches!(
+                    self.mesh.estimate_path(instant, address, None),
+                    PathEstimate::Live { hop_count: 0 | 1, .. }
+                );
+                self.retransmitter.handle_reachable(instant, address, is_neighbor)
             }
-            meshpay_mesh::Event::Undeliverable { .. } => {}
+            meshpay_mesh::Event::Undeliverable { destination, .. } => {
+                let path = Path::estimate(&self.mesh, instant, destination, None);
+                self.retransmitter.handle_undeliverable(destination, path)
+            }
         }
         Ok(())
     }
@@ -382,8 +390,8 @@ impl Node {
 
     fn send(&mut self, now: Instant, outgoing: &Outgoing) {
         let receiver = outgoing.receiver;
-        let is_retransmission = outgoing.topic.is_some_and(|topic| {
-            let path = self.mesh.estimate_path(now, receiver, decode_locator(&outgoing.locator));
+        let retry_count = outgoing.topic.map_or(0, |topic| {
+            let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
             self.retransmitter.handle_send(now, topic, receiver, path)
         });
         if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
@@ -391,7 +399,7 @@ impl Node {
         {
             self.transport.remember_key(receiver, key);
         }
-        if let Some(message) = self.transport.pack(outgoing, is_retransmission) {
+        if let Some(message) = self.transport.pack(outgoing, retry_count) {
             self.counters.payment_message_count += 1;
             self.counters.payment_message_bytes += message.payload.len() as u64;
             self.mesh.send(now, message);

@@ -4,13 +4,62 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::PathEstimate;
+use meshpay_mesh::{Locator, Mesh, PathEstimate};
 use meshpay_protocol::Topic;
 
-const MIN_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The links retransmit by themselves, so a message on a live path is rarely lost. This exceeds a
+/// round trip plus a delayed countersignature.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
-/// The least time between two transmissions that a new route to the receiver prompts.
-const MIN_INTERVAL: Duration = Duration::from_millis(300);
+/// The first timeout of a message that the mesh holds until a path returns.
+const HELD_TIMEOUT: Duration = Duration::from_secs(8);
+/// The bounds on the timeout of a message that walkers carry.
+const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
+const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(1200);
+/// The carry delay that is assumed where the mesh has learned none.
+const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(200);
+
+/// How the mesh expects to deliver a message.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Path {
+    /// At once, with this latency.
+    Live(Duration),
+    /// When a path returns, which may be at any moment.
+    Held,
+    /// By walkers, with this delay.
+    Carried(Duration),
+}
+
+impl Path {
+    pub fn estimate(
+        mesh: &Mesh,
+        now: Instant,
+        receiver: Address,
+        locator: Option<Locator>,
+    ) -> Self {
+        match mesh.estimate_path(now, receiver, locator) {
+            PathEstimate::Live { latency, .. } => Self::Live(latency),
+            _ if mesh.is_partitioned() => Self::Carried(
+                mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
+            ),
+            PathEstimate::Unknown => Self::Live(MIN_TIMEOUT / 2),
+            PathEstimate::Unreachable => Self::Held,
+        }
+    }
+
+    fn compute_timeout(self, retry_count: u32) -> Duration {
+        let (first, limit) = match self {
+            Self::Live(latency) => (MIN_TIMEOUT.max(4 * latency), MAX_TIMEOUT),
+            Self::Held => (HELD_TIMEOUT, MAX_TIMEOUT),
+            // A repeat need not wait for a round trip: it may overtake a slow copy.
+            Self::Carried(delay) => {
+                let first = (delay * 3 / 2).max(MIN_CARRIED_TIMEOUT);
+                return (first + first / 2 * retry_count.min(16)).min(MAX_CARRIED_TIMEOUT);
+            }
+        };
+        first.saturating_mul(1 << retry_count.min(8)).min(limit)
+    }
+}
 
 /// One timer per topic. A timer is not cancelled by the answer: it ends when it fires and the
 /// engine has nothing to send.
@@ -28,36 +77,61 @@ struct Timer {
     /// Absent from when the timer fires until the engine has produced the message again.
     deadline: Option<Instant>,
     retry_count: u32,
+    /// The retries since the mesh last found a way to the receiver.
+    backoff_count: u32,
 }
 
 impl Retransmitter {
-    /// Starts the timer for a message of `topic`. Returns whether it is a retransmission.
+    /// Starts the timer for a message of `topic`. Returns how often it was sent before.
     pub fn handle_send(
         &mut self,
         now: Instant,
         topic: Topic,
         receiver: Address,
-        path: PathEstimate,
-    ) -> bool {
+        path: Path,
+    ) -> u32 {
         let fired = self.remove(topic).filter(|timer| timer.deadline.is_none());
         let retry_count = fired.as_ref().map_or(0, |timer| timer.retry_count + 1);
-        let deadline = now + compute_timeout(path, retry_count);
-        self.timers
-            .insert(topic, Timer { receiver, sent_at: now, deadline: Some(deadline), retry_count });
+        let backoff_count = fired.map_or(0, |timer| timer.backoff_count + 1);
+        let deadline = now + path.compute_timeout(backoff_count);
+        self.timers.insert(
+            topic,
+            Timer { receiver, sent_at: now, deadline: Some(deadline), retry_count, backoff_count },
+        );
         self.by_deadline.insert((deadline, topic));
         self.by_receiver.entry(receiver).or_default().insert(topic);
-        fired.is_some()
+        retry_count
     }
 
-    /// Brings forward the timers of `receiver`, to which the mesh found a way.
-    pub fn handle_reachable(&mut self, now: Instant, receiver: Address) {
+    /// Brings forward the timers of `receiver`, to which the mesh found a way. Unless the way is a
+    /// direct link, the copies that the mesh holds take it too, and their answers are awaited first.
+    pub fn handle_reachable(&mut self, now: Instant, receiver: Address, is_neighbor: bool) {
+        let earliest = if is_neighbor { now } else { now + MIN_TIMEOUT };
+        self.move_deadlines(receiver, |timer, deadline| {
+            timer.backoff_count = 0;
+            earliest.max(timer.sent_at + MIN_TIMEOUT).min(deadline)
+        });
+    }
+
+    /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
+    pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
+        self.move_deadlines(receiver, |timer, deadline| {
+            deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
+        });
+    }
+
+    fn move_deadlines(
+        &mut self,
+        receiver: Address,
+        compute: impl Fn(&mut Timer, Instant) -> Instant,
+    ) {
         for topic in self.by_receiver.get(&receiver).into_iter().flatten() {
             let timer = self.timers.get_mut(topic).expect("the indices list only running timers");
-            if let Some(deadline) = &mut timer.deadline {
-                self.by_deadline.remove(&(*deadline, *topic));
-                *deadline = now.max(timer.sent_at + MIN_INTERVAL).min(*deadline);
-                self.by_deadline.insert((*deadline, *topic));
-                timer.retry_count = 0;
+            if let Some(old) = timer.deadline {
+                let new = compute(timer, old);
+                timer.deadline = Some(new);
+                self.by_deadline.remove(&(old, *topic));
+                self.by_deadline.insert((new, *topic));
             }
         }
     }
@@ -92,11 +166,41 @@ impl Retransmitter {
     }
 }
 
-fn compute_timeout(path: PathEstimate, retry_count: u32) -> Duration {
-    let first = match path {
-        PathEstimate::Live { latency, .. } => MIN_TIMEOUT.max(4 * latency),
-        PathEstimate::Unknown => 2 * MIN_TIMEOUT,
-        PathEstimate::Unreachable => 4 * MIN_TIMEOUT,
-    };
-    first.saturating_mul(1 << retry_count.min(8)).min(MAX_TIMEOUT)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECEIVER: Address = Address([1; 6]);
+    const TOPIC: Topic = Topic::ChannelQuery(RECEIVER);
+    const LIVE: Path = Path::Live(Duration::from_millis(100));
+
+    fn at_ms(time_ms: u64) -> Instant {
+        Instant(time_ms * 1000)
+    }
+
+    #[test]
+    fn the_timeout_doubles_up_to_its_limit() {
+        let (mut retransmitter, mut now) = (Retransmitter::default(), at_ms(0));
+        let mut timeouts_s = Vec::new();
+        for expected_retry_count in 0..9 {
+            assert_eq!(retransmitter.handle_send(now, TOPIC, RECEIVER, LIVE), expected_retry_count);
+            let deadline = retransmitter.get_next_deadline().unwrap();
+            timeouts_s.push((deadline - now).as_secs());
+            now = deadline;
+            assert_eq!(retransmitter.poll_expired(now), Some(TOPIC));
+        }
+        assert_eq!(timeouts_s, [2, 4, 8, 16, 32, 64, 120, 120, 120]);
+    }
+
+    #[test]
+    fn a_message_in_custody_is_not_repeated_until_the_receiver_is_a_neighbor() {
+        let mut retransmitter = Retransmitter::default();
+        retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, LIVE);
+        retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(450_000)));
+        retransmitter.handle_reachable(at_ms(9000), RECEIVER, false);
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
+        retransmitter.handle_reachable(at_ms(9500), RECEIVER, true);
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(9500)));
+    }
 }

@@ -11,7 +11,7 @@ use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::envelope::Sealer;
 use meshpay_protocol::state::{BootNonce, Operation};
-use meshpay_protocol::{Identity, Message, NodeKey, Outgoing};
+use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Topic};
 
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
@@ -66,13 +66,11 @@ impl Transport {
     }
 
     /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
-    pub fn pack(
-        &mut self,
-        outgoing: &Outgoing,
-        is_retransmission: bool,
-    ) -> Option<meshpay_mesh::Message> {
+    pub fn pack(&mut self, outgoing: &Outgoing, retry_count: u32) -> Option<meshpay_mesh::Message> {
         let Outgoing { receiver, receiver_key, locator, message, .. } = outgoing;
-        let include_key = is_retransmission
+        // A channel peer has the key unless its channel list is old, which is rare.
+        let is_for_peer = matches!(outgoing.topic, Some(Topic::Channel(_)));
+        let include_key = retry_count >= if is_for_peer { 3 } else { 1 }
             || matches!(
                 message,
                 Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_)

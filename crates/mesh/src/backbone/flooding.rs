@@ -7,6 +7,7 @@ use meshpay_base::Instant;
 use super::Backbone;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
+use crate::timer::schedule_earliest;
 use crate::token_bucket::Rate;
 use crate::wire::control::{Control, KioskRecord, MAX_EDGE_COUNT};
 
@@ -117,7 +118,7 @@ impl Backbone {
     }
 
     pub(super) fn schedule_flush(&mut self, at: Instant) {
-        self.flush_at = Some(self.flush_at.map_or(at, |current| current.min(at)));
+        schedule_earliest(&mut self.flush_at, at);
     }
 
     /// Appends the summaries that are due and the pending records to `output`.
@@ -160,7 +161,7 @@ impl Backbone {
 
     /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
     pub(super) fn review_record(&mut self, now: Instant) {
-        let advertised = self.map.get_record(self.kiosk).map_or(Vec::new(), |record| record.edges);
+        let advertised: Vec<_> = self.map.iter_own_edges().collect();
         let edges = self.select_edges(now, &advertised);
         let withdrawals =
             self.adjacencies.entries.iter().filter_map(|entry| entry.get_withdrawal_time());

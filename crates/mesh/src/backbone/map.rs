@@ -84,6 +84,11 @@ impl KioskMap {
         Some(KioskRecord { kiosk, sequence, boot, is_urgent: false, edges: edges.collect() })
     }
 
+    /// The edges of the owner's own record.
+    pub fn iter_own_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
+        self.get_entry(ROOT).iter_edges().map(|(target, cost)| (self.get_entry(target).kiosk, cost))
+    }
+
     /// The kiosks that have a record, and its sequence number, sorted by id.
     pub fn iter_sequences(&self) -> impl Iterator<Item = (KioskId, u16)> {
         self.ring

@@ -17,9 +17,10 @@ use meshpay_base::{Address, Instant, LinkId};
 use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
 pub(crate) use self::flooding::Outgoing;
-use self::map::{KioskMap, MAX_KIOSK_COUNT, PathTree};
+use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
 use crate::id::{Edge, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
+use crate::timer::schedule_earliest;
 use crate::token_bucket::TokenBucket;
 use crate::wire::control::{Advertisement, Offer};
 use crate::wire::packet::{MAX_ROUTE_LENGTH, Packet};
@@ -149,8 +150,7 @@ impl Backbone {
                     return None;
                 }
                 self.update_tree(now, MAX_TREE_AGE);
-                self.follow_tree(target, packet)
-                    .or_else(|| self.plan_detour(now, target, packet))?
+                self.follow_tree(target, packet).or_else(|| self.plan_detour(target, packet))?
             }
         };
         let adjacency = self.adjacencies.find_live(next)?;
@@ -170,17 +170,11 @@ impl Backbone {
     }
 
     /// Writes a route that avoids the failed edges into `packet`, and returns its first kiosk.
-    fn plan_detour(
-        &mut self,
-        now: Instant,
-        target: KioskId,
-        packet: &mut Packet,
-    ) -> Option<ShortId> {
+    fn plan_detour(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
         let detour = &mut packet.detour;
-        for adjacency in &self.adjacencies.entries {
-            if adjacency.get_withdrawal_time().is_some_and(|at| at > now) && !adjacency.is_bridge()
-            {
-                detour.add_failure(Edge::new(self.kiosk, adjacency.kiosk));
+        for (kiosk, cost) in self.map.iter_own_edges() {
+            if cost < MIN_BRIDGE_COST && self.adjacencies.find_live(kiosk.into()).is_none() {
+                detour.add_failure(Edge::new(self.kiosk, kiosk));
             }
         }
         let find_route = |map: &KioskMap, tree: &PathTree| {
@@ -271,7 +265,7 @@ impl Backbone {
     }
 
     fn schedule_review(&mut self, at: Instant) {
-        self.review_at = Some(self.review_at.map_or(at, |current| current.min(at)));
+        schedule_earliest(&mut self.review_at, at);
     }
 
     fn update_tree(&mut self, now: Instant, max_age: Duration) {
@@ -303,10 +297,10 @@ impl Backbone {
     /// because the kiosks behind it still use the old name, which would hide the bridges that it needs.
     fn compute_component_id(&self) -> ShortId {
         let lowest = self.component_members.first().copied().unwrap_or(self.kiosk);
-        let edges = self.map.get_record(self.kiosk).map_or(Vec::new(), |record| record.edges);
-        let is_at_cut = edges.iter().any(|(kiosk, cost)| {
-            *cost < map::MIN_BRIDGE_COST && self.component_members.binary_search(kiosk).is_err()
-        });
+        let is_at_cut = self
+            .map
+            .iter_own_edges()
+            .any(|(kiosk, cost)| cost < MIN_BRIDGE_COST && !self.is_member(kiosk));
         if is_at_cut {
             ShortId(hash_bytes(1, &self.kiosk.0.to_le_bytes()) as u16)
         } else {

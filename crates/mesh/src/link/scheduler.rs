@@ -22,7 +22,7 @@ const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MAX_QUEUE_BYTES;
 /// Every this many bulk frames, `Upkeep` goes before `Discovery`.
 const UPKEEP_FRAME_PERIOD: u8 = 4;
-/// One token is one byte: 12.5 kB/s for `Discovery` and 4 kB/s for `Upkeep`.
+/// One token is one byte: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
 const BULK_RATES: [(Priority, Rate); 2] = [
     (
         Priority::Discovery,
@@ -30,7 +30,7 @@ const BULK_RATES: [(Priority, Rate); 2] = [
     ),
     (
         Priority::Upkeep,
-        Rate { token_interval: Duration::from_micros(250), burst_token_count: 8000 },
+        Rate { token_interval: Duration::from_micros(125), burst_token_count: 8000 },
     ),
 ];
 

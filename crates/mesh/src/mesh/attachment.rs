@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
+use rand::RngExt;
 
 use super::custody::PASS_DELAY;
 use super::{Mesh, Role};
 use crate::Event;
+use crate::timer::{self, find_earliest};
 use crate::token_bucket::Rate;
 use crate::wire::control::LinkMessage;
 
@@ -17,12 +19,13 @@ const ADVERTISEMENT_RATE: Rate =
 const ACTIVE_TIME: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// When a whole town starts at once, the kiosk map and the resolvers need this long.
+const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 10_000..60_000;
+
 impl Mesh {
     pub(super) fn update_routes(&mut self, now: Instant) {
         match &mut self.role {
             Role::Phone(phone) => {
-                let was_partitioned =
-                    phone.gradient.get_home().is_some_and(|home| home.offer.is_partitioned);
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 phone.gradient.select_routes(now, &self.links);
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
@@ -32,9 +35,7 @@ impl Mesh {
                     self.register(now);
                     self.schedule_pass(now + PASS_DELAY);
                 }
-                if !was_partitioned && self.is_partitioned() && !self.peers.has_announced() {
-                    self.send_announcements(now);
-                }
+
                 if new.is_some_and(|new| old.is_some_and(|old| old.0 == new.0 && old.1 != new.1)) {
                     self.links.notify_children();
                 }
@@ -85,11 +86,14 @@ impl Mesh {
     fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
         let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach(now) };
+        let is_first = phone.registrant.get_last_kiosk().is_none();
         let registration = phone.registrant.register(now, home.offer.kiosk);
         self.links.send_message(home.link, &LinkMessage::Register(registration));
-        // Resolvers across a partition would answer too slowly, so the peers are told instead.
-        if registration.should_publish && home.offer.is_partitioned {
-            self.send_announcements(now);
+        // Peers are usually nearer than the resolvers, so telling them too halves their path.
+        if registration.should_publish {
+            let delay_ms =
+                if is_first { self.rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS) } else { 0 };
+            phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
         }
     }
 
@@ -117,22 +121,22 @@ impl Mesh {
 
     pub(super) fn get_role_deadline(&self) -> Option<Instant> {
         match &self.role {
-            Role::Phone(phone) => {
-                let deadlines = [
-                    phone.gradient.get_next_deadline(),
-                    phone.registrant.get_next_deadline(),
-                    phone.probe_at,
-                ];
-                deadlines.into_iter().flatten().min()
-            }
-            Role::Kiosk(kiosk) => {
-                kiosk.backbone.get_next_deadline().into_iter().chain(kiosk.recompute_at).min()
-            }
+            Role::Phone(phone) => find_earliest([
+                phone.gradient.get_next_deadline(),
+                phone.registrant.get_next_deadline(),
+                phone.probe_at,
+                phone.announce_at,
+            ]),
+            Role::Kiosk(kiosk) => find_earliest([
+                kiosk.backbone.get_next_deadline(),
+                kiosk.recompute_at,
+                kiosk.publish_at,
+            ]),
         }
     }
 
     pub(super) fn run_role_timers(&mut self, now: Instant) {
-        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        let is_due = |deadline| timer::is_due(deadline, now);
         self.links.has_changed |= is_due(self.advertise_at);
         match &mut self.role {
             Role::Phone(phone) => {
@@ -144,19 +148,27 @@ impl Mesh {
                         self.links.send_probe(home.link);
                     }
                 }
+                let is_announcement_due = phone.announce_at.take_if(|at| *at <= now).is_some();
                 if is_due(phone.registrant.get_next_deadline()) {
                     self.register(now);
+                }
+                if is_announcement_due {
+                    self.send_announcements(now);
                 }
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
                 let is_recompute_due = is_due(kiosk.recompute_at);
+                let mut is_publication_due = is_due(kiosk.publish_at);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;
                     kiosk.update_partitioned();
-                    self.publish_visitors(now);
+                    is_publication_due = true;
                     self.handle_routes_gained();
                     self.schedule_pass(now + PASS_DELAY);
+                }
+                if is_publication_due {
+                    self.publish_visitors(now);
                 }
                 if is_recompute_due {
                     self.recompute_delays(now);

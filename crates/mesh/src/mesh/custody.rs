@@ -13,6 +13,7 @@ use rand::RngExt;
 use super::{Mesh, Role};
 use crate::custody::{CustodyStore, StoredPacket};
 use crate::id::Edge;
+use crate::timer::schedule_earliest;
 use crate::wire::packet::{CustodyTag, Packet};
 
 /// How soon after a change the store is examined. Changes within this time share one pass.
@@ -106,8 +107,8 @@ impl Mesh {
     }
 
     pub(super) fn schedule_pass(&mut self, at: Instant) {
-        if self.store.get_packet_count() > 0 {
-            self.pass_at = Some(self.pass_at.map_or(at, |current| current.min(at)));
+        if self.store.get_packet_count() > 0 && self.config.options.relay {
+            schedule_earliest(&mut self.pass_at, at);
         }
     }
 
@@ -123,7 +124,7 @@ impl Mesh {
     /// Moves each stored packet that can make progress.
     pub(super) fn run_custody_pass(&mut self, now: Instant) {
         let mut store = std::mem::replace(&mut self.store, CustodyStore::new(0));
-        let max_copy_count = usize::from(self.config.max_spray_copy_count);
+        let max_copy_count = usize::from(self.config.options.max_spray_copy_count);
         let spray_count =
             (SPRAY_COPY_BUDGET / store.get_packet_count().max(1)).max(2).min(max_copy_count) as u8;
         let walkers = self.find_walkers(now);
@@ -187,7 +188,10 @@ impl Mesh {
         if exit.is_adjacency_expected && waited < ADJACENCY_TIMEOUT {
             return true;
         }
-        let copy_count = self.config.custody_copy_count;
+        let copy_count = self.config.options.custody_copy_count;
+        if copy_count == 0 {
+            return true;
+        }
         for (walker, link) in walkers {
             if get_delay_s(walker.origin).is_none_or(|origin_s| origin_s >= progress_s)
                 && !entry.recipients.contains(&walker.phone)

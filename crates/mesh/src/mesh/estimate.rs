@@ -18,6 +18,9 @@ const DEFAULT_BACKBONE_HOP_COUNT: u32 = 10;
 /// The length that a phone assumes for a host route.
 const HOST_ROUTE_HOP_COUNT: u32 = 3;
 
+/// In a partitioned town, a phone takes a kiosk with at most this carry delay to have a live path.
+const MAX_LIVE_CARRY_DELAY: Duration = Duration::from_secs(100);
+
 impl Mesh {
     /// What to expect of a message sent to `destination` now. A kiosk knows its distance to every
     /// kiosk. A phone has no map, and reports the length of the destination's last message.
@@ -34,13 +37,22 @@ impl Mesh {
             None => {}
         }
         let whereabouts = self.peers.get(now, destination);
-        if !self.config.is_relaying_enabled
+        if !self.config.options.relay
             || whereabouts.is_unreachable(now)
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
+        if matches!(self.role, Role::Phone(_))
+            && self.is_partitioned()
+            && !whereabouts.is_recently_live(now)
+            && self
+                .estimate_carry_delay(now, destination, locator)
+                .is_none_or(|delay| delay > MAX_LIVE_CARRY_DELAY)
+        {
+            return PathEstimate::Unreachable;
+        }
         let observed_hop_count = whereabouts.hop_count.map(u32::from);
         let hop_count = match &self.role {
             Role::Kiosk(kiosk) => {
@@ -72,9 +84,33 @@ impl Mesh {
         };
         match hop_count.or_else(host_route) {
             Some(hop_count) => self.estimate_hops(hop_count),
-            None if endpoint.get_phone().is_some() => PathEstimate::Unknown,
+            None if endpoint.get_phone().is_some()
+                && !(self.is_partitioned() && endpoint.kiosk.is_some()) =>
+            {
+                PathEstimate::Unknown
+            }
             None => PathEstimate::Unreachable,
         }
+    }
+
+    /// The expected delay of a carried message to `destination`, if this node has learned one. It is
+    /// known in a partitioned town, and includes about 20 s for each kiosk on the way.
+    pub fn estimate_carry_delay(
+        &self,
+        now: Instant,
+        destination: Address,
+        locator: Option<Locator>,
+    ) -> Option<Duration> {
+        let vector = match &self.role {
+            Role::Phone(phone) => &phone.delays.as_ref()?.1,
+            Role::Kiosk(kiosk) => &kiosk.delays.vector,
+        };
+        let phone_delay_s =
+            || vector.get_delay_s(self.resolve_endpoint(now, destination, locator).kiosk?);
+        vector
+            .get_delay_s(destination.into())
+            .or_else(phone_delay_s)
+            .map(|delay_s| Duration::from_secs(delay_s.into()))
     }
 
     /// The neighbours on usable radio links.

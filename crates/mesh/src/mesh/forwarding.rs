@@ -32,7 +32,7 @@ impl Mesh {
     /// Handles a packet that arrived on `link`.
     pub(super) fn handle_packet(&mut self, now: Instant, link: LinkId, mut packet: Packet) {
         let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else { return };
-        let may_relay = neighbor.is_radio && self.config.is_relaying_enabled;
+        let may_relay = neighbor.is_radio && self.config.options.relay;
         if self.is_destination(&packet) || may_relay {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
@@ -81,7 +81,7 @@ impl Mesh {
             packet.custody = packet.custody.map(|tag| CustodyTag { carrier: None, ..tag });
         }
         let link = self.find_direct_link(&packet).or_else(|| match self.role {
-            _ if !self.config.is_relaying_enabled => None,
+            _ if !self.config.options.relay => None,
             Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
             Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
         });

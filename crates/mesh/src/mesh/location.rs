@@ -7,6 +7,8 @@ use meshpay_base::{Address, Instant, LinkId};
 use super::{Kiosk, Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
+use crate::timer::schedule_earliest;
+use crate::token_bucket::Rate;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
 use crate::wire::packet::Packet;
@@ -14,6 +16,13 @@ use crate::{Event, Priority};
 
 /// In a partitioned town, smaller components change too often to keep resolvers.
 const MIN_RESOLVED_MEMBER_COUNT: usize = 8;
+
+/// A kiosk publishes 4 bindings a second, so that a town that starts at once overflows no queue.
+const PUBLISH_RATE: Rate =
+    Rate { token_interval: Duration::from_millis(250), burst_token_count: 4 };
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time from one resolver's confirmation to the publication at the next.
+const REPLICA_DELAY: Duration = Duration::from_secs(10);
 
 impl Kiosk {
     fn uses_resolvers(&self, now: Instant) -> bool {
@@ -28,7 +37,7 @@ impl Mesh {
     pub(super) fn send_announcements(&mut self, now: Instant) {
         for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
             let destination = self.resolve_endpoint(now, peer, None);
-            self.send_control(now, destination, Priority::Discovery, &Control::Announce);
+            self.send_control(now, destination, Priority::Upkeep, &Control::Announce);
         }
     }
 
@@ -86,40 +95,50 @@ impl Mesh {
                     &Control::Moved { phone, version },
                 );
             }
-            self.publish_visitor(now, phone);
+            if should_publish {
+                self.publish_visitors(now);
+            }
             self.handle_visitor(now, &registration);
         }
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
         self.notify_waiters(now, phone, self.id);
     }
 
-    /// Sends every visitor's binding to those of its resolvers that are new or have rebooted.
+    /// Sends visitors' bindings to the resolvers that have not confirmed them: because the phone asked
+    /// for it, or because a resolver is new or has rebooted.
     pub(super) fn publish_visitors(&mut self, now: Instant) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
+        kiosk.publish_at = None;
         if !kiosk.uses_resolvers(now) {
             return;
         }
-        let visitors = kiosk.directory.visitors.iter_mut(now);
-        let outdated = visitors
-            .filter(|(phone, visitor)| visitor.resolvers != kiosk.backbone.find_resolvers(**phone));
-        for phone in outdated.map(|(phone, _)| *phone).collect::<Vec<_>>() {
-            self.publish_visitor(now, phone);
+        let mut publications = Vec::new();
+        for (&phone, visitor) in kiosk.directory.visitors.iter_mut(now) {
+            let resolvers = kiosk.backbone.find_resolvers(phone);
+            let unconfirmed =
+                resolvers.into_iter().find(|resolver| !visitor.resolvers.contains(resolver));
+            let Some(Some((resolver, _))) = unconfirmed else { continue };
+            if visitor.publish_at <= now && kiosk.publish_bucket.try_consume(now, PUBLISH_RATE, 1) {
+                visitor.publish_at = now + PUBLISH_TIMEOUT;
+                publications.push((resolver, Control::Publish { phone, version: visitor.version }));
+            }
+            let at = visitor.publish_at.max(kiosk.publish_bucket.get_ready_time(PUBLISH_RATE));
+            schedule_earliest(&mut kiosk.publish_at, at);
+        }
+        for (resolver, control) in publications {
+            self.send_control(now, resolver.into(), Priority::Upkeep, &control);
         }
     }
 
-    fn publish_visitor(&mut self, now: Instant, phone: Address) {
+    /// Records that `resolver` holds the binding of `phone`, and moves on to the next resolver.
+    fn confirm_publication(&mut self, now: Instant, phone: Address, resolver: KioskId) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
-        let uses_resolvers = kiosk.uses_resolvers(now);
-        let visitor = kiosk.directory.visitors.get_mut(now, &phone);
-        let Some(visitor) = visitor.filter(|_| uses_resolvers) else { return };
-        let resolvers = kiosk.backbone.find_resolvers(phone);
-        let informed = std::mem::replace(&mut visitor.resolvers, resolvers);
-        let control = Control::Publish { phone, version: visitor.version };
-        for resolver in
-            resolvers.into_iter().filter(|resolver| !informed.contains(resolver)).flatten()
-        {
-            self.send_control(now, resolver.0.into(), Priority::Upkeep, &control);
-        }
+        let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) else { return };
+        visitor.resolvers = kiosk.backbone.find_resolvers(phone).map(|current| {
+            current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
+        });
+        visitor.publish_at = now + REPLICA_DELAY;
+        schedule_earliest(&mut kiosk.publish_at, visitor.publish_at);
     }
 
     /// A forwarding pointer that cannot be placed would break the chain from the resolvers to the
@@ -185,6 +204,15 @@ impl Mesh {
             }
             (Control::Publish { phone, version }, _, Some(home)) => {
                 self.store_binding(now, phone, home, version, BINDING_LIFETIME);
+                self.send_control(
+                    now,
+                    home.into(),
+                    Priority::Upkeep,
+                    &Control::Published { phone },
+                );
+            }
+            (Control::Published { phone }, _, Some(resolver)) => {
+                self.confirm_publication(now, phone, resolver)
             }
             (Control::Moved { phone, version }, _, Some(home)) => {
                 let lifetime =

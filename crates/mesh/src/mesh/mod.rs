@@ -26,6 +26,7 @@ use crate::id::KioskId;
 use crate::link::{LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::registrant::Registrant;
+use crate::timer::{find_earliest, is_due};
 use crate::token_bucket::TokenBucket;
 use crate::wire::control::{Control, DelayVector, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
@@ -47,6 +48,8 @@ struct Phone {
     /// Until when the phone expects payment traffic, and so tests its uplink.
     active_until: Instant,
     probe_at: Option<Instant>,
+    /// When the channel peers are told the home kiosk.
+    announce_at: Option<Instant>,
 
     /// The delay vector that the phone was last given, and whose it is.
     delays: Option<(KioskId, DelayVector)>,
@@ -58,6 +61,8 @@ struct Kiosk {
     directory: Directory,
     delays: DelayTable,
     recompute_at: Option<Instant>,
+    publish_at: Option<Instant>,
+    publish_bucket: TokenBucket,
     walkers: Vec<Walker>,
     /// Until when walkers get the delay vector although the town is not partitioned.
     border_until: Instant,
@@ -113,6 +118,7 @@ impl Mesh {
                 registrant: Registrant::new(config.address, rng.random()),
                 active_until: now,
                 probe_at: None,
+                announce_at: None,
                 delays: None,
             })),
             NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
@@ -120,6 +126,8 @@ impl Mesh {
                 directory: Directory::default(),
                 delays: DelayTable::default(),
                 recompute_at: None,
+                publish_at: None,
+                publish_bucket: TokenBucket::default(),
                 walkers: Vec::new(),
                 border_until: now,
                 is_partitioned: false,
@@ -195,7 +203,7 @@ impl Mesh {
         self.run_role_timers(now);
         self.run_search_timers(now);
         self.unrouted.extend(self.held.take_due(now));
-        if self.pass_at.is_some_and(|at| at <= now) {
+        if is_due(self.pass_at, now) {
             self.propagate_changes(now);
             self.run_custody_pass(now);
         }
@@ -204,15 +212,14 @@ impl Mesh {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let deadlines = [
+        find_earliest([
             self.links.get_next_deadline(),
             self.get_role_deadline(),
             self.search.get_next_deadline(),
             self.held.get_next_deadline(),
             self.advertise_at,
             self.pass_at,
-        ];
-        deadlines.into_iter().flatten().min()
+        ])
     }
 
     /// The next frame to transmit. It never exceeds the link's queue.
@@ -309,8 +316,7 @@ impl Mesh {
             return;
         }
         let neighbor = self.links.get_neighbor_mut(link);
-        let Some(neighbor) = neighbor.filter(|n| n.is_radio && self.config.is_relaying_enabled)
-        else {
+        let Some(neighbor) = neighbor.filter(|n| n.is_radio && self.config.options.relay) else {
             return;
         };
         let sender = neighbor.address;
@@ -337,7 +343,7 @@ impl Mesh {
 
     /// Brings routes up to date with the links, then routes every packet that may have a new route.
     fn propagate_changes(&mut self, now: Instant) {
-        if std::mem::take(&mut self.links.has_changed) && self.config.is_relaying_enabled {
+        if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
             self.update_routes(now);
         }
         while let Some(neighbor) = self.links.arrivals.pop() {

@@ -8,6 +8,7 @@ use super::custody::PASS_DELAY;
 use super::{Kiosk, Mesh, Role};
 use crate::Priority;
 use crate::id::KioskId;
+use crate::timer::schedule_earliest;
 use crate::wire::control::{Control, DelayVector, Registration};
 use crate::wire::packet::Endpoint;
 
@@ -112,7 +113,7 @@ impl Mesh {
             Role::Kiosk(kiosk) => {
                 let has_news = kiosk.delays.set_vector(now, owner, vector);
                 let at = now + if has_news { GROWTH_DELAY } else { RECOMPUTE_INTERVAL };
-                kiosk.recompute_at = Some(kiosk.recompute_at.map_or(at, |current| current.min(at)));
+                schedule_earliest(&mut kiosk.recompute_at, at);
             }
         }
         self.schedule_pass(now + PASS_DELAY);

@@ -125,6 +125,8 @@ pub(crate) enum Control {
     MapSummary { sequences: Vec<(KioskId, u16)>, is_reply: bool },
     /// For a resolver: the phone is registered at the packet's source.
     Publish { phone: Address, version: Version },
+    /// Confirms `Publish`.
+    Published { phone: Address },
     /// For a former home kiosk: the phone is registered at the packet's source.
     Moved { phone: Address, version: Version },
     /// For the source of a packet that found no route.

@@ -223,7 +223,7 @@ impl Packet {
     pub fn set_target(&mut self, kiosk: KioskId) {
         self.destination.kiosk = Some(kiosk);
         self.progress.distance = u8::MAX;
-        self.detour.route.clear();
+        self.detour = Detour::default();
         if let Some(tag) = &mut self.custody {
             tag.delay_s = CustodyTag::NO_DELAY;
         }
