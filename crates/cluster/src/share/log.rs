@@ -44,6 +44,12 @@ pub(super) enum Line {
         boot_unix_us: i64,
         byte_count: u64,
     },
+    /// The same count before the storm, which belongs to no figure.
+    Baseline {
+        node: NodeId,
+        boot_unix_us: i64,
+        byte_count: u64,
+    },
     /// A process ended without a fault, or a fault could not be applied.
     Failure(String),
     /// The run is over, so there is nothing to resume.
@@ -62,6 +68,7 @@ pub(super) struct State {
     pub paid_indices: BTreeSet<u32>,
     pub step_counts: BTreeMap<NodeId, usize>,
     pub originated_bytes: BTreeMap<(NodeId, i64), u64>,
+    pub baseline_bytes: BTreeMap<(NodeId, i64), u64>,
     pub failures: Vec<String>,
     pub has_exited: bool,
     pub records: Vec<Record>,
@@ -77,6 +84,9 @@ impl State {
             Line::Steps { node, step_count } => drop(self.step_counts.insert(node, step_count)),
             Line::Traffic { node, boot_unix_us, byte_count } => {
                 self.originated_bytes.insert((node, boot_unix_us), byte_count);
+            }
+            Line::Baseline { node, boot_unix_us, byte_count } => {
+                self.baseline_bytes.insert((node, boot_unix_us), byte_count);
             }
             Line::Failure(message) => self.failures.push(message),
             Line::Exit => self.has_exited = true,

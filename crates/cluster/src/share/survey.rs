@@ -104,7 +104,13 @@ impl Site {
 
     pub(super) fn list_originated_bytes(&self) -> Vec<(NodeId, u64)> {
         let state = self.log.lock_state();
-        state.originated_bytes.iter().map(|((node, _), byte_count)| (*node, *byte_count)).collect()
+        let subtract_baseline = |(boot, byte_count): (&(NodeId, i64), &u64)| {
+            (
+                boot.0,
+                byte_count.saturating_sub(state.baseline_bytes.get(boot).copied().unwrap_or(0)),
+            )
+        };
+        state.originated_bytes.iter().map(subtract_baseline).collect()
     }
 }
 
@@ -115,10 +121,22 @@ impl Run {
         let times_us = (1..=duration_us.div_ceil(SAMPLE_INTERVAL_US))
             .map(|count| duration_us.min(count * SAMPLE_INTERVAL_US));
         let start = self.clock.get_time();
+        let baseline_time = Time(0).subtract_us(self.scenario.settings.pre_storm_us / 6);
+        if start < baseline_time {
+            self.clock.sleep_until(baseline_time).await;
+            self.survey_nodes(CONCURRENCY, |node| self.record_baseline(node)).await;
+        }
         for time in times_us.map(Time::from_us).filter(|time| *time > start) {
             self.clock.sleep_until(time).await;
             self.survey_nodes(SAMPLE_CONCURRENCY, |node| self.sample_node(node)).await;
         }
+    }
+
+    async fn record_baseline(&self, node: Arc<Node>) -> Result<(), ClientError> {
+        let Some((boot_unix_us, _)) = node.inspect_process() else { return Ok(()) };
+        let byte_count = node.client.get_info().await?.statistics.payment_message_bytes;
+        self.log.append_line(Line::Baseline { node: node.id, boot_unix_us, byte_count });
+        Ok(())
     }
 
     async fn sample_node(&self, node: Arc<Node>) -> Result<(), ClientError> {

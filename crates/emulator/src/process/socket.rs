@@ -10,7 +10,7 @@ use rustix::net::sockopt;
 
 /// The kernel lowers this to its own limit.
 const SOCKET_BUFFER_BYTES: usize = 32 << 20;
-const THREAD_NICENESS: i32 = -10;
+const THREAD_NICENESS: i32 = -20;
 /// A batch exceeds this only if its single datagram does.
 const BATCH_BYTES: usize = 16 << 10;
 
