@@ -23,8 +23,8 @@ use self::link::LinkTable;
 use self::topology::{Change, NodeState, Pair, PairState};
 pub use self::traffic::FrameCounts;
 use self::traffic::TrafficCounters;
-use self::transmit::Transfer;
 pub use self::transmit::{Impairments, SendError};
+use self::transmit::{Transfer, compute_airtime_us};
 use crate::time_queue::TimeQueue;
 
 /// The one-way delay of an internet link.
@@ -127,7 +127,9 @@ impl<'a> LinkModel<'a> {
 
     /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
     pub fn get_min_delay_us(&self) -> i64 {
-        (self.settings.latency_us.cast_signed() + 1).min(INTERNET_LATENCY_US)
+        let airtime_us =
+            compute_airtime_us(self.settings.frame_overhead_bytes.into(), self.settings.rate_bps);
+        (self.settings.latency_us.cast_signed() + airtime_us).min(INTERNET_LATENCY_US)
     }
 
     /// Returns the earliest time at which [`Self::poll_event`] may have an event.

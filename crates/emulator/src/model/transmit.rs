@@ -45,6 +45,11 @@ pub(super) struct Transfer {
     bytes: Option<Vec<u8>>,
 }
 
+/// Returns how long `byte_count` bytes take at `rate_bps`: at least a microsecond.
+pub(super) fn compute_airtime_us(byte_count: u64, rate_bps: u64) -> i64 {
+    (byte_count * 8 * SECOND_US).div_ceil(rate_bps).max(1).cast_signed()
+}
+
 impl LinkModel<'_> {
     /// Queues a frame of which `payment_byte_count` bytes are payment traffic. Calls must come in
     /// time order, but `now_us` may lag [`Self::poll_event`] by less than
@@ -95,14 +100,14 @@ impl LinkModel<'_> {
     ) -> i64 {
         let Some(link) = self.links.get_mut(id) else { return now_us };
         let byte_count = payload_byte_count as u64 + u64::from(self.settings.frame_overhead_bytes);
-        let get_airtime_us =
-            |rate_bps: u64| (byte_count * 8 * SECOND_US).div_ceil(rate_bps).max(1).cast_signed();
-        link.idle_us = link.idle_us.max(now_us) + get_airtime_us(self.settings.rate_bps);
+        link.idle_us =
+            link.idle_us.max(now_us) + compute_airtime_us(byte_count, self.settings.rate_bps);
         if let Some(rate_bps) = self.settings.device_rate_bps {
             let is_in_range = now_us < link.cut_us;
             for device_end in (0..2).filter(|&other| other == end || is_in_range) {
                 let device = &mut self.nodes[link.pair.nodes[device_end] as usize];
-                device.idle_us = device.idle_us.max(now_us) + get_airtime_us(rate_bps);
+                device.idle_us =
+                    device.idle_us.max(now_us) + compute_airtime_us(byte_count, rate_bps);
                 link.idle_us = link.idle_us.max(device.idle_us);
             }
         }
