@@ -206,7 +206,7 @@ impl Checker {
         let end = time.add_us((duration_s * 1e6) as u64);
         let node = self.get_node_mut(node_id)?;
         match kind {
-            FaultKind::ClockSkew => {}
+            FaultKind::ClockSkew => append_interval(&mut node.skews, time, end),
             FaultKind::Pause => append_interval(&mut node.pauses, time, end),
             FaultKind::Partition => append_interval(&mut node.partitions, time, end),
             FaultKind::Reboot | FaultKind::StaleDisk | FaultKind::EmptyDisk => {

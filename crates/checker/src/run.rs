@@ -114,6 +114,8 @@ pub(crate) struct Node {
     pub pauses: Vec<(Time, Time)>,
     /// Disjoint and sorted.
     pub partitions: Vec<(Time, Time)>,
+    /// When its wall clock was wrong; disjoint and sorted.
+    pub skews: Vec<(Time, Time)>,
     pub disk_loss_times: Vec<Time>,
 }
 

@@ -83,6 +83,7 @@ impl Report {
     pub(crate) fn list_lines(&self) -> Vec<(&'static str, String)> {
         let Self { load, traffic, state, lock_bound, .. } = self;
         let format_count = |value: Option<f64>| format_number(value, 0);
+        let format_fine = |share: Option<f64>| format_number(share.map(|s| 100.0 * s), 3) + "%";
         let mut lines = vec![
             (
                 "Load",
@@ -96,9 +97,9 @@ impl Report {
                 "Lock bound",
                 format!(
                     "{} in path order; in any order {} over direct links and {} over the mesh",
-                    format_percent(lock_bound.path_order),
-                    format_percent(lock_bound.any_order_direct),
-                    format_percent(lock_bound.any_order_mesh)
+                    format_fine(lock_bound.path_order),
+                    format_fine(lock_bound.any_order_direct),
+                    format_fine(lock_bound.any_order_mesh)
                 ),
             ),
             (
@@ -158,7 +159,7 @@ impl Display for Report {
         let rows =
             TABLE_ROWS.map(|(title, format)| (title, groups.map(|(_, group)| format(group))));
         for (title, [counter, remote, all]) in [titles].into_iter().chain(rows) {
-            writeln!(formatter, "{title:<28}{counter:>24}{remote:>26}{all:>26}")?;
+            writeln!(formatter, "{title:<27}  {counter:>22}  {remote:>22}  {all:>22}")?;
         }
         for (title, group) in
             groups.iter().take(2).filter(|(_, group)| !group.not_on_time_by_cause.is_empty())

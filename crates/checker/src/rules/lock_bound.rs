@@ -5,8 +5,12 @@
 
 use meshpay_history::{NodeId, Time};
 
+use crate::run::find_interval;
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Attempt, Lock, LockFigures, Outcome, Request, Rule, Run};
+
+/// Wall clocks and lock deadlines are whole seconds, so each can be late by one.
+const WALL_CLOCK_ROUNDING_US: u64 = 2_000_000;
 
 /// An attempt with locks that were open after the deadline.
 pub struct OverdueAttempt {
@@ -155,13 +159,22 @@ impl Hop<'_> {
             return secret_time.min(run.find_direct_exchange(counterpart_pair, start));
         }
         let outgoing = run.iter_locks(lock.hash).filter(|other| other.offerer == lock.receiver);
+        let is_forwarded = outgoing.clone().next().is_some();
         let close_times = outgoing.map(|other| match other.outcome {
             // Its list could have been delivered until the relay lost it.
             Outcome::Void => receiver.find_disk_loss(other.sign_time).unwrap_or(Time::MAX),
             _ => other.ends[0].close_time.unwrap_or(other.get_close_time()),
         });
-        let resume_time =
-            if is_recovered { run.find_channel_exchange(counterpart_pair, start) } else { start };
-        close_times.fold(resume_time, Time::max)
+        // A relay may hold a lock unsigned until the deadline, which it reads from the payer's
+        // wall clock and judges by its own.
+        let has_wrong_clock = [receiver, run.get_node(request.payer)].iter().any(|node| {
+            find_interval(&node.skews, request.time).is_some_and(|(time, _)| time <= start)
+        });
+        let release_time = if is_recovered || (has_wrong_clock && !is_forwarded) {
+            run.find_channel_exchange(counterpart_pair, start)
+        } else {
+            start.max(request.deadline.add_us(WALL_CLOCK_ROUNDING_US))
+        };
+        close_times.fold(release_time, Time::max)
     }
 }

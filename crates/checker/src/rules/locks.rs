@@ -57,7 +57,8 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
     findings.check_rule(Rule::NothingForgotten, context, witness.is_none(), || {
         format!("{} left the channel without a resolution", lock.describe())
     });
-    if lock.ends.iter().any(|end| end.open_time.is_some()) {
+    let have_both_crashed = nodes.iter().all(|node| node.find_outage(lock.sign_time).is_some());
+    if have_both_crashed || lock.ends.iter().any(|end| end.open_time.is_some()) {
         return None;
     }
     let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()

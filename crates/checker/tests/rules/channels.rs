@@ -2,7 +2,7 @@
 
 use meshpay_checker::Rule::*;
 use meshpay_history::FaultKind::{EmptyDisk, Reboot, StaleDisk};
-use meshpay_history::LockChange::{Released, Settled};
+use meshpay_history::LockChange::{Released, Settled, Signed};
 use meshpay_history::StateCause::{Loaded, Resumed, Updated};
 use meshpay_history::{Entry, PaymentStatus};
 
@@ -195,5 +195,22 @@ fn version_that_the_peer_lost_with_its_disk_need_not_be_resumed() {
         history.advance_end(1, 1).restart_node(RELAY, Reboot).restart_node(PAYEE, kind);
         history.report_state(1, 0, Resumed).report_state(1, 1, Resumed).advance_end(1, 0);
         history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn signed_lock_may_go_unreported_only_if_both_ends_crashed() {
+    for (crashed_nodes, expected) in
+        [(&[PAYER][..], &[NothingForgotten][..]), (&[PAYER, RELAY], &[])]
+    {
+        let mut history = History::new(&[]);
+        history.report_lock(0, 0, AMOUNT + FEE, Signed);
+        for &node in crashed_nodes {
+            history.restart_node(node, Reboot);
+        }
+        history
+            .push_reply(PaymentStatus::Failed, None)
+            .close_channels()
+            .assert_violations(expected);
     }
 }

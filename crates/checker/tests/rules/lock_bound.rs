@@ -137,3 +137,17 @@ fn relay_may_wait_for_its_next_channel_only_with_a_recovered_or_forwarded_lock()
         history.close_channels().assert_violations(expected);
     }
 }
+
+#[test]
+fn unforwarded_lock_may_outlast_the_deadline_only_by_a_wrong_clock() {
+    for (skewed_node, expected) in [(PAYER, &[][..]), (RELAY, &[]), (PAYEE, &[LockBound])] {
+        let mut history = History::new(&[]);
+        history.push_fault(skewed_node, FaultKind::ClockSkew, 1.0).add_lock(0, AMOUNT + FEE);
+        history.push_reply(PaymentStatus::Failed, None).push_contact(PAYER, RELAY, 150.0);
+        history
+            .set_time(60.0)
+            .resolve_lock(0, Released)
+            .close_channels()
+            .assert_violations(expected);
+    }
+}

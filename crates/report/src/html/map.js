@@ -300,7 +300,7 @@ canvas.addEventListener("click", selectClickedPayment);
 addEventListener("resize", redrawMap);
 // `report.html#7` opens payment 7. The default is an on-time payment over four channels.
 const linked = payments.find(({ index }) => `#${index}` === location.hash);
-const typical = payments.find(
+const typical = payments.findLast(
   ({ outcome, points }) => outcome === ON_TIME && Object.keys(points).length === 5,
 );
 selectPayment(linked ?? typical ?? payment);
