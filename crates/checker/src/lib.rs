@@ -1,8 +1,8 @@
 //! Judges a history against the five promises. It shares no logic with the protocol: it rebuilds
 //! payments, locks and channels from the records alone. `docs/results.md` defines each rule.
 //!
-//! Time is `O(n log n)` in the number of records. Memory is linear in the number of payments,
-//! locks and channel versions.
+//! Time is `O(n log n)` in the number of records, plus the square of the number of locks that
+//! share one hash. Memory is linear in the number of payments, locks and channel versions.
 
 mod checker;
 mod exchange;

@@ -142,6 +142,16 @@ impl Report {
                 burst.payments.offered_count
             ))
         }));
+        lines.extend(self.outage.iter().map(|outage| {
+            let [before, during, after] =
+                [outage.before, outage.during, outage.after].map(|period| format_percent(period.counter.on_time));
+            let line = format!(
+                "{} kiosks; counter payments on time: {before} before, {during} during, {after} from \
+                 a minute after their restart",
+                outage.kiosk_count
+            );
+            ("Outage", line)
+        }));
         lines
     }
 }

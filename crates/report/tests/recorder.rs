@@ -13,8 +13,8 @@ use meshpay_report::{
     Cause, Error, Recorder, Report, RunMeasurements, RunOptions, check_directory, format_timeline,
 };
 use meshpay_scenario::{
-    Channel, Contact, Contacts, Method, Node, NodeKind, Payment, Position, SECOND_US, Scenario,
-    Settings, merge_contacts,
+    Channel, Contact, Contacts, Fault, FaultKind, Method, Node, NodeKind, Payment, Position,
+    SECOND_US, Scenario, Settings, merge_contacts,
 };
 use tempfile::TempDir;
 
@@ -254,6 +254,24 @@ fn burst_is_found_and_an_even_load_has_none() {
         assert_eq!(burst.as_ref().map(|burst| burst.payments.offered_count), expected);
         assert_eq!(burst.and_then(|burst| burst.within_120_s_of_ceiling), expected.and(Some(0.75)));
     }
+}
+
+#[test]
+fn outage_splits_the_payments_at_the_power_loss_and_a_minute_after_the_restart() {
+    let mut fixture = Fixture::new(&ALWAYS_LINKED);
+    for node in 3..8 {
+        fixture.scenario.nodes.push(Node::new(NodeKind::Kiosk));
+        let (time_us, duration_us) = (100 * SECOND_US, 30 * SECOND_US);
+        fixture.scenario.faults.push(Fault { time_us, node, kind: FaultKind::Reboot, duration_us });
+    }
+    for time_s in [99.0, 100.0, 189.0, 190.0] {
+        fixture.offer_payment(time_s, Method::Invoice);
+    }
+    let outage = fixture.record_run().unwrap().outage.unwrap();
+    let periods = [outage.before, outage.during, outage.after];
+    assert_eq!(periods.map(|period| period.counter.offered_count), [1, 2, 1]);
+    fixture.scenario.faults.pop();
+    assert!(fixture.record_run().unwrap().outage.is_none());
 }
 
 #[test]

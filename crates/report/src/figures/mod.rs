@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use self::load::{LoadFigures, LoadPoint, LockBoundShares};
 pub use self::payments::{GroupFigures, PaymentFigures, RooflineFigures};
-pub use self::series::{BurstFigures, OnTime, Period, SeriesFigures};
+pub use self::series::{BurstFigures, OnTime, OutageFigures, Period, SeriesFigures};
 pub(crate) use self::state::StateSamples;
 pub use self::state::{StateFigures, StatePoint};
 pub use self::statistics::Distribution;
@@ -56,6 +56,8 @@ pub struct Report {
     pub payments: PaymentFigures,
     /// Present if remote payments came in a burst.
     pub burst: Option<BurstFigures>,
+    /// Present if several kiosks lost power together.
+    pub outage: Option<OutageFigures>,
     /// Payments in flight and locked funds.
     pub load: LoadFigures,
     /// Bytes on the radio.
@@ -129,6 +131,7 @@ impl<'a> Analysis<'a> {
             verdict,
             payments: PaymentFigures::new(self),
             burst: BurstFigures::find_burst(self),
+            outage: OutageFigures::find_outage(self),
             load: LoadFigures::new(self),
             traffic: TrafficFigures::new(self, &measurements.traffic),
             state: samples.build_figures(self.scenario),

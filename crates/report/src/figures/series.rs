@@ -1,8 +1,8 @@
-//! On-time shares over time, and around a burst.
+//! On-time shares over time, and around a burst or an outage.
 
 use std::ops::Range;
 
-use meshpay_scenario::{Method, Payment, SECOND_US};
+use meshpay_scenario::{Fault, Method, NodeKind, Payment, SECOND_US};
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_share, to_seconds};
@@ -21,6 +21,11 @@ const MIN_BURST_RATE_FACTOR: f64 = 10.0;
 const BURST_WINDOW_US: u64 = 10 * SECOND_US;
 /// The time that a burst gets to finish.
 const BURST_LIMIT_US: u64 = 2 * MINUTE_US;
+
+/// An outage is at least this many kiosks that lose power at one time after the start.
+const MIN_OUTAGE_KIOSK_COUNT: usize = 5;
+/// The length of the periods before and after a burst or an outage.
+const COMPARISON_US: u64 = 5 * MINUTE_US;
 
 /// The on-time share of the payments of one method and one period.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -148,7 +153,7 @@ impl BurstFigures {
         let payments = GroupFigures::new(analysis, |offer| {
             offer.method == Method::Address && window.contains(&offer.time_us)
         });
-        let (end_us, span_us) = (start_us + BURST_LIMIT_US, 5 * MINUTE_US);
+        let end_us = start_us + BURST_LIMIT_US;
         let build = |period| OnTime::new(analysis, Method::Invoice, &period);
         Some(Self {
             start_s: to_seconds(start_us),
@@ -157,9 +162,46 @@ impl BurstFigures {
                 payments.ceiling.within_120_s,
             ),
             payments,
-            counter_before: build(start_us.saturating_sub(span_us)..start_us),
+            counter_before: build(start_us.saturating_sub(COMPARISON_US)..start_us),
             counter_during: build(start_us..end_us),
-            counter_after: build(end_us + MINUTE_US..end_us + MINUTE_US + span_us),
+            counter_after: build(end_us + MINUTE_US..end_us + MINUTE_US + COMPARISON_US),
+        })
+    }
+}
+
+/// The most kiosks that lost power at one time, and the payments around that.
+#[derive(Clone, Debug, Serialize)]
+pub struct OutageFigures {
+    /// The number of those kiosks.
+    pub kiosk_count: usize,
+    /// The 5 minutes before the power loss.
+    pub before: Period,
+    /// From then until a minute after the last of them restarted.
+    pub during: Period,
+    /// The next 5 minutes.
+    pub after: Period,
+}
+
+impl OutageFigures {
+    pub(super) fn find_outage(analysis: &Analysis) -> Option<Self> {
+        let scenario = analysis.scenario;
+        let is_kiosk_loss = |fault: &&Fault| {
+            fault.time_us > 0
+                && fault.kind.is_power_loss()
+                && scenario.nodes[fault.node as usize].kind == NodeKind::Kiosk
+        };
+        let faults: Vec<_> = scenario.faults.iter().filter(is_kiosk_loss).collect();
+        let groups = faults.chunk_by(|left, right| left.time_us == right.time_us);
+        let group = groups
+            .max_by_key(|group| group.len())
+            .filter(|group| group.len() >= MIN_OUTAGE_KIOSK_COUNT)?;
+        let start_us = group[0].time_us;
+        let end_us = group.iter().map(|fault| fault.get_interval().end_us).max()? + MINUTE_US;
+        Some(Self {
+            kiosk_count: group.len(),
+            before: Period::new(analysis, start_us.saturating_sub(COMPARISON_US)..start_us),
+            during: Period::new(analysis, start_us..end_us),
+            after: Period::new(analysis, end_us..end_us + COMPARISON_US),
         })
     }
 }
