@@ -26,9 +26,9 @@ Each rule had a passing unit test before the first real history existed. The fir
 
 | Finding | Seen in | Whose fault | Fix |
 | --- | --- | --- | --- |
-| A pending state outlasted a long contact | over 20 of 200 seeds | the simulator: it lost a link event after a very quick restart | in the simulator |
+| A pending state outlasted a long contact | 22 of 200 seeds | the simulator: it lost a link event after a very quick restart | in the simulator |
 | A paused payer answered late | 3 of 200 | the driver: it timed the request from the end of the pause | in the driver |
-| A node resumed below its peer's version | 13 of 200 | the checker: the peer had since lost that version with its disk | the requirement ends with the peer's disk |
+| A node resumed below its peer's version | 14 of 200 | the checker: the peer had since lost that version with its disk | the requirement ends with the peer's disk |
 | A relay released late, with no reboot since the lock was signed | 13 of 1,000 | the checker: a lock that arrives with the resume is recovered, however old the reboot | use the resume, not the time of the reboot |
 | A relay released late, with no outgoing lock | 5 of 1,000 | the checker: the relay had signed one, and lost it undelivered with its disk | the relay waits until that loss |
 | A rebooted relay needed upstream, downstream, upstream | 2 of 14,000 | **the protocol code**: it asked for the S5 fence only once the upstream channel was resumed | every channel is fenced right after its resume |
@@ -44,7 +44,7 @@ that is still a violation.
 - The first exchange length allowed each message enough tries for a loss probability of one in a
   billion, at one round trip per try. It ignored lost acknowledgements and back-off. At 20% loss a try
   fails 36% of the time, and a stalled link probes every 4 s. Counting both moved the default link from
-  13.2 s to 13.6 s, and a link with 20% loss from about 25 s to over 70 s. On such links the check now
+  13.2 s to 13.6 s, and that seed's link from 25 s to 92 s. On such links the check now
   relies mostly on completed versions.
 - I expected every lock to appear in a reported state at both ends. One message can advance an end
   by two versions, adding and releasing a lock at once, so a resolution dates the lock too.

@@ -204,8 +204,8 @@ fn on_time_share_needs_both_clients_and_excludes_the_drain() {
 
 #[test]
 fn cause_follows_the_radio_during_the_longest_wait() {
-    let cases: [(&[[u32; 4]], Option<f64>, Cause); 5] = [
-        (&[[0, 1, 0, 50]], None, Cause::OutsideBound),
+    let cases = [
+        (&[[0, 1, 0, 50]][..], None, Cause::OutsideBound),
         (&[[0, 1, 0, 101]], None, Cause::NoRadioRoute),
         (&[[0, 1, 0, 600], [0, 2, 0, 90]], None, Cause::StaleAddress),
         (&[[0, 1, 0, 600], [0, 2, 0, 60]], None, Cause::Timeout),
