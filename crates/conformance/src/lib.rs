@@ -2,12 +2,13 @@
 //! message, boot and clock. `docs/conformance.md` describes the tests and model checks on top of it.
 
 mod cache;
+pub mod model;
 mod node;
 mod packet;
 mod world;
 
 pub use packet::{Kind, Packet};
 pub use world::{
-    DAY, DEPOSIT, FEE, Forgery, NodeIndex, PaymentIndex, START, Setup, Status, TIMEOUT, Violation,
-    World,
+    DAY, DEPOSIT, FEE, Forgery, NodeIndex, PaymentIndex, START, Setup, Status, TIMEOUT,
+    VISIT_INTERVAL, Violation, World,
 };

@@ -70,6 +70,7 @@ pub(crate) struct Node {
     pub engine: Engine,
     pub disk: Disk,
     pub is_stalled: bool,
+    /// Its payers keep it, so it survives a boot.
     pub newest_invoice: Option<InvoiceId>,
     config: EngineConfig,
     boot_count: u32,
@@ -114,7 +115,8 @@ impl Node {
             Input::Timeout => engine.handle_timeout(context),
             Input::Boot(disk) => {
                 let (identity, config) = (self.identity.clone(), self.config.clone());
-                *self = Self::boot(now, identity, config, disk, self.boot_count + 1);
+                let booted = Self::boot(now, identity, config, disk, self.boot_count + 1);
+                *self = Self { newest_invoice: self.newest_invoice, ..booted };
             }
             Input::SetStalled(is_stalled) => self.is_stalled = is_stalled,
             Input::CreateInvoice(amount) => {

@@ -37,6 +37,8 @@ pub const START: Timestamp = Timestamp(1_800_000_000);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// One day.
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// The longest interval between an honest node's visits: just inside the dispute window (L2).
+pub const VISIT_INTERVAL: Duration = Duration::from_secs(29 * DAY.as_secs());
 /// The cents that each end deposits in each channel.
 pub const DEPOSIT: u64 = 1000;
 /// The cents that each relay keeps.

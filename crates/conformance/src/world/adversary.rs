@@ -6,7 +6,7 @@ use std::sync::Arc;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::message::{Handshake, IssuedToken, Snapshot, Token, Update};
 use meshpay_protocol::state::{
-    ChannelState, Operation, OperationList, Side, SignedState, hash_signed_state,
+    ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
 };
 use meshpay_protocol::{
     Amount, Condition, Lock, Message, PaymentId, Proof, Receipt, Secret, Terms,
@@ -36,12 +36,21 @@ pub enum Forgery {
 }
 
 impl World {
-    /// Exempts `node` from the oracle. It takes no part in [`heal`](Self::heal).
+    /// Exempts `node` from the oracle, and gives it the first and the newest state of each peer. It
+    /// takes no part in [`heal`](Self::heal).
     pub fn make_dishonest(&mut self, node: NodeIndex) {
-        self.hosts[node].knowledge.get_or_insert_with(|| Shared::new(Knowledge::default()));
+        if !self.is_honest(node) {
+            return;
+        }
+        self.hosts[node].knowledge = Some(Shared::new(Knowledge::default()));
         for peer in self.list_peers(node) {
             let opening = &self.get_opening(peer, node);
             self.learn_evidence(node, peer, SignedState::new(opening));
+            let echo = self.probe_peer([node, peer], None).and_then(|challenge| challenge.token);
+            let request =
+                Message::Handshake(self.build_handshake([node, peer], echo.map(|echo| echo.token)));
+            let input = self.convert_packet(&self.build_packet(node, peer, request));
+            self.share_evidence(&self.compute_transition(peer, input).1);
         }
     }
 
@@ -73,19 +82,29 @@ impl World {
 
     /// Every proof in the states and lists that the dishonest `node` was sent.
     pub fn list_known_proofs(&self, node: NodeIndex) -> Vec<(Condition, Proof)> {
-        let mut proofs = Vec::new();
-        for (peer, evidence) in self.hosts[node].knowledge.iter().flat_map(|known| &known.evidence)
-        {
+        let entries = self.list_known_entries(node).into_iter();
+        entries.filter_map(|entry| Some((entry.lock.condition, entry.proof?))).collect()
+    }
+
+    /// Every lock that was open in a state or list that the dishonest `node` was sent.
+    pub fn list_known_locks(&self, node: NodeIndex) -> Vec<Arc<Lock>> {
+        let entries = self.list_known_entries(node).into_iter();
+        entries.filter(|entry| entry.proof.is_none()).map(|entry| entry.lock).collect()
+    }
+
+    fn list_known_entries(&self, node: NodeIndex) -> Vec<LockEntry> {
+        let mut entries = Vec::new();
+        for (peer, evidence) in self.hosts[node].knowledge.iter().flat_map(|each| &each.evidence) {
             let list = evidence.list.as_deref().unwrap_or_default();
-            let state = evidence.state.advance(self.get_state(*peer, node).1, list, &[]).unwrap();
-            let states = [&evidence.state, &state];
-            for entry in states.iter().flat_map(|state| &state.sides).flat_map(|s| s.locks.values())
-            {
-                let proof = entry.proof.clone().map(|proof| (entry.lock.condition, proof));
-                proofs.extend(proof.filter(|proof| !proofs.contains(proof)));
+            let next = evidence.state.advance(self.get_state(*peer, node).1, list, &[]).unwrap();
+            let sides = evidence.state.sides.iter().chain(&next.sides);
+            for entry in sides.flat_map(|side| side.locks.values()) {
+                if !entries.contains(entry) {
+                    entries.push(entry.clone());
+                }
             }
         }
-        proofs
+        entries
     }
 
     /// Makes `node` submit the evidence with `index` from `peer` to the ledger.
@@ -150,9 +169,7 @@ impl World {
         forgery: Forgery,
         list: &[Operation],
     ) {
-        if self.is_honest(node) {
-            self.make_dishonest(node);
-        }
+        self.make_dishonest(node);
         let evidence = match forgery {
             Forgery::Resume(index) => Some(self.list_evidence(node, peer)[index]),
             _ => None,

@@ -1,7 +1,5 @@
 //! Visits to the ledger.
 
-use std::time::Duration;
-
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Deposit, DepositId};
@@ -9,12 +7,9 @@ use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use meshpay_protocol::state::Opening;
 
-use super::{DAY, DEPOSIT, NodeIndex, World};
+use super::{DEPOSIT, NodeIndex, VISIT_INTERVAL, World};
 use crate::cache::Shared;
 use crate::node::Input;
-
-/// The longest interval between an honest node's visits: just inside the dispute window (L2).
-const VISIT_INTERVAL: Duration = Duration::from_secs(29 * DAY.as_secs());
 
 impl World {
     /// The ledger as of the last visit.

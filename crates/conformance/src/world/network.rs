@@ -1,6 +1,6 @@
 //! Delivering, delaying, dropping and retransmitting messages.
 
-use super::{NodeIndex, World};
+use super::{NodeIndex, Violation, World};
 use crate::node::Input;
 use crate::{Kind, Packet};
 
@@ -64,13 +64,18 @@ impl World {
     }
 
     /// Delivers messages that satisfy `filter`, answers included, until none is in flight.
+    #[track_caller]
     pub fn deliver_matching(&mut self, filter: impl Fn(&Packet) -> bool) {
+        assert_eq!(self.try_deliver_matching(filter), Ok(()), "{self:?}");
+    }
+
+    fn try_deliver_matching(&mut self, filter: impl Fn(&Packet) -> bool) -> Result<(), Violation> {
         for _ in 0..MAX_DELIVERY_COUNT {
-            let Some(index) = self.network.iter().position(&filter) else { return };
+            let Some(index) = self.network.iter().position(&filter) else { return Ok(()) };
             let packet = self.network.remove(index);
             self.deliver(&packet);
         }
-        panic!("messages are still in flight after {MAX_DELIVERY_COUNT} deliveries\n{self:?}");
+        Err(Violation::Livelock)
     }
 
     /// Delivers messages until none is in flight.
@@ -99,18 +104,18 @@ impl World {
 
     /// Retransmits and delivers the messages that satisfy `filter`, and drops the others, until a
     /// round changes no node.
-    pub fn run_until_stable(&mut self, filter: impl Fn(&Packet) -> bool) {
+    pub fn run_until_stable(&mut self, filter: impl Fn(&Packet) -> bool) -> Result<(), Violation> {
         for _ in 0..MAX_ROUND_COUNT {
             let before = self.hosts.clone();
             for node in self.iter_nodes() {
                 self.retransmit(node);
             }
-            self.deliver_matching(&filter);
+            self.try_deliver_matching(&filter)?;
             self.drop_packets();
             if self.hosts == before {
-                return;
+                return Ok(());
             }
         }
-        panic!("the nodes still change after {MAX_ROUND_COUNT} rounds\n{self:?}");
+        Err(Violation::Livelock)
     }
 }

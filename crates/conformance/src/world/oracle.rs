@@ -2,6 +2,7 @@
 //! shown and where the money is.
 
 use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
 use meshpay_protocol::{ChannelPhase, ChannelView};
 
 use super::payments::ObservedPayment;
@@ -31,6 +32,8 @@ pub enum Violation {
     TotalChanged,
     /// A channel has a lock or a pending list after healing, or is not usable.
     Wedged([NodeIndex; 2]),
+    /// The nodes keep answering each other, or keep changing, without end.
+    Livelock,
     /// A node's money changed by `gain`, which the payments that it showed do not explain.
     WrongBalance { node: NodeIndex, gain: i64 },
 }
@@ -56,24 +59,28 @@ impl World {
     /// or a channel is closing does the ledger take part, until every claim is decided.
     pub fn heal(&mut self) -> Result<(), Violation> {
         self.check_invariants()?;
+        // A payee refuses a secret that comes within the margin of the claim expiry.
+        let are_secrets_in_time = self.elapsed < OFF_LEDGER_MARGIN;
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
-        self.run_honest_nodes();
+        self.run_honest_nodes()?;
         self.advance_time(TIMEOUT);
-        for payment in 0..self.observations.payments.len() {
+        for payment in self.iter_payments() {
             require(
                 self.get_status(payment) != Some(Status::Pending),
                 Violation::PastDeadline(payment),
             )?;
             self.request_payment(payment, true);
         }
-        self.run_honest_nodes();
+        self.run_honest_nodes()?;
         if self.needs_ledger() {
-            self.settle_on_ledger();
+            self.settle_on_ledger()?;
+        } else {
+            self.complete_channel_lists()?;
         }
         self.check_invariants()?;
-        self.check_outcomes()
+        self.check_outcomes(are_secrets_in_time)
     }
 
     /// Heals, and returns each node's gain in cents. Panics if a promise is broken.
@@ -96,9 +103,9 @@ impl World {
         (in_channels + in_account) as i64 - self.hosts[node].funding as i64
     }
 
-    fn run_honest_nodes(&mut self) {
+    fn run_honest_nodes(&mut self) -> Result<(), Violation> {
         let is_honest: Vec<_> = self.iter_nodes().map(|node| self.is_honest(node)).collect();
-        self.run_until_stable(|packet| is_honest[packet.sender] && is_honest[packet.receiver]);
+        self.run_until_stable(|packet| is_honest[packet.sender] && is_honest[packet.receiver])
     }
 
     fn are_all_honest(&self) -> bool {
@@ -121,14 +128,29 @@ impl World {
         !self.are_all_honest() || self.iter_honest_ends().any(|(_, channel)| is_closing(channel))
     }
 
+    /// A node with an old channel list learns of an idle channel only from the ledger. No lock may
+    /// wait for that (S9).
+    fn complete_channel_lists(&mut self) -> Result<(), Violation> {
+        let mut is_complete = true;
+        for (ends, channel) in self.iter_honest_ends() {
+            require(channel.locks.is_empty(), Violation::Wedged(ends))?;
+            is_complete &= self.get_engine(ends[1]).get_channel_state(channel.id).is_some();
+        }
+        if !is_complete {
+            self.visit_with_honest_nodes();
+            self.run_honest_nodes()?;
+        }
+        Ok(())
+    }
+
     /// The nodes close by their own rules first. Then they close what they still have with
     /// dishonest peers, so that only the ledger's payouts count.
-    fn settle_on_ledger(&mut self) {
+    fn settle_on_ledger(&mut self) -> Result<(), Violation> {
         for _ in 0..HEALING_INTERVAL_COUNT {
             self.visit_with_honest_nodes();
-            self.run_honest_nodes();
+            self.run_honest_nodes()?;
             self.pass_visit_interval();
-            self.run_honest_nodes();
+            self.run_honest_nodes()?;
         }
         let ends: Vec<_> = self.iter_honest_ends().map(|(ends, _)| ends).collect();
         for [node, peer] in ends {
@@ -139,7 +161,7 @@ impl World {
         for _ in 0..2 {
             self.pass_visit_interval();
         }
-        self.run_honest_nodes();
+        self.run_honest_nodes()
     }
 
     /// What must hold in every state.
@@ -173,7 +195,7 @@ impl World {
     }
 
     /// What must hold after healing.
-    fn check_outcomes(&self) -> Result<(), Violation> {
+    fn check_outcomes(&self, are_secrets_in_time: bool) -> Result<(), Violation> {
         for (ends, channel) in self.iter_honest_ends() {
             let is_open = channel.phase == ChannelPhase::Open;
             let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
@@ -186,13 +208,16 @@ impl World {
             self.check_balance(node)?;
         }
         let mut payments = self.observations.payments.iter().enumerate();
-        payments.try_for_each(|(index, payment)| self.check_payment(index, payment))
+        payments.try_for_each(|(index, payment)| {
+            self.check_payment(index, payment, are_secrets_in_time)
+        })
     }
 
     fn check_payment(
         &self,
         index: PaymentIndex,
         payment: &ObservedPayment,
+        are_secrets_in_time: bool,
     ) -> Result<(), Violation> {
         if !self.is_honest(payment.payer) || !self.is_honest(payment.payee) {
             return Ok(());
@@ -207,7 +232,7 @@ impl World {
         let must_be_paid = payment.shown.contains(&Status::Committed)
             && self.are_all_honest()
             && !self.hosts[payment.payer].has_lost_disk
-            && self.ledger.get_time() < super::START + meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+            && are_secrets_in_time;
         require(is_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
     }
 

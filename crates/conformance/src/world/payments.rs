@@ -66,7 +66,22 @@ impl World {
     /// Creates an invoice at `payee`.
     pub fn create_invoice(&mut self, payee: NodeIndex, cents: u64) -> InvoiceId {
         self.apply_input(payee, Input::CreateInvoice(Amount(cents)));
-        self.hosts[payee].node.newest_invoice.expect("the invoice was just created")
+        self.get_newest_invoice(payee).expect("the invoice was just created")
+    }
+
+    /// The last invoice that any boot of `payee` created.
+    pub fn get_newest_invoice(&self, payee: NodeIndex) -> Option<InvoiceId> {
+        self.hosts[payee].node.newest_invoice
+    }
+
+    /// All payment indices.
+    pub fn iter_payments(&self) -> std::ops::Range<PaymentIndex> {
+        0..self.observations.payments.len()
+    }
+
+    /// Whether an honest payee has shown anything as paid.
+    pub fn has_sale(&self) -> bool {
+        !self.observations.sales.is_empty()
     }
 
     /// Starts a payment without an attempt.

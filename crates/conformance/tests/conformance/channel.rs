@@ -14,16 +14,29 @@ fn late_lock_is_committed_and_then_released() {
     let mut world = create_started();
     world.advance_time(5 * DAY);
     world.deliver_all();
-    assert_eq!(world.get_channel(PAYER, RELAY_1).version, 2);
-    assert_eq!(world.get_channel(RELAY_1, RELAY_2).version, 0);
+    assert_eq!(
+        (count_added_locks(&world, PAYER, RELAY_1), count_locks(&world, PAYER, RELAY_1)),
+        (1, 0)
+    );
+    assert_eq!(count_added_locks(&world, RELAY_1, RELAY_2), 0);
     world.pay(&PATH, AMOUNT);
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X15
+/// X15. The fence of the wiped boot puts the other copy one version ahead.
 #[test]
 fn end_that_signed_two_lists_adopts_the_other_copy() {
-    let mut world = World::new(&Setup::build_line(2));
+    assert_fork_heals(World::new(&Setup::build_line(2)), 1);
+}
+
+/// X15 with equal versions, which only a boot without a fence reaches.
+#[test]
+#[cfg(debug_assertions)]
+fn end_that_signed_two_lists_adopts_a_copy_of_equal_version() {
+    assert_fork_heals(create_defective_line(2, meshpay_protocol::Defect::NoFence), 0);
+}
+
+fn assert_fork_heals(mut world: World, version_difference: u64) {
     world.pay(&[0, 1], 1);
     world.pay(&[1, 0], 20);
     world.deliver_one(0, Kind::Update);
@@ -32,9 +45,8 @@ fn end_that_signed_two_lists_adopts_the_other_copy() {
     let forked = world.get_state(1, 0).0.clone();
     world.wipe(1);
     world.deliver_channel_messages();
-    assert!(
-        world.get_state(0, 1).0.version == forked.version && *world.get_state(0, 1).0 != forked
-    );
+    assert_eq!(world.get_state(0, 1).0.version, forked.version + version_difference);
+    assert_ne!(*world.get_state(0, 1).0, forked);
     world.restore(1);
     world.exchange(0, 1);
     assert_eq!(world.get_state(0, 1).0, world.get_state(1, 0).0);
@@ -105,10 +117,11 @@ fn two_full_lists_merge() {
         }
         world.set_stalled(path[0], false);
     }
+    let version = world.get_channel(0, 1).version;
     world.deliver_channel_messages();
     assert_eq!(
         (world.get_channel(0, 1).version, count_locks(&world, 0, 1)),
-        (1, 2 * MAX_LOCK_COUNT)
+        (version + 1, 2 * MAX_LOCK_COUNT)
     );
     assert_eq!(world.assert_heals(), [0, 0]);
     assert!((0..2 * MAX_LOCK_COUNT).all(|payment| world.count_sales(payment) == 1));

@@ -282,3 +282,30 @@ fn message_flood_leaves_nothing_in_memory() {
     };
     assert_eq!(measure_flood(1..11), measure_flood(11..111));
 }
+
+/// Only the cipher of payer and payee authenticates the terms (P4).
+#[test]
+fn payload_of_another_payer_or_direction_is_refused() {
+    let (forger, payee, victim) = (0, 1, 2);
+    let mut world = World::new(&Setup::build_line(3));
+    let victim_key = world.get_identity(victim).key();
+    let mut impersonating = Lock::clone(
+        &world.forge_lock_with(&[forger, payee], AMOUNT, 1, |terms| terms.payer = victim_key).0,
+    );
+    impersonating.payload[..32].copy_from_slice(&victim_key.0);
+    // What the payee sealed as a payer to the victim comes back, unchanged or with the roles swapped.
+    let (sent, mut terms, _) = world.forge_lock(&[payee, victim], AMOUNT, 2);
+    (terms.payer, terms.payee) = (terms.payee, terms.payer);
+    let mut reflected = Lock::clone(&sent);
+    reflected.payload[..32].copy_from_slice(&victim_key.0);
+    reflected.condition.payee = terms.payee;
+    let mut rehashed = reflected.clone();
+    rehashed.condition.terms_hash = terms.to_digest();
+    let list =
+        [impersonating, Lock::clone(&sent), reflected, rehashed].map(|lock| Add(Arc::new(lock)));
+    world.deliver_forged_list([forger, payee], Forgery::Concurrent, &list);
+    assert_eq!(count_locks(&world, payee, forger), list.len());
+    assert!(world.get_packets().iter().all(|packet| packet.get_kind() == Kind::Update));
+    world.deliver_forged_list([forger, payee], Forgery::Countersigning, &[]);
+    assert_eq!(count_locks(&world, payee, forger), 0);
+}

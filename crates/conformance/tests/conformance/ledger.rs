@@ -89,7 +89,7 @@ fn refund_on_the_ledger_closes_no_other_channel() {
     world.advance_time(TIMEOUT);
     world.close_channel(RELAY_2, PAYEE, true);
     world.visit_with_honest_nodes();
-    world.run_until_stable(|_| true);
+    world.run_until_stable(|_| true).unwrap();
     world.advance_time(30 * DAY);
     world.visit_ledger(PAYEE);
     world.visit_ledger(RELAY_2);
@@ -184,8 +184,10 @@ fn payee_signs_no_receipt_for_a_claim_that_it_cannot_enforce() {
     let expired =
         |terms: &mut meshpay_protocol::Terms| terms.deadline.0 -= 2 * CLAIM_PERIOD.as_secs();
     let (lock, terms, proof) = world.forge_lock_with(&path, AMOUNT, 1, expired);
+    world.make_dishonest(0);
     world.reboot(1);
-    world.deliver_forged_list(path, Forgery::Resume(0), &[Add(lock)]);
+    let newest = world.list_evidence(0, 1).len() - 1;
+    world.deliver_forged_list(path, Forgery::Resume(newest), &[Add(lock)]);
     assert_eq!(count_locks(&world, 1, 0), 1);
     reveal_secret(&mut world, &path, &terms, &proof);
     assert_eq!(world.list_known_proofs(0), []);

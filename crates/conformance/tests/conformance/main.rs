@@ -3,6 +3,7 @@
 mod channel;
 mod dishonest;
 mod ledger;
+mod models;
 mod payment;
 mod restart;
 
@@ -58,6 +59,20 @@ fn create_settling() -> World {
 
 fn count_locks(world: &World, node: NodeIndex, peer: NodeIndex) -> usize {
     world.get_channel(node, peer).locks.len()
+}
+
+/// The number of locks that `offerer` ever added to its channel with `peer`.
+fn count_added_locks(world: &World, offerer: NodeIndex, peer: NodeIndex) -> u64 {
+    let (state, side) = world.get_state(offerer, peer);
+    state.sides[side].next_lock_index
+}
+
+/// A line of `node_count` nodes that all have `defect`.
+#[cfg(debug_assertions)]
+fn create_defective_line(node_count: usize, defect: meshpay_protocol::Defect) -> World {
+    let mut setup = Setup::build_line(node_count);
+    setup.experiments.defect = Some(defect);
+    World::new(&setup)
 }
 
 /// The lock with index 0 that `offerer` offered `node`.

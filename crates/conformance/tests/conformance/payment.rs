@@ -81,7 +81,7 @@ fn wiped_payer_aborts_a_retransmitted_accept() {
     let mut world = create_committed();
     world.drop_packets();
     world.wipe(PAYER);
-    world.run_until_stable(|_| true);
+    world.run_until_stable(|_| true).unwrap();
     assert_eq!(count_locks(&world, PAYER, RELAY_1) + count_locks(&world, PAYEE, RELAY_2), 0);
     assert_eq!(world.assert_heals(), REFUNDED);
 }
@@ -186,12 +186,10 @@ fn payee_releases_a_lock_that_differs_from_the_terms() {
         let mut lock = strip_hop(&get_incoming_lock(&world, RELAY_2, RELAY_1));
         change(&mut lock);
         world.deliver_forged_list([RELAY_2, PAYEE], Forgery::Concurrent, &[Add(Arc::new(lock))]);
+        assert_eq!(count_locks(&world, PAYEE, RELAY_2), 1);
         assert!(world.get_packets().iter().all(Packet::is_channel_message));
         world.deliver_forged_list([RELAY_2, PAYEE], Forgery::Countersigning, &[]);
-        assert_eq!(
-            (world.get_channel(PAYEE, RELAY_2).version, count_locks(&world, PAYEE, RELAY_2)),
-            (2, 0)
-        );
+        assert_eq!(count_locks(&world, PAYEE, RELAY_2), 0);
         assert_eq!(world.assert_heals(), REFUNDED);
     }
 }
@@ -286,24 +284,39 @@ fn concurrent_list_is_no_countersignature() {
     assert_eq!(world.assert_heals(), [-12, 1, 0, 11]);
 }
 
-/// X38. The second lock arrives after the resume, or in the peer's pending list during it.
+/// Node 0 pays an invoice of node 1, which is restored. Node 2 then pays it, with a lock that
+/// arrives after the resume, or in its pending list during the resume.
+fn pay_invoice_twice(world: &mut World, is_in_resume: bool) -> PaymentIndex {
+    let invoice = Some(world.create_invoice(1, AMOUNT));
+    world.back_up(1);
+    world.pay_invoice(&[0, 1], AMOUNT, invoice);
+    world.deliver_all();
+    world.restore(1);
+    if !is_in_resume {
+        world.exchange(1, 2);
+    }
+    let second = world.pay_invoice(&[2, 1], AMOUNT, invoice);
+    world.deliver_matching(|packet| !packet.involves(0));
+    second
+}
+
+/// X38
 #[test]
 fn restored_payee_does_not_sell_an_invoice_twice() {
     for is_in_resume in [false, true] {
         let mut world = World::new(&Setup::build_line(3));
-        let invoice = Some(world.create_invoice(1, AMOUNT));
-        world.back_up(1);
-        world.pay_invoice(&[0, 1], AMOUNT, invoice);
-        world.deliver_all();
-        world.restore(1);
-        if !is_in_resume {
-            world.exchange(1, 2);
-        }
-        let second = world.pay_invoice(&[2, 1], AMOUNT, invoice);
-        world.deliver_matching(|packet| !packet.involves(0));
+        let second = pay_invoice_twice(&mut world, is_in_resume);
         assert_eq!(world.assert_heals(), [-10, 10, 0]);
         assert_eq!(world.get_causes(second), [ReleaseCause::InvalidInvoice]);
     }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn commit_on_a_recovered_accept_pays_an_invoice_twice() {
+    let mut world = create_defective_line(3, meshpay_protocol::Defect::CommitOnRecoveredAccept);
+    pay_invoice_twice(&mut world, true);
+    assert_eq!(world.heal(), Err(meshpay_conformance::Violation::PaidTwice(PAYMENT)));
 }
 
 /// X43

@@ -54,7 +54,7 @@ fn restored_relay_does_not_take_a_retransmitted_lock_as_new() {
     world.exchange(PAYER, RELAY_1);
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 1);
     assert_eq!(world.assert_heals(), PAID);
-    assert_eq!(world.get_channel(RELAY_1, RELAY_2).version, 2);
+    assert_eq!(count_added_locks(&world, RELAY_1, RELAY_2), 1);
 }
 
 /// X7
@@ -121,8 +121,7 @@ fn restored_relay_does_not_offer_a_queued_lock_again() {
     world.deliver_all();
     world.restore(RELAY_1);
     assert_eq!(world.assert_heals(), [-12, -4, 6, 10]);
-    let (state, side) = world.get_state(RELAY_1, RELAY_2);
-    assert_eq!(state.sides[side].next_lock_index, 2);
+    assert_eq!(count_added_locks(&world, RELAY_1, RELAY_2), 2);
 }
 
 /// X13
@@ -215,7 +214,7 @@ fn restored_payer_infers_nothing_from_the_release_of_one_attempt() {
     world.deliver_matching(|packet| !packet.involves(1));
     world.restore(PAYER);
     world.deliver_matching(|packet| packet.involves(1));
-    assert_eq!((world.get_channel(0, 1).version, count_locks(&world, 0, 1)), (2, 0));
+    assert_eq!((count_added_locks(&world, 0, 1), count_locks(&world, 0, 1)), (1, 0));
     assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
     assert_eq!(world.assert_heals(), [-11, 0, 1, 10]);
 }
@@ -271,4 +270,15 @@ fn replayed_old_messages_do_not_block_a_resume() {
     }
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     assert_resumed(&world);
+}
+
+/// The relay's next list drops the settled lock, so the payee's new state no longer holds it.
+#[test]
+fn wiped_payee_shows_a_sale_whose_lock_is_dropped_in_the_resume() {
+    let mut world = create_settling();
+    world.deliver_matching(|packet| packet.receiver != PAYEE);
+    world.pay(&[RELAY_2, PAYEE], 5);
+    world.drop_packets();
+    world.wipe(PAYEE);
+    assert_eq!(world.assert_heals(), [-12, 1, -4, 15]);
 }

@@ -201,3 +201,27 @@ fn provisioning_gives_each_node_its_channels_and_is_idempotent() {
     let audit = ledger.audit();
     assert_eq!((audit.supply, audit.in_channels), (Amount(200_000), Amount(200_000)));
 }
+
+#[test]
+fn two_keys_with_one_address_do_not_both_get_an_account() {
+    // A birthday search found these seeds.
+    let [first, second] = [4_898_454_u32, 36_101_183].map(|number| {
+        let mut seed = [0; 32];
+        seed[..4].copy_from_slice(&number.to_le_bytes());
+        meshpay_protocol::Identity::from_seed(&seed)
+    });
+    assert_eq!(first.address(), second.address());
+    let (mut fixture, taken) = (Fixture::fund(), ActionError::AddressTaken(first.address()));
+    let proposer = fixture.parties[A].clone();
+    let openings = [&first, &second].map(|peer| build_opening([&proposer, peer], [1, 0], 0));
+    fixture.visit(A, openings.iter().map(|opening| sign_opening(&proposer, opening)).collect());
+    assert_eq!(
+        fixture.visit_as(&first, vec![sign_opening(&first, &openings[0])]).channels.len(),
+        1
+    );
+    fixture.assert_rejected(&second, sign_opening(&second, &openings[1]), &taken);
+    assert_eq!(
+        fixture.ledger.deposit(build_deposit(9, &second, 1)),
+        Err(RequestError::InvalidAccount)
+    );
+}

@@ -444,7 +444,26 @@ impl Engine {
                 (Some(_), None) => {}
             }
         }
-        Ok(())
+        self.confirm_dropped_sales_on(context, id)
+    }
+
+    /// Shows as paid the settled locks that the peer's list in the resume dropped from channel `id`.
+    fn confirm_dropped_sales_on(
+        &mut self,
+        context: Context<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        let channel = &self.channels[&id];
+        let signed = &channel.replica.record.evidence.state.sides[channel.peer_side()].locks;
+        let dropped =
+            signed.iter().filter(|(index, _)| !channel.peer_state().locks.contains_key(index));
+        let receipts: Vec<_> = dropped
+            .filter_map(|(_, entry)| {
+                let signature = entry.proof.as_ref()?.receipt;
+                Some(Receipt { terms: entry.lock.open_terms(&self.identity)?.0, signature })
+            })
+            .collect();
+        receipts.into_iter().try_for_each(|receipt| self.confirm_sale(context, receipt))
     }
 
     /// Stops tracking the locks of channel `id`, whose copy turned out to be old.

@@ -1,0 +1,147 @@
+//! Exhaustive searches over a [`World`]: every order of deliveries and requests, with a bounded
+//! number of faults at every position. Each state must keep the promises, now and after healing.
+
+mod catalog;
+mod steps;
+
+use meshpay_protocol::Experiments;
+use stateright::{Checker, HasDiscoveries, Model as _, Property};
+
+pub use self::catalog::list_models;
+use self::steps::{Fault, Forged, Request, Step};
+use crate::{NodeIndex, Setup, Status, Violation, World};
+
+const PROMISES: &str = "the promises hold";
+const PAID: &str = "a payee is paid";
+
+/// One search space.
+#[derive(Clone)]
+pub struct Model {
+    pub name: &'static str,
+    /// The most faults in one execution.
+    pub fault_count: u8,
+    setup: Setup,
+    /// Runs before the search.
+    prepare: fn(&mut World),
+    /// Each script runs in order, and interleaves freely with everything else.
+    scripts: Vec<Vec<Request>>,
+    faults: Vec<Fault>,
+}
+
+/// The result of a search.
+#[derive(Debug)]
+pub struct Report {
+    pub state_count: usize,
+    pub max_depth: usize,
+    /// Whether some execution pays a payee, so that the search was not trivial.
+    pub has_paid_execution: bool,
+    pub counterexample: Option<Counterexample>,
+}
+
+/// A shortest execution that breaks a promise.
+#[derive(Debug)]
+pub struct Counterexample {
+    pub violation: Violation,
+    pub steps: Vec<String>,
+    /// The world after the steps, and after healing as far as it got.
+    pub healed_world: World,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    world: World,
+    /// The index of the next request of each script.
+    positions: Vec<u8>,
+    remaining_fault_count: u8,
+    /// Only one node loses its disk, since two are outside the guarantee.
+    damaged_node: Option<NodeIndex>,
+    /// The honest nodes that must visit the ledger before more time passes (L2).
+    due_nodes: Vec<NodeIndex>,
+}
+
+struct Search {
+    model: Model,
+    initial: World,
+    forged: Forged,
+}
+
+impl Model {
+    /// Sets the experiments of every node, such as a deliberate defect.
+    #[must_use]
+    pub fn with_experiments(mut self, experiments: Experiments) -> Self {
+        self.setup.experiments = experiments;
+        self
+    }
+
+    /// Visits every state, or stops at the first broken promise.
+    pub fn check(&self, thread_count: usize) -> Report {
+        let mut initial = World::new(&self.setup);
+        (self.prepare)(&mut initial);
+        let forged = Forged::new(&initial, &self.faults);
+        let builder = Search { model: self.clone(), initial, forged }.checker();
+        let builder = builder.threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+        let checker = builder.spawn_bfs().join();
+        let counterexample = checker.discovery(PROMISES).map(|path| {
+            let mut healed_world = path.last_state().world.clone();
+            healed_world.drop_packets();
+            let describe =
+                |(state, step): (State, Option<Step>)| Some(step?.describe(&state.world));
+            Counterexample {
+                violation: healed_world.heal().expect_err("the search found a violation here"),
+                steps: path.into_vec().into_iter().filter_map(describe).collect(),
+                healed_world,
+            }
+        });
+        Report {
+            state_count: checker.unique_state_count(),
+            max_depth: checker.max_depth(),
+            has_paid_execution: checker.discovery(PAID).is_some(),
+            counterexample,
+        }
+    }
+}
+
+impl stateright::Model for Search {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            world: self.initial.clone(),
+            positions: vec![0; self.model.scripts.len()],
+            remaining_fault_count: self.model.fault_count,
+            damaged_node: None,
+            due_nodes: Vec::new(),
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_free_steps(state, steps);
+        if state.remaining_fault_count > 0 {
+            for fault in &self.model.faults {
+                self.list_fault_steps(state, fault, steps);
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        let is_fault = step.is_fault();
+        step.apply(&mut next);
+        // A fault without an effect would only repeat the state with fewer faults left.
+        if next == *state {
+            return None;
+        }
+        next.remaining_fault_count -= u8::from(is_fault);
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(PROMISES, |_, state: &State| state.world.check_promises().is_ok()),
+            Property::sometimes(PAID, |_, state: &State| {
+                state.world.has_sale() || state.world.was_shown(0, Status::Saved)
+            }),
+        ]
+    }
+}

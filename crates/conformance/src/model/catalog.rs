@@ -1,0 +1,159 @@
+//! The models. `docs/conformance.md` lists their state counts.
+
+use meshpay_protocol::state::Operation;
+
+use super::Model;
+use super::steps::Fault::{self, Clock, DiskLoss, ForgedPayment, Forgery, Network, Reboot, Stall};
+use super::steps::Request::{
+    self, Attempt, BackUp, Close, PassDeadline, PassVisitInterval, Pay, Visit,
+};
+use crate::{Kind, Setup, World};
+
+const ONE_HOP: &[usize] = &[0, 1];
+const TWO_HOPS: &[usize] = &[0, 1, 2];
+
+impl Model {
+    fn new(name: &'static str, node_count: usize, fault_count: u8, faults: &[Fault]) -> Self {
+        let (setup, faults) = (Setup::build_line(node_count), faults.to_vec());
+        Self { name, fault_count, setup, prepare: |_| {}, scripts: Vec::new(), faults }
+    }
+
+    fn with_channels(self, channels: &[[usize; 2]]) -> Self {
+        Self { setup: Setup::build_graph(channels), ..self }
+    }
+
+    fn with_preparation(self, prepare: fn(&mut World)) -> Self {
+        Self { prepare, ..self }
+    }
+
+    fn with_script(mut self, script: &[Request]) -> Self {
+        self.scripts.push(script.to_vec());
+        self
+    }
+}
+
+/// Every model, with the number of faults that the tests use.
+pub fn list_models() -> Vec<Model> {
+    [list_honest_models(), list_disk_models(), list_ledger_models(), list_dishonest_models()]
+        .concat()
+}
+
+fn list_honest_models() -> Vec<Model> {
+    vec![
+        Model::new("crossing-payments", 2, 1, &[Network, Reboot, Stall])
+            .with_script(&[Pay(ONE_HOP, 10), Pay(&[1, 0], 20)]),
+        Model::new("power-loss", 2, 2, &[Reboot, Stall])
+            .with_script(&[Pay(ONE_HOP, 10), PassDeadline]),
+        Model::new("resume", 2, 2, &[Network, Reboot])
+            .with_preparation(|world| world.reboot(0))
+            .with_script(&[Pay(ONE_HOP, 10)]),
+        Model::new("three-hops", 4, 1, &[Network, Reboot, DiskLoss(&[0, 1, 2, 3])])
+            .with_script(&[Pay(&[0, 1, 2, 3], 10), PassDeadline]),
+        Model::new("parallel-attempts", 3, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_script(&[Pay(TWO_HOPS, 10), Attempt(&[0, 2])]),
+        // The relay's channel to the payee can carry only one of the two amounts.
+        Model::new("liquidity", 3, 1, &[Reboot, Stall]).with_script(&[
+            Pay(TWO_HOPS, 600),
+            Pay(&[1, 2], 600),
+            Attempt(TWO_HOPS),
+        ]),
+        Model::new("clocks", 3, 2, &[Clock]).with_script(&[Pay(TWO_HOPS, 10), PassDeadline]),
+    ]
+}
+
+fn list_disk_models() -> Vec<Model> {
+    let lose_disk = |name, fault_count, nodes: &'static [usize]| {
+        Model::new(name, 3, fault_count, &[DiskLoss(nodes)])
+            .with_script(&[Pay(TWO_HOPS, 10)])
+            .with_script(&[BackUp(nodes[0])])
+    };
+    vec![
+        lose_disk("payer-disk", 1, &[0]),
+        lose_disk("relay-disk", 1, &[1]),
+        lose_disk("payee-disk", 2, &[2]),
+        // The backup holds a forwarded lock that was never delivered.
+        Model::new("fence", 3, 2, &[DiskLoss(&[1])]).with_preparation(|world| {
+            world.pay(TWO_HOPS, 10);
+            world.deliver_matching(|packet| !packet.involves(2));
+            world.back_up(1);
+        }),
+        // The second payment gives the relay a list in which it can drop the first lock.
+        Model::new("dropped-lock", 3, 1, &[DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.pay(TWO_HOPS, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+            })
+            .with_script(&[Pay(&[1, 2], 20)]),
+        Model::new("forked-channel", 2, 1, &[DiskLoss(&[1])]).with_script(&[
+            Pay(ONE_HOP, 10),
+            Pay(&[1, 0], 20),
+            BackUp(1),
+        ]),
+        Model::new("invoice", 3, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.create_invoice(1, 10);
+                world.back_up(1);
+            })
+            .with_script(&[Pay(ONE_HOP, 10), Pay(&[2, 1], 10)]),
+        // The channel between nodes 2 and 3 only makes the payee exist.
+        Model::new("old-channel-list", 3, 1, &[Network, DiskLoss(&[1])])
+            .with_channels(&[[0, 1], [2, 3]])
+            .with_preparation(|world| {
+                world.back_up(1);
+                world.open_channel([1, 2]);
+                world.deliver_all();
+            })
+            .with_script(&[Pay(TWO_HOPS, 10)]),
+    ]
+}
+
+fn list_ledger_models() -> Vec<Model> {
+    let close = |name, ends: [usize; 2], force| {
+        Model::new(name, 3, 1, &[DiskLoss(&[0, 1, 2])]).with_script(&[
+            Pay(TWO_HOPS, 10),
+            Close { ends, force },
+            Visit(ends[0]),
+        ])
+    };
+    vec![
+        close("cooperative-close", [1, 2], false),
+        close("payer-closes", [0, 1], true),
+        close("relay-closes", [1, 2], true),
+        close("payee-closes", [2, 1], true),
+        Model::new("claim-expiry", 3, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2])])
+            .with_script(&[&[Pay(TWO_HOPS, 10)][..], &[const { PassVisitInterval }; 4]].concat()),
+    ]
+}
+
+fn list_dishonest_models() -> Vec<Model> {
+    vec![
+        Model::new("dishonest-payer", 3, 2, &[Forgery, ForgedPayment(TWO_HOPS)]).with_preparation(
+            |world| {
+                let lock = Operation::Add(world.forge_lock(TWO_HOPS, 10, 1).0);
+                world.deliver_forged_list([0, 1], crate::Forgery::Concurrent, &[lock]);
+                world.deliver_matching(|packet| !packet.involves(0));
+                world.drop_packets();
+            },
+        ),
+        Model::new("dishonest-relay", 3, 1, &[Forgery, Reboot])
+            .with_preparation(|world| world.make_dishonest(1))
+            .with_script(&[Pay(TWO_HOPS, 10), PassDeadline]),
+        Model::new("route-tampering", 4, 1, &[Forgery])
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [1, 3]])
+            .with_preparation(|world| world.make_dishonest(1))
+            .with_script(&[Pay(&[0, 1, 2, 3], 10)]),
+        // The payee's own visit files the proof of a settlement that it withholds.
+        Model::new("dishonest-payee", 3, 1, &[Forgery])
+            .with_preparation(|world| world.make_dishonest(2))
+            .with_script(&[Pay(TWO_HOPS, 10), Visit(2)]),
+        Model::new("late-proof", 3, 0, &[Forgery, Reboot])
+            .with_preparation(|world| {
+                world.make_dishonest(2);
+                world.pay(TWO_HOPS, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+            })
+            .with_script(&[const { PassVisitInterval }; 5])
+            .with_script(&[Visit(2)]),
+    ]
+}

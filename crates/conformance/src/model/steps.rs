@@ -1,0 +1,328 @@
+//! The transitions of a search.
+
+use std::sync::Arc;
+
+use meshpay_protocol::ledger::Action;
+use meshpay_protocol::state::Operation;
+use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
+
+use super::{Search, State};
+use crate::{DAY, Forgery, NodeIndex, PaymentIndex, TIMEOUT, VISIT_INTERVAL, World};
+
+/// One line of a script.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Request {
+    /// Pays along the path: the payee's newest invoice if it ever made one, else its address.
+    Pay(&'static [NodeIndex], u64),
+    /// Starts another attempt of the first payment.
+    Attempt(&'static [NodeIndex]),
+    PassDeadline,
+    BackUp(NodeIndex),
+    Close {
+        ends: [NodeIndex; 2],
+        force: bool,
+    },
+    Visit(NodeIndex),
+    /// Lets 29 days pass. Every honest node then has to visit the ledger.
+    PassVisitInterval,
+}
+
+/// A kind of fault that a model allows.
+#[derive(Clone, Debug)]
+pub(super) enum Fault {
+    /// A message is dropped, duplicated, overtaken on its link or retransmitted.
+    Network,
+    /// Any honest node loses power.
+    Reboot,
+    /// A commit of any node takes arbitrarily long, so that inputs share the next one.
+    Stall,
+    /// The wall clock of any node steps a year forward or back, or is corrected.
+    Clock,
+    /// One of these nodes is wiped, or restored from its backup.
+    DiskLoss(&'static [NodeIndex]),
+    /// A dishonest node signs a list that its engine did not, or lies to the ledger.
+    Forgery,
+    /// The dishonest first node of the path offers, commits or aborts its own locks along it.
+    ForgedPayment(&'static [NodeIndex]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum BootDisk {
+    Current,
+    Empty,
+    Backup,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Step {
+    Request {
+        script: usize,
+        request: Request,
+    },
+    /// Delivers the first message of a link.
+    Deliver(usize),
+    Unstall(NodeIndex),
+    Repeat(PaymentIndex),
+    DueVisit(NodeIndex),
+    Overtake(usize),
+    Drop(usize),
+    Duplicate(usize),
+    Retransmit(NodeIndex),
+    /// With `loses_output`, the messages that the node had not transmitted yet are lost.
+    Boot {
+        node: NodeIndex,
+        disk: BootDisk,
+        loses_output: bool,
+    },
+    Stall(NodeIndex),
+    SetClock(NodeIndex, i64),
+
+    ForgeList([NodeIndex; 2], Forgery, Vec<Operation>),
+    ForgeMessage([NodeIndex; 2], Box<Message>),
+    SubmitEvidence([NodeIndex; 2], usize),
+    SubmitAction(NodeIndex, Box<Action>),
+}
+
+/// The steps of [`Fault::ForgedPayment`], which are signed once.
+pub(super) struct Forged(Vec<Step>);
+
+impl Forged {
+    pub fn new(world: &World, faults: &[Fault]) -> Self {
+        let mut steps = Vec::new();
+        for fault in faults {
+            let Fault::ForgedPayment(path) = fault else { continue };
+            let (lock, terms, proof) = world.forge_lock(path, 10, 1);
+            let (first_hop, ends) = ([path[0], path[1]], [path[0], path[path.len() - 1]]);
+            for lock_count in [1, 2] {
+                let list = vec![Operation::Add(lock.clone()); lock_count];
+                steps.push(Step::ForgeList(first_hop, Forgery::Concurrent, list));
+            }
+            let (payment_id, last_hop) =
+                (terms.payment_id, world.get_identity(path[path.len() - 2]).address());
+            let messages = [
+                Message::Secret { payment_id, secret: proof.secret, last_hop },
+                Message::Abort { payment_id, hash: terms.hash },
+                Message::ClosePayment { payment_id, payer_locator: Vec::new() },
+            ];
+            steps.extend(messages.map(|message| Step::ForgeMessage(ends, Box::new(message))));
+        }
+        Self(steps)
+    }
+}
+
+fn is_first_on_link(world: &World, index: usize) -> bool {
+    let packets = world.get_packets();
+    index == 0 || packets[index - 1].get_link() != packets[index].get_link()
+}
+
+impl Search {
+    pub(super) fn list_free_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        let world = &state.world;
+        let indices = 0..world.get_packets().len();
+        steps.extend(indices.filter(|index| is_first_on_link(world, *index)).map(Step::Deliver));
+        for (script, requests) in self.model.scripts.iter().enumerate() {
+            let request = requests.get(usize::from(state.positions[script]));
+            let is_enabled = request.is_some_and(|request| match request {
+                Request::PassVisitInterval => state.due_nodes.is_empty(),
+                Request::Visit(node) => !world.is_stalled(*node),
+                _ => true,
+            });
+            steps.extend(
+                request
+                    .filter(|_| is_enabled)
+                    .map(|request| Step::Request { script, request: request.clone() }),
+            );
+        }
+        steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
+        let visitors = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
+        steps.extend(visitors.copied().map(Step::DueVisit));
+        if state.damaged_node.is_some() {
+            steps.extend(world.iter_payments().map(Step::Repeat));
+        }
+    }
+
+    pub(super) fn list_fault_steps(&self, state: &State, fault: &Fault, steps: &mut Vec<Step>) {
+        let world = &state.world;
+        let honest_nodes = world.iter_nodes().filter(|node| world.is_honest(*node));
+        match fault {
+            Fault::Network => {
+                for index in 0..world.get_packets().len() {
+                    if is_first_on_link(world, index) {
+                        steps.extend([Step::Drop(index), Step::Duplicate(index)]);
+                    } else {
+                        steps.push(Step::Overtake(index));
+                    }
+                }
+                steps.extend(world.iter_nodes().map(Step::Retransmit));
+            }
+            Fault::Reboot => {
+                honest_nodes.for_each(|node| list_boots(world, node, BootDisk::Current, steps))
+            }
+            Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
+            Fault::Clock => {
+                let year_s = 365 * DAY.as_secs() as i64;
+                let list_steps =
+                    |node| [-year_s, 0, year_s].map(|offset_s| Step::SetClock(node, offset_s));
+                steps.extend(honest_nodes.flat_map(list_steps));
+            }
+            Fault::DiskLoss(nodes) => {
+                for &node in nodes
+                    .iter()
+                    .filter(|node| state.damaged_node.is_none_or(|other| other == **node))
+                {
+                    list_boots(world, node, BootDisk::Empty, steps);
+                    if world.has_backup(node) {
+                        list_boots(world, node, BootDisk::Backup, steps);
+                    }
+                }
+            }
+            Fault::Forgery => {
+                for node in world.iter_nodes().filter(|node| !world.is_honest(*node)) {
+                    list_forgeries(world, node, steps);
+                }
+            }
+            Fault::ForgedPayment(_) => steps.extend(self.forged.0.iter().cloned()),
+        }
+    }
+}
+
+fn list_boots(world: &World, node: NodeIndex, disk: BootDisk, steps: &mut Vec<Step>) {
+    steps.push(Step::Boot { node, disk, loses_output: false });
+    if world.get_packets().iter().any(|packet| packet.sender == node) {
+        steps.push(Step::Boot { node, disk, loses_output: true });
+    }
+}
+
+fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Step>) {
+    let proofs = world.list_known_proofs(node);
+    for (condition, proof) in proofs.iter().cloned() {
+        steps.push(Step::SubmitAction(node, Box::new(Action::FileProof { condition, proof })));
+    }
+    for peer in world.list_peers(node) {
+        let ends = [node, peer];
+        let evidence_indices = 0..world.list_evidence(node, peer).len();
+        steps.extend(evidence_indices.clone().map(|index| Step::SubmitEvidence(ends, index)));
+        let mut operations = vec![Operation::Close];
+        let (state, peer_side) = world.get_state(peer, node);
+        // The next index is that of a lock in the peer's pending list.
+        let offerer = &state.sides[peer_side];
+        for index in
+            offerer.iter_open_locks().map(|(index, _)| index).chain([offerer.next_lock_index])
+        {
+            let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+            operations.push(Operation::Release { index, reason });
+            operations.extend(
+                proofs.iter().map(|(_, proof)| Operation::Settle { index, proof: proof.clone() }),
+            );
+            let channel = world.get_channel(peer, node).id;
+            steps.push(Step::SubmitAction(node, Box::new(Action::Release { channel, index })));
+        }
+        let variants =
+            world.list_known_locks(node).into_iter().flat_map(|lock| list_variants(&lock));
+        operations.extend(variants.map(|lock| Operation::Add(Arc::new(lock))));
+        let forgeries = [Forgery::Concurrent, Forgery::Countersigning];
+        for forgery in forgeries.into_iter().chain(evidence_indices.map(Forgery::Resume)) {
+            let lists =
+                operations.iter().map(|operation| vec![operation.clone()]).chain([Vec::new()]);
+            steps.extend(lists.map(|list| Step::ForgeList(ends, forgery, list)));
+        }
+    }
+}
+
+/// What a dishonest relay may offer any peer for `incoming`: the lock with its whole route, the
+/// correct forward, and that with a smaller amount or a later deadline.
+fn list_variants(incoming: &Lock) -> Vec<Lock> {
+    let Some((hop, route)) = incoming.route.split_first() else { return Vec::new() };
+    let amount = incoming.amount.saturating_sub(hop.fee);
+    let forward = Lock { amount, route: route.to_vec(), ..incoming.clone() };
+    let smaller = Lock { amount: amount.saturating_sub(hop.fee), ..forward.clone() };
+    let later = Lock { deadline: forward.deadline + DAY, ..forward.clone() };
+    vec![incoming.clone(), forward, smaller, later]
+}
+
+impl Step {
+    pub fn is_fault(&self) -> bool {
+        use Step::{Deliver, DueVisit, Repeat, Request, Unstall};
+        !matches!(self, Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueVisit(_))
+    }
+
+    pub fn describe(&self, world: &World) -> String {
+        match self {
+            Self::Deliver(index)
+            | Self::Overtake(index)
+            | Self::Drop(index)
+            | Self::Duplicate(index) => {
+                format!("{self:?}: {:?}", world.get_packets()[*index])
+            }
+            Self::Request { request, .. } => format!("{request:?}"),
+            _ => format!("{self:?}"),
+        }
+    }
+
+    pub fn apply(self, state: &mut State) {
+        let world = &mut state.world;
+        match self {
+            Self::Request { script, request } => {
+                state.positions[script] += 1;
+                request.apply(state);
+            }
+            Self::Deliver(index) | Self::Overtake(index) => {
+                let packet = world.remove_packet(index);
+                world.deliver(&packet);
+            }
+            Self::Drop(index) => drop(world.remove_packet(index)),
+            Self::Duplicate(index) => {
+                let packet = world.remove_packet(index);
+                world.deliver(&packet);
+                world.send(packet);
+            }
+            Self::Retransmit(node) => world.retransmit(node),
+            Self::Stall(node) => world.set_stalled(node, true),
+            Self::Unstall(node) => world.set_stalled(node, false),
+            Self::Repeat(payment) => world.request_payment(payment, true),
+            Self::DueVisit(node) => {
+                state.due_nodes.retain(|other| *other != node);
+                world.visit_ledger(node);
+            }
+            Self::Boot { node, disk, loses_output } => {
+                world.take_packets(|packet| loses_output && packet.sender == node);
+                match disk {
+                    BootDisk::Current => return world.reboot(node),
+                    BootDisk::Empty => world.wipe(node),
+                    BootDisk::Backup => world.restore(node),
+                }
+                state.damaged_node = Some(node);
+            }
+            Self::SetClock(node, offset_s) => world.set_clock_offset(node, offset_s),
+
+            Self::ForgeList(ends, forgery, list) => world.deliver_forged_list(ends, forgery, &list),
+            Self::ForgeMessage([sender, receiver], message) => {
+                world.deliver_forged(sender, receiver, *message)
+            }
+            Self::SubmitEvidence([node, peer], index) => world.submit_evidence(node, peer, index),
+            Self::SubmitAction(node, action) => drop(world.submit_actions(node, vec![*action])),
+        }
+    }
+}
+
+impl Request {
+    fn apply(self, state: &mut State) {
+        let world = &mut state.world;
+        match self {
+            Self::Pay(path, cents) => {
+                let invoice = world.get_newest_invoice(path[path.len() - 1]);
+                world.pay_invoice(path, cents, invoice);
+            }
+            Self::Attempt(path) => world.start_attempt(0, path),
+            Self::PassDeadline => world.advance_time(TIMEOUT),
+            Self::BackUp(node) => world.back_up(node),
+            Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
+            Self::Visit(node) => world.visit_ledger(node),
+            Self::PassVisitInterval => {
+                world.advance_time(VISIT_INTERVAL);
+                state.due_nodes =
+                    world.iter_nodes().filter(|node| world.is_honest(*node)).collect();
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The model checks with their small bounds, and the proof that they can fail.
+
+use meshpay_conformance::model::{Model, list_models};
+
+const THREAD_COUNT: usize = 2;
+
+#[test]
+fn every_model_keeps_the_promises() {
+    for model in list_models() {
+        let report = model.check(THREAD_COUNT);
+        assert!(report.counterexample.is_none(), "{}: {report:#?}", model.name);
+        assert!(report.has_paid_execution, "no execution of {} pays", model.name);
+    }
+}
+
+#[cfg(debug_assertions)]
+mod defects {
+    use meshpay_conformance::Violation;
+    use meshpay_protocol::{Defect, Experiments};
+
+    use super::*;
+
+    #[track_caller]
+    fn find_violation(name: &str, defect: Defect) -> Violation {
+        let model: Model = list_models().into_iter().find(|model| model.name == name).unwrap();
+        let experiments = Experiments { defect: Some(defect), ..Experiments::default() };
+        // One thread always finds the same counterexample.
+        let report = model.with_experiments(experiments).check(1);
+        let counterexample = report.counterexample.expect("the model finds the defect");
+        println!(
+            "{defect:?} in {name}: {:?} after {:#?}",
+            counterexample.violation, counterexample.steps
+        );
+        counterexample.violation
+    }
+
+    macro_rules! test_defects {
+        ($($test:ident: $defect:ident, $model:literal, $violation:pat,)*) => {$(
+            #[test]
+            fn $test() {
+                let violation = find_violation($model, Defect::$defect);
+                assert!(matches!(violation, $violation), "{violation:?}");
+            }
+        )*};
+    }
+
+    test_defects! {
+        sending_before_the_fsync_is_found: NoFsync, "power-loss", Violation::Diverged(_),
+        refund_on_the_clock_is_found: RefundOnClock, "three-hops", Violation::WrongBalance { .. },
+        signing_without_a_resume_is_found: NoResume, "forked-channel", Violation::Livelock,
+        release_without_a_fence_is_found: NoFence, "fence", Violation::WrongBalance { .. },
+        early_drop_is_found: EarlyDrop, "dropped-lock", Violation::WrongBalance { .. },
+        failing_after_a_boot_is_found: FailAfterBoot, "payer-disk", Violation::FailedButPaid(_),
+        ignored_deadline_is_found: IgnoreDeadline, "power-loss", Violation::PastDeadline(_),
+        commit_on_a_recovered_accept_is_found: CommitOnRecoveredAccept, "invoice", Violation::PaidTwice(_) | Violation::CommittedButUnpaid(_),
+        saving_without_a_receipt_is_found: SaveWithoutReceipt, "payer-disk", Violation::WrongBalance { .. },
+        missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
+    }
+}
