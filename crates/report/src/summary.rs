@@ -24,7 +24,7 @@ fn format_times(times: &Distribution) -> String {
 pub(crate) type TableRow = (&'static str, fn(&GroupFigures) -> String);
 
 /// The payment table of the summary and of the HTML report.
-pub(crate) const TABLE_ROWS: [TableRow; 13] = [
+pub(crate) const TABLE_ROWS: [TableRow; 16] = [
     ("Offered", |group| group.offered_count.to_string()),
     ("On time", |group| format_percent(group.shares.on_time)),
     ("Bound", |group| format_percent(group.bound.on_time)),
@@ -45,6 +45,9 @@ pub(crate) const TABLE_ROWS: [TableRow; 13] = [
             format_percent(group.bound.within_60_s)
         )
     }),
+    ("Ceiling by the deadline", |group| format_percent(group.ceiling.by_deadline)),
+    ("Committed by then, of it", |group| format_percent(group.committed_of_ceiling)),
+    ("Saved by then, of it", |group| format_percent(group.by_deadline_of_ceiling)),
     ("Committed by the deadline", |group| format_percent(group.committed_by_deadline)),
     ("Answered within 15 s", |group| format_percent(group.decided_within_15_s)),
     ("Answer, s: p50 / p99 / max", |group| format_times(&group.decision_time_s)),

@@ -52,6 +52,8 @@ pub struct GroupFigures {
     pub ceiling: Shares,
     /// `shares.on_time / ceiling.on_time`.
     pub on_time_of_ceiling: Option<f64>,
+    /// `shares.by_deadline / ceiling.by_deadline`.
+    pub by_deadline_of_ceiling: Option<f64>,
     /// Committed by the deadline, and saved then or later.
     pub committed_by_deadline: f64,
     /// `committed_by_deadline / ceiling.by_deadline`.
@@ -123,6 +125,7 @@ impl GroupFigures {
             liquidity_replay: limits.liquidity_replay,
             ceiling: limits.ceiling,
             on_time_of_ceiling: compute_ratio(on_time, limits.ceiling.on_time),
+            by_deadline_of_ceiling: compute_ratio(by_deadline, limits.ceiling.by_deadline),
             committed_by_deadline,
             committed_of_ceiling: compute_ratio(committed_by_deadline, limits.ceiling.by_deadline),
             decided_within_15_s: compute_row_share(&|row| {

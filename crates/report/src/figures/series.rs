@@ -40,6 +40,10 @@ pub struct OnTime {
     pub on_time_of_ceiling: Option<f64>,
     /// Their share that was committed by the deadline.
     pub committed_by_deadline: f64,
+    /// Their share that was finished by the deadline.
+    pub by_deadline: f64,
+    /// The ceiling of those two shares.
+    pub ceiling_by_deadline: f64,
 }
 
 impl OnTime {
@@ -50,6 +54,8 @@ impl OnTime {
         let limits =
             analysis.limits.bound.summarize(analysis.scenario, |_, offer| is_selected(offer));
         let on_time = compute_share(rows.iter().filter(|row| row.is_on_time()).count(), rows.len());
+        let finished_count =
+            rows.iter().filter(|row| row.is_complete_by(row.get_deadline())).count();
         let committed_count = rows.iter().filter(|row| row.is_committed_by_deadline()).count();
         Self {
             offered_count: rows.len(),
@@ -57,6 +63,8 @@ impl OnTime {
             ceiling: limits.ceiling.on_time,
             on_time_of_ceiling: compute_ratio(on_time, limits.ceiling.on_time),
             committed_by_deadline: compute_share(committed_count, rows.len()),
+            by_deadline: compute_share(finished_count, rows.len()),
+            ceiling_by_deadline: limits.ceiling.by_deadline,
         }
     }
 }
