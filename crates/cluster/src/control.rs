@@ -65,7 +65,7 @@ pub(crate) enum Request {
     Prepare { assignment: Assignment, channel_lists: BTreeMap<NodeId, ChannelList> },
     /// Starts the faults and the clients. `()`.
     Start(Clock),
-    /// `BTreeMap<NodeId, String>`: the static addresses of the share's remote payees.
+    /// `BTreeMap<NodeId, String>`: the static addresses of the remote payees that answer.
     ListAddresses,
     /// Gives the clients every remote payee's static address. `()`.
     SaveAddresses(BTreeMap<NodeId, String>),

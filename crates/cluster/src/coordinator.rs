@@ -236,12 +236,15 @@ impl Cluster {
     /// hold routes; at time 0 the ledger becomes unreachable.
     pub async fn start_storm(&mut self) -> Result<()> {
         let pre_storm_us = self.scenario.settings.pre_storm_us;
-        if pre_storm_us > 0 {
+        let refresh_addresses = async {
             self.clock.sleep_until(Time(0).subtract_us(pre_storm_us / 20)).await;
-            self.shares.exchange_addresses().await?;
-        }
-        self.clock.sleep_until(Time(0)).await;
-        self.ledger.set_reachable(false).await
+            if pre_storm_us > 0 { self.shares.exchange_addresses().await } else { Ok(()) }
+        };
+        let cut_off_ledger = async {
+            self.clock.sleep_until(Time(0)).await;
+            self.ledger.set_reachable(false).await
+        };
+        tokio::try_join!(refresh_addresses, cut_off_ledger).map(drop)
     }
 
     /// Waits until `time`, or until the end of the storm if that is earlier. Returns whether the

@@ -251,7 +251,7 @@ impl Share {
                 encode_response(self.prepare_nodes(assignment, channel_lists).await)
             }
             Request::Start(clock) => encode_response(self.start_run(site?, clock).await),
-            Request::ListAddresses => encode_response(site?.list_addresses().await),
+            Request::ListAddresses => encode_response(Ok(site?.list_addresses().await)),
             Request::SaveAddresses(addresses) => {
                 encode_response(site.map(|site| site.log.append_line(Line::Addresses(addresses))))
             }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::ClientError;
 use meshpay_daemon::model::{Channel, ChannelPhase};
@@ -38,15 +37,16 @@ impl Site {
         answers.buffer_unordered(concurrency).filter_map(std::future::ready).collect().await
     }
 
-    pub(super) async fn list_addresses(&self) -> Result<BTreeMap<NodeId, String>> {
+    pub(super) async fn list_addresses(&self) -> BTreeMap<NodeId, String> {
         let payments = self.scenario.payments.iter().filter(|it| it.method == Method::Address);
-        let payees: BTreeSet<_> = payments.map(|payment| payment.payee).collect();
-        let mut addresses = BTreeMap::new();
-        for node in payees.iter().filter_map(|payee| self.nodes.get(payee)) {
-            let info = node.client.get_info().await;
-            addresses.insert(node.id, info.with_context(|| format!("node {}", node.id))?.address);
-        }
-        Ok(addresses)
+        let payees: &BTreeSet<_> = &payments.map(|payment| payment.payee).collect();
+        let addresses = self.survey_nodes(CONCURRENCY, |node| async move {
+            if !payees.contains(&node.id) {
+                return Ok(None);
+            }
+            Ok(Some(node.client.get_info().await?.address))
+        });
+        addresses.await.into_iter().filter_map(|(node, address)| Some((node, address?))).collect()
     }
 
     pub(super) async fn get_activity(&self) -> Activity {
