@@ -21,7 +21,7 @@ use self::pool::Pool;
 use self::shard::Shard;
 
 /// More shards than threads let an idle thread take work from a busy one.
-const SHARDS_PER_THREAD: usize = 3;
+const SHARDS_PER_THREAD: usize = 4;
 
 /// The automatic thread count gives each thread at least this many nodes.
 const MIN_NODES_PER_THREAD: usize = 700;

@@ -146,6 +146,7 @@ pub fn run_case(case: &Case) -> Outcome {
             for (point, count) in CrashPoint::ALL.into_iter().zip(result.crash_counts.0) {
                 coverage.add_count(format!("crash aimed {point:?}"), count);
             }
+            coverage.add_count("replay of a link".into(), result.replay_count);
             match checker.finish() {
                 Ok(verdict) => find_failure(case, &result, verdict),
                 Err(error) => Some(Failure::Error(error.to_string())),

@@ -9,6 +9,7 @@ mod crash;
 mod disk;
 mod faulty_backend;
 mod machine;
+mod replay;
 
 use std::collections::HashMap;
 
@@ -23,6 +24,8 @@ use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 
 use self::clients::{Clients, Task};
 pub(crate) use self::crash::draw_log_uniform;
@@ -52,6 +55,9 @@ pub struct TownOptions {
     pub disk: DiskOptions,
     /// Crashes aimed at writes and messages, by node id. It may be shorter than the node list.
     pub crash_plans: Vec<CrashPlan>,
+    /// The probability, below 1, that what a node sent on a link is replayed later, and again after
+    /// each replay.
+    pub replay_rate: f64,
     /// Whether clients repeat every finished payment after the drain, which must change nothing.
     pub repeats_finished_payments: bool,
     /// Whether every channel is closed unilaterally instead of cooperatively.
@@ -89,6 +95,8 @@ pub struct TownResult {
     pub frame_counts: FrameCounts,
     /// The aimed crashes that happened.
     pub crash_counts: CrashCounts,
+    /// How many replays were scheduled.
+    pub replay_count: u64,
     /// The nodes with a channel that was still not resumed, countersigned or free of locks when
     /// the drain gave up.
     pub busy_nodes: Vec<NodeId>,
@@ -133,7 +141,15 @@ pub fn run_town(
         crash_counts += town.engine.visit_device(node, |machine| machine.get_crash_counts());
     }
     let frame_counts = town.engine.get_link_model().get_frame_counts();
-    Ok(TownResult { traffic, frame_counts, crash_counts, busy_nodes, forced_close_count })
+    let replay_count = town.replay_count;
+    Ok(TownResult {
+        traffic,
+        frame_counts,
+        crash_counts,
+        replay_count,
+        busy_nodes,
+        forced_close_count,
+    })
 }
 
 /// Everything outside the nodes.
@@ -151,6 +167,9 @@ struct Town<'a> {
     tasks: TimeQueue<i64, Task>,
     /// When a node last reported an event or a client last saw a new status.
     last_change_us: i64,
+    random: Xoshiro256PlusPlus,
+    replay_rate: f64,
+    replay_count: u64,
 }
 
 impl<'a> Town<'a> {
@@ -187,6 +206,7 @@ impl<'a> Town<'a> {
                         .0,
                     fsync_us: scenario.settings.disk.fsync_us,
                     disk: options.disk,
+                    records_frames: options.replay_rate > 0.0,
                     crash_plan: options.crash_plans.get(node).copied().unwrap_or_default(),
                 })
             })
@@ -206,6 +226,9 @@ impl<'a> Town<'a> {
             clients: Clients::new(scenario),
             tasks: TimeQueue::default(),
             last_change_us: 0,
+            random: Xoshiro256PlusPlus::seed_from_u64(!seed),
+            replay_rate: options.replay_rate,
+            replay_count: 0,
         })
     }
 
@@ -330,6 +353,9 @@ impl<'a> Town<'a> {
             }
             EventKind::Report(Report::Received(receipt)) => self.handle_receipt(time_us, &receipt),
             EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, &visit),
+            EventKind::Report(Report::Recording(recording)) => {
+                self.schedule_replays(node, &recording)
+            }
             EventKind::Report(Report::StoreFailed(cause)) => {
                 return Err(TownError::Store { node, time: Time(time_us), cause });
             }

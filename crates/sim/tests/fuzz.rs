@@ -25,6 +25,7 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
         "crash aimed AfterSend",
         "crash aimed BeforeReply",
         "partition",
+        "replay",
         "seed on redb",
         "attempt over 4 hops",
         "lock Recovered",

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::NodeEvent;
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::crash::{CrashCounts, CrashInjector, CrashPlan, CrashPoint};
 use super::disk::{Disk, DiskOptions};
+use super::replay::{FrameRecorder, Recording};
 use crate::engine::{self, Device};
 
 type Context<'a> = engine::Context<'a, Command, Report>;
@@ -26,6 +27,8 @@ pub(super) enum Command {
     /// A request to pay that a client sent at `sent_us`. As in the daemon, the time that it waits
     /// for a frozen process counts against its timeout.
     Pay { id: RequestId, request: Box<PayRequest>, sent_us: i64 },
+    /// Old frames arrive.
+    Replay(Box<Recording>),
     /// The fsync of the commit in progress returns.
     Synced,
 }
@@ -35,6 +38,7 @@ pub(super) enum Report {
     Reply { id: RequestId, result: Box<Result<Response, ApiError>> },
     Received(Box<Receipt>),
     Visit(Box<Signed<Visit>>),
+    Recording(Box<Recording>),
     StoreFailed(String),
 }
 
@@ -46,6 +50,7 @@ pub(super) struct MachineSetup {
     pub fsync_us: u64,
     pub disk: DiskOptions,
     pub crash_plan: CrashPlan,
+    pub records_frames: bool,
 }
 
 pub(super) struct Machine {
@@ -53,6 +58,7 @@ pub(super) struct Machine {
     node: Option<Node>,
     disk: Disk,
     crashes: CrashInjector,
+    recorder: Option<FrameRecorder>,
     config: NodeConfig,
     identity: Identity,
     random: Xoshiro256PlusPlus,
@@ -68,6 +74,7 @@ impl Machine {
             node: None,
             disk: Disk::new(setup.disk, setup.channel_list, random.random()),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
+            recorder: setup.records_frames.then(FrameRecorder::default),
             config: setup.config,
             identity: setup.identity,
             random,
@@ -109,13 +116,20 @@ impl Machine {
                 self.earlier_originated_bytes = self.get_originated_bytes();
                 self.node = None;
                 self.crashes.reset_links();
+                self.report_recordings(context, None);
                 self.disk.lose_power(&fault);
                 return Ok(());
             }
             engine::Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
+                if let (Some(recorder), LinkKind::Radio) = (&mut self.recorder, kind) {
+                    recorder.start_recording(link, mtu_bytes as usize);
+                }
                 Input::LinkUp { link, kind, mtu_bytes: mtu_bytes as usize }
             }
-            engine::Input::Link(link, LinkEventKind::Down) => Input::LinkDown { link },
+            engine::Input::Link(link, LinkEventKind::Down) => {
+                self.report_recordings(context, Some(link));
+                Input::LinkDown { link }
+            }
             engine::Input::Link(link, LinkEventKind::Frame(bytes)) => Input::Frame { link, bytes },
             engine::Input::Link(link, LinkEventKind::Drained) => {
                 if self.crashes.pop_frame(link) && self.try_crash(context, CrashPoint::AfterSend) {
@@ -130,6 +144,9 @@ impl Machine {
                 request.timeout = request.timeout.saturating_sub(delay);
                 Input::Request { id, request: Request::Pay(*request) }
             }
+            engine::Input::Command(Command::Replay(recording)) => {
+                return self.run_node(context, recording.into_inputs());
+            }
             engine::Input::Command(Command::Synced) => {
                 self.disk.complete_commit(context.get_time_us())?;
                 if self.try_crash(context, CrashPoint::AfterWrite) {
@@ -138,10 +155,27 @@ impl Machine {
                 Input::Committed
             }
         };
-        if let Some(node) = &mut self.node {
+        self.run_node(context, [input])
+    }
+
+    fn run_node(
+        &mut self,
+        context: &mut Context<'_>,
+        inputs: impl IntoIterator<Item = Input>,
+    ) -> Result<(), Box<dyn Error>> {
+        let Some(node) = &mut self.node else { return Ok(()) };
+        for input in inputs {
             node.handle_input(context.get_now(), input, self.disk.get_store())?;
         }
         self.process_outputs(context)
+    }
+
+    fn report_recordings(&mut self, context: &mut Context<'_>, link: Option<LinkId>) {
+        for recording in
+            self.recorder.iter_mut().flat_map(|recorder| recorder.take_recordings(link))
+        {
+            context.send_report(Report::Recording(Box::new(recording)));
+        }
     }
 
     fn boot_node(&mut self, context: &mut Context<'_>) -> Result<(), Box<dyn Error>> {
@@ -162,6 +196,11 @@ impl Machine {
         while let Some(node) = &mut self.node
             && let Some(output) = node.poll_output(now, self.disk.get_store())?
         {
+            if let (Some(recorder), Output::Frame { link, bytes, payment_byte_count }) =
+                (&mut self.recorder, &output)
+            {
+                recorder.record_frame(*link, bytes, *payment_byte_count > 0);
+            }
             let crash_point = match &output {
                 Output::Frame { payment_byte_count: 1.., .. } => Some(CrashPoint::BeforeSend),
                 Output::Reply { .. } | Output::Wallet(_) => Some(CrashPoint::BeforeReply),
