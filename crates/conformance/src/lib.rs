@@ -2,6 +2,7 @@
 //! message, boot and clock. `docs/conformance.md` describes the tests and model checks on top of it.
 
 mod cache;
+pub mod fuzz;
 pub mod model;
 mod node;
 mod packet;

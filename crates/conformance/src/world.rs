@@ -167,6 +167,13 @@ impl World {
         world
     }
 
+    /// A copy that shares no memoized transitions, so that they are freed with it.
+    pub(crate) fn clone_with_empty_cache(&self) -> Self {
+        let identities = self.environment.0.identities.clone();
+        let environment = Arc::new(Environment { identities, ..Environment::default() });
+        Self { environment: SharedEnvironment(environment), ..self.clone() }
+    }
+
     /// All node indices.
     pub fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {
         0..self.hosts.len()

@@ -165,7 +165,7 @@ impl World {
     }
 
     /// What must hold in every state.
-    fn check_invariants(&self) -> Result<(), Violation> {
+    pub(crate) fn check_invariants(&self) -> Result<(), Violation> {
         require(self.ledger.audit().is_balanced(), Violation::TotalChanged)?;
         for (index, payment) in self.observations.payments.iter().enumerate() {
             let sale_count = self.count_sales(index);

@@ -214,3 +214,18 @@ fn proof_that_pays_downstream_on_the_ledger_pays_upstream_too() {
     world.deliver_forged_list([PAYEE, RELAY_2], Forgery::Concurrent, &[Settle { index: 0, proof }]);
     assert_eq!(world.assert_heals(), PAID);
 }
+
+/// The filed proof pays the first hop on the ledger, so the last hop must not be refunded.
+#[test]
+fn wiped_payee_does_not_release_a_late_lock_whose_proof_it_filed() {
+    let mut world = create_settling();
+    world.drop_packets();
+    world.pass_visit_interval();
+    world.pass_visit_interval();
+    world.wipe(PAYEE);
+    world.drop_packets();
+    world.advance_time(29 * DAY);
+    world.visit_ledger(PAYER);
+    world.visit_ledger(PAYEE);
+    assert_eq!(world.assert_heals(), PAID);
+}

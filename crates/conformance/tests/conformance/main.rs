@@ -1,7 +1,8 @@
-//! The regression cases X1 to X43, dishonest peers and the model checks.
+//! The regression cases X1 to X43, dishonest peers, the model checks and the fuzz targets.
 
 mod channel;
 mod dishonest;
+mod fuzz;
 mod ledger;
 mod models;
 mod payment;

@@ -256,10 +256,12 @@ impl Engine {
     ) -> Result<(), StoreError> {
         let SaleLock { lock, terms, .. } = self.payee.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        // The settlement gives the receipt away, so there must be time to enforce it (L5).
-        let is_enforceable = lock.get_claim_expiry() > self.ledger.time + OFF_LEDGER_MARGIN;
-        if is_enforceable
-            && self.check_stored_invoice(context, &terms)?.is_none()
+        // A settlement gives the receipt away, so there must be time to enforce it. A release is
+        // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5).
+        if lock.get_claim_expiry() <= self.ledger.time + OFF_LEDGER_MARGIN {
+            return Ok(());
+        }
+        if self.check_stored_invoice(context, &terms)?.is_none()
             && self.load_sale(context, key)?.is_none()
         {
             self.take_invoice(context, &terms)?;
