@@ -48,6 +48,9 @@ pub struct Node {
     held_outputs: VecDeque<Output>,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
+    /// The next deadline of everything but the mesh. Most inputs are frames to relay, which leave
+    /// it as it is.
+    payment_deadline: Option<Instant>,
     counters: Statistics,
 }
 
@@ -99,6 +102,7 @@ impl Node {
             outputs: VecDeque::new(),
             held_outputs: VecDeque::new(),
             needs_exchange: true,
+            payment_deadline: Some(now.monotonic),
             counters: Statistics::default(),
             config,
         })
@@ -150,12 +154,14 @@ impl Node {
     ) -> Result<Option<Output>, StoreError> {
         loop {
             while let Some(event) = self.mesh.poll_event() {
+                self.needs_exchange = true;
                 self.handle_mesh_event(now, store, event)?;
             }
             if !std::mem::take(&mut self.needs_exchange) {
                 break;
             }
             self.exchange_outputs(now, store);
+            self.payment_deadline = self.compute_payment_deadline();
         }
         Ok(self.outputs.pop_front().or_else(|| {
             let meshpay_mesh::Frame { link, bytes, payment_byte_count } =
@@ -166,7 +172,7 @@ impl Node {
 
     /// When to give [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.get_payment_deadline().into_iter().chain(self.mesh.get_next_deadline()).min()
+        self.payment_deadline.into_iter().chain(self.mesh.get_next_deadline()).min()
     }
 
     /// Gauges and counters, without waiting for a commit.
@@ -194,8 +200,7 @@ impl Node {
         statistics
     }
 
-    /// The next deadline of everything but the mesh.
-    fn get_payment_deadline(&self) -> Option<Instant> {
+    fn compute_payment_deadline(&self) -> Option<Instant> {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
@@ -231,7 +236,7 @@ impl Node {
         if is_due(self.mesh.get_next_deadline()) {
             self.mesh.handle_timeout(instant);
         }
-        if !is_due(self.get_payment_deadline()) {
+        if !is_due(self.payment_deadline) {
             return Ok(());
         }
         self.needs_exchange = true;
@@ -267,7 +272,6 @@ impl Node {
         let instant = now.monotonic;
         match event {
             meshpay_mesh::Event::Delivered { source, payload } => {
-                self.needs_exchange = true;
                 self.handle_payload(now, store, source, &payload)?;
             }
             meshpay_mesh::Event::Reachable(address) => {
