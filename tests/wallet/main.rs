@@ -5,6 +5,7 @@
 
 mod api;
 mod commands;
+mod compatibility;
 mod network;
 mod page;
 mod process;

@@ -50,6 +50,20 @@ fn full_disk_stops_the_node_until_space_returns() {
 }
 
 #[test]
+fn node_that_starts_on_a_full_disk_waits_for_space() {
+    let (mut node, _directory) = start_single_node(|_| {});
+    let (invoice_id, _) = node.create_invoice("1.00", "");
+    node.kill();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -S -f 0 && exec "$0" node --home "$1""#]);
+    command.arg(env!("CARGO_BIN_EXE_meshpay")).arg(node.home.get_directory());
+    node.process.insert(Process::spawn(command)).wait_for_log("File too large");
+    limit_file_size(&node, None);
+    node.get_process().wait_for_log("storage works again");
+    assert_eq!(node.run(&["status", &invoice_id, "--json"]).parse_json()["amount_cents"], 100);
+}
+
+#[test]
 #[ignore = "needs strace and the permission to attach it"]
 fn failed_sync_stops_the_node_until_the_device_works() {
     let network = Network::start_line(2);

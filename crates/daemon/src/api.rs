@@ -75,7 +75,7 @@ pub(crate) async fn serve_api(
 fn build_router(handle: Arc<NodeHandle>, token: String, limits: ApiLimits) -> Router {
     let rate_limiter = RateLimiter::new(limits.max_requests_per_s.get(), Instant::now());
     let admission = Arc::new(Admission { token, rate_limiter: Mutex::new(rate_limiter) });
-    Router::from(routes::build_routes())
+    routes::build_routes()
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .merge(page::build_routes())
         .with_state(handle)

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use bip39::Mnemonic;
 use meshpay_protocol::ledger::ChannelList;
 use zeroize::Zeroizing;
 
@@ -135,12 +134,25 @@ impl Home {
             return Err(HomeError::AlreadyInitialized(self.directory.clone()));
         }
         let _lock = lock?;
+        self.preserve_leftover_files()?;
         self.write_config(config)?;
         self.write_channel_list(channel_list)?;
         let token = hex::encode(rand::random::<[u8; 32]>());
         write_durably(&self.directory.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
         let key = Zeroizing::new(format!("{KEY_PREFIX}{}\n", *Zeroizing::new(hex::encode(seed))));
         write_durably(&self.directory.join(KEY_FILE), key.as_bytes())
+    }
+
+    /// Renames the files of a wallet that has lost its key to the first free `NAME.old-N`.
+    fn preserve_leftover_files(&self) -> Result<(), HomeError> {
+        for path in [self.get_config_path(), self.get_channel_list_path()] {
+            let mut new_paths =
+                (1..).map(|index| path.with_added_extension(format!("old-{index}")));
+            if let Some(new_path) = new_paths.find(|it| !it.exists()).filter(|_| path.exists()) {
+                fs::rename(&path, new_path).map_err(HomeError::wrap_io(&path))?;
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the channel list, durably.
@@ -239,45 +251,6 @@ impl Home {
     }
 }
 
-/// Returns the 24 words that encode `seed` (BIP 39, English).
-pub fn encode_recovery_phrase(seed: &[u8; 32]) -> Zeroizing<String> {
-    let mnemonic = Mnemonic::from_entropy(seed).expect("32 bytes are valid BIP 39 entropy");
-    Zeroizing::new(mnemonic.to_string())
-}
-
-/// Why a text is not a recovery phrase. No variant holds a word of the phrase.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PhraseError {
-    /// The phrase does not have 24 words.
-    #[error("the recovery phrase has {0} words, expected 24")]
-    WordCount(usize),
-    /// The word at this position, counted from 1, is not in the word list.
-    #[error("word {0} of the recovery phrase is not in the BIP 39 English word list")]
-    UnknownWord(usize),
-    /// The checksum does not match.
-    #[error("the checksum of the recovery phrase does not match: a word is wrong or out of order")]
-    Checksum,
-}
-
-/// The inverse of [`encode_recovery_phrase`]. Case and white space are ignored.
-pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
-    let word_count = phrase.split_whitespace().count();
-    if word_count != 24 {
-        return Err(PhraseError::WordCount(word_count));
-    }
-    let phrase = Zeroizing::new(phrase.to_lowercase());
-    let mnemonic =
-        Mnemonic::parse_in_normalized(bip39::Language::English, &phrase).map_err(|error| {
-            match error {
-                bip39::Error::UnknownWord(index) => PhraseError::UnknownWord(index + 1),
-                _ => PhraseError::Checksum,
-            }
-        })?;
-    let mut seed = Seed::default();
-    seed.copy_from_slice(&Zeroizing::new(mnemonic.to_entropy()));
-    Ok(seed)
-}
-
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(HomeError::wrap_io(path))
 }
@@ -356,8 +329,6 @@ pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-
     use super::*;
 
     #[test]
@@ -378,28 +349,18 @@ mod tests {
     }
 
     #[test]
-    fn phrase_errors_name_the_cause() {
-        let phrase = encode_recovery_phrase(&std::array::from_fn(|index| index as u8));
-        let mut words: Vec<&str> = phrase.split(' ').collect();
-        assert_eq!(decode_recovery_phrase(&words[1..].join(" ")), Err(PhraseError::WordCount(23)));
-        words.swap(0, 1);
-        assert_eq!(decode_recovery_phrase(&words.join(" ")), Err(PhraseError::Checksum));
-        words[4] = "meshpay";
-        assert_eq!(decode_recovery_phrase(&words.join(" ")), Err(PhraseError::UnknownWord(5)));
-    }
-
-    proptest! {
-        #![proptest_config(crate::get_proptest_config())]
-
-        #[test]
-        fn phrase_round_trips_in_any_case_and_spacing(seed: [u8; 32]) {
-            let phrase = encode_recovery_phrase(&seed).to_uppercase().replace(' ', " \r\n");
-            prop_assert_eq!(*decode_recovery_phrase(&phrase).unwrap(), seed);
+    fn initialization_keeps_the_files_of_a_wallet_without_a_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = Home::new(directory.path());
+        for content in ["first", "second"] {
+            fs::write(home.get_channel_list_path(), content).unwrap();
+            home.initialize(&[1; 32], &Config::default()).unwrap();
+            fs::remove_file(directory.path().join(KEY_FILE)).unwrap();
         }
-
-        #[test]
-        fn unknown_words_are_rejected(phrase in r"([^\sa-zA-Z\u{212a}]{1,9} ){24}") {
-            prop_assert_eq!(decode_recovery_phrase(&phrase), Err(PhraseError::UnknownWord(1)));
-        }
+        let read_file = |name| read_text(&directory.path().join(name)).unwrap();
+        assert_eq!(
+            ["channels.bin.old-1", "channels.bin.old-2"].map(read_file),
+            ["first", "second"]
+        );
     }
 }

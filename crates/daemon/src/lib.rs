@@ -10,6 +10,7 @@ mod home;
 pub mod link;
 mod metrics;
 pub mod model;
+mod phrase;
 pub mod qr;
 mod runtime;
 mod store;
@@ -17,10 +18,8 @@ mod store;
 pub use client::{Client, ClientError, EventStream};
 pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
 pub use history_log::HistoryLine;
-pub use home::{
-    Home, HomeError, PhraseError, Seed, decode_recovery_phrase, encode_recovery_phrase,
-    read_channel_list,
-};
+pub use home::{Home, HomeError, Seed, read_channel_list};
+pub use phrase::{PhraseError, decode_recovery_phrase, encode_recovery_phrase};
 pub use runtime::{RunError, run_node, run_node_with_drivers};
 pub use store::{DatabaseError, RedbStore};
 

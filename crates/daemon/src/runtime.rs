@@ -213,18 +213,11 @@ impl<L: LinkDriver> Daemon<L> {
         let (handle, calls) = NodeHandle::create();
         handle.clock.set_offset(home.read_clock_offset()?);
         let (listener, api_address) = bind_api(config.api_listen).await?;
-        let server = api::serve_api(listener, handle.clone(), token, config.api_limits);
+        let server =
+            tokio::spawn(api::serve_api(listener, handle.clone(), token, config.api_limits));
         let mut daemon =
             Self { home, config, identity, links, handle, calls, history_log, signals };
-
-        let first_boot = match daemon.boot_node(&open_store) {
-            Err(Fault::Fatal(error)) => return Err(error),
-            boot => boot,
-        };
-        daemon.home.write_api_address(api_address)?;
-        tracing::info!(node = %daemon.identity.address(), api = %api_address, "node started");
-        let server = tokio::spawn(server);
-        let result = daemon.supervise_node(first_boot, &open_store).await;
+        let result = daemon.supervise_node(api_address, &open_store).await;
         let removal = daemon.home.remove_api_address();
         server.abort();
         tracing::info!("node stopped");
@@ -235,12 +228,20 @@ impl<L: LinkDriver> Daemon<L> {
     /// with everything that it has not sent, and booted again like after a power loss.
     async fn supervise_node(
         &mut self,
-        mut boot: Result<(Node, RedbStore), Fault>,
+        api_address: SocketAddr,
         open_store: &impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
     ) -> Result<(), RunError> {
         let (mut delay, mut last_cause) = (MIN_RETRY_DELAY, None);
+        let mut is_announced = false;
         loop {
-            let start = Instant::now();
+            let (start, mut boot) = (Instant::now(), self.boot_node(open_store));
+            // The API also serves a node that cannot boot yet, so that clients learn the cause.
+            if !is_announced && !matches!(boot, Err(Fault::Fatal(_))) {
+                match self.announce_api(api_address) {
+                    Ok(()) => is_announced = true,
+                    Err(error) => boot = Err(error.into()),
+                }
+            }
             let result = match boot {
                 Ok((node, store)) => {
                     if last_cause.take().is_some() {
@@ -267,8 +268,13 @@ impl<L: LinkDriver> Daemon<L> {
             }
             delay = MAX_RETRY_DELAY.min(delay * 2);
             self.links.reset_links();
-            boot = self.boot_node(open_store);
         }
+    }
+
+    fn announce_api(&self, address: SocketAddr) -> Result<(), HomeError> {
+        self.home.write_api_address(address)?;
+        tracing::info!(node = %self.identity.address(), api = %address, "node started");
+        Ok(())
     }
 
     fn boot_node(

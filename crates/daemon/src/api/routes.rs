@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use meshpay_node::api::{ApiError, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, text};
@@ -15,8 +16,6 @@ use tokio::time::Instant;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
 use crate::clock::get_system_time;
 use crate::model::{
@@ -45,21 +44,23 @@ macro_rules! call_node {
     };
 }
 
-pub(super) fn build_routes() -> OpenApiRouter<Arc<NodeHandle>> {
-    OpenApiRouter::new()
-        .routes(routes!(get_info))
-        .routes(routes!(create_invoice))
-        .routes(routes!(get_invoice))
-        .routes(routes!(create_payment, list_active_payments))
-        .routes(routes!(get_payment))
-        .routes(routes!(decode_target))
-        .routes(routes!(list_history))
-        .routes(routes!(list_channels, open_channel))
-        .routes(routes!(close_channel))
-        .routes(routes!(visit_ledger))
-        .routes(routes!(stream_events))
-        .routes(routes!(render_qr_code))
-        .routes(routes!(get_metrics))
+/// The routes of [`Document`]. They are listed twice because a router that collects the document
+/// builds it at every start (`journal/node-process.md`).
+pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
+    Router::new()
+        .route("/v1/info", get(get_info))
+        .route("/v1/invoices", post(create_invoice))
+        .route("/v1/invoices/{id}", get(get_invoice))
+        .route("/v1/payments", get(list_active_payments).post(create_payment))
+        .route("/v1/payments/{id}", get(get_payment))
+        .route("/v1/decode", post(decode_target))
+        .route("/v1/history", get(list_history))
+        .route("/v1/channels", get(list_channels).post(open_channel))
+        .route("/v1/channels/{id}/close", post(close_channel))
+        .route("/v1/ledger/visit", post(visit_ledger))
+        .route("/v1/events", get(stream_events))
+        .route("/v1/qr", post(render_qr_code))
+        .route("/metrics", get(get_metrics))
 }
 
 #[derive(OpenApi)]
@@ -68,13 +69,18 @@ pub(super) fn build_routes() -> OpenApiRouter<Arc<NodeHandle>> {
         title = "meshpay node",
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
+    paths(
+        get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
+        decode_target, list_history, list_channels, open_channel, close_channel, visit_ledger,
+        stream_events, render_qr_code, get_metrics
+    ),
     components(schemas(ErrorBody)),
     security(("token" = []))
 )]
 struct Document;
 
 pub(super) fn build_document() -> utoipa::openapi::OpenApi {
-    let mut document = Document::openapi().merge_from(build_routes().into_openapi());
+    let mut document = Document::openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     let content = Content::new(Some(Ref::from_schema_name("ErrorBody")));
