@@ -20,8 +20,8 @@ use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 /// Why a seed failed.
 #[derive(Debug)]
 pub enum Failure {
-    /// The checker found a breach. Every fault of a case is within the guarantee, so a breach that
-    /// the checker excuses counts too.
+    /// The checker found a breach. One that it excuses counts too, unless the case may exceed the
+    /// guarantee.
     Violation(Box<Verdict>),
     /// The town did not converge after it was healed.
     Wedged(String),
@@ -148,7 +148,14 @@ pub fn run_case(case: &Case) -> Outcome {
             }
             coverage.add_count("replay of a link".into(), result.replay_count);
             match checker.finish() {
-                Ok(verdict) => find_failure(case, &result, verdict),
+                Ok(verdict) => {
+                    let is_excused = verdict.outside_guarantee_count > 0;
+                    coverage.add_count(
+                        "seed with a breach outside the guarantee".into(),
+                        is_excused.into(),
+                    );
+                    find_failure(case, &result, verdict)
+                }
                 Err(error) => Some(Failure::Error(error.to_string())),
             }
         }
@@ -164,8 +171,11 @@ pub fn run_case(case: &Case) -> Outcome {
 
 /// Judges a finished run of `case`.
 pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Option<Failure> {
-    if verdict.has_violation() || verdict.outside_guarantee_count > 0 {
+    let is_excused = verdict.outside_guarantee_count > 0;
+    if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
+    } else if is_excused {
+        None
     } else if !result.busy_nodes.is_empty() {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",

@@ -30,6 +30,9 @@ pub struct Case {
     pub options: TownOptions,
     /// How many times the contacts cut the town in two.
     pub partition_count: u64,
+    /// Whether any node may lose its disk. Such losses are rare enough that most, but not all, are
+    /// within the guarantee.
+    pub may_exceed_guarantee: bool,
 }
 
 /// Returns the case of `seed`, with `settings` applied to every node.
@@ -37,7 +40,8 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
-    let mut generator = Generator { random, node_count, duration_us };
+    let may_exceed_guarantee = seed % 8 == 7;
+    let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
     scenario.channels = generator.draw_channels();
@@ -61,13 +65,14 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.03, 0.1]),
     };
-    Ok(Case { scenario, options, partition_count })
+    Ok(Case { scenario, options, partition_count, may_exceed_guarantee })
 }
 
 struct Generator {
     random: Xoshiro256PlusPlus,
     node_count: NodeId,
     duration_us: u64,
+    may_exceed_guarantee: bool,
 }
 
 impl Generator {
@@ -147,7 +152,10 @@ impl Generator {
     /// The guarantee excludes disk losses at both ends of a channel, so no two of these nodes share
     /// one.
     fn draw_disk_losers(&mut self, channels: &[Channel]) -> Vec<bool> {
-        let mut can_lose_disk = vec![false; self.node_count as usize];
+        let mut can_lose_disk = vec![self.may_exceed_guarantee; self.node_count as usize];
+        if self.may_exceed_guarantee {
+            return can_lose_disk;
+        }
         let mut nodes: Vec<_> = (0..self.node_count).collect();
         nodes.shuffle(&mut self.random);
         let share = self.choose_value(&[0.0, 0.5, 1.0, 1.0]);
@@ -180,7 +188,9 @@ impl Generator {
                 timeout_us: self.draw_scale(2 * SECOND_US..MAX_TIMEOUT_US),
                 method: self.choose_value(&[Method::Invoice, Method::Address]),
             };
-            if !(can_lose_disk[payer as usize] && can_lose_disk[payee as usize]) {
+            if self.may_exceed_guarantee
+                || !(can_lose_disk[payer as usize] && can_lose_disk[payee as usize])
+            {
                 payments.push(payment);
             }
         }
@@ -197,10 +207,12 @@ impl Generator {
                 true => self.choose_value(payments).time_us + self.draw_scale(1000..5 * SECOND_US),
                 false => self.random.random_range(0..self.duration_us),
             };
+            let may_lose_disk = can_lose_disk[node as usize]
+                && (!self.may_exceed_guarantee || self.random.random_bool(0.1));
             let kind = match self.random.random_range(0..6) {
                 0 if has_skew => FaultKind::ClockSkew { offset_us: self.draw_skew_us() },
-                1 if can_lose_disk[node as usize] => FaultKind::EmptyDisk,
-                2 if can_lose_disk[node as usize] => {
+                1 if may_lose_disk => FaultKind::EmptyDisk,
+                2 if may_lose_disk => {
                     FaultKind::StaleDisk { age_us: self.draw_scale(10_000..self.duration_us) }
                 }
                 3 => FaultKind::Pause,
@@ -235,7 +247,8 @@ impl Generator {
         let rate = self.choose_value(&[0.003, 0.01, 0.03]);
         let rates = std::array::from_fn(|_| rate * self.choose_value(&[0.0, 1.0, 1.0, 3.0]));
         let max_down_us = self.choose_value(&[1, 5, 30]) * SECOND_US;
-        let disk_loss_share = self.choose_value(&[0.3, 0.9]);
+        let disk_loss_share =
+            if self.may_exceed_guarantee { 0.04 } else { self.choose_value(&[0.3, 0.9]) };
         let build_plan = |&can_lose_disk| CrashPlan {
             rates,
             max_count: 40,
