@@ -37,6 +37,13 @@ pub struct Locator {
     pub(crate) kiosk: KioskId,
 }
 
+impl Locator {
+    /// Where the kiosk with `address` is.
+    pub fn from_kiosk(address: Address) -> Self {
+        Self { kiosk: address.into() }
+    }
+}
+
 /// A message for [`Mesh::send`](crate::Mesh::send).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {

@@ -6,14 +6,19 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_mesh::{Mesh, PathEstimate};
 use meshpay_protocol::{Admission, LockOffer, ReleaseCause};
+use meshpay_routing::MAX_INTERACTIVE_TIMEOUT;
 use serde::{Deserialize, Serialize};
 
-/// The least time to the deadline at which a lock is handed to carriers.
-const MIN_CARRY_TIME: Duration = Duration::from_secs(120);
 /// How long a lock that needs a live path waits for its turn on the channel.
 const LIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a lock with a distant deadline waits for its turn in a connected town.
+const CONNECTED_QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The carry delay assumed toward a peer of which the mesh has learned nothing.
+const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(120);
+/// A peer that has not answered for this long beyond four carry delays is taken to be down.
+const SILENCE_MARGIN: Duration = Duration::from_secs(900);
 /// The overdue locks at which a channel takes no more.
-const MAX_OVERDUE_LOCK_COUNT: usize = 16;
+const MAX_OVERDUE_LOCK_COUNT: usize = 32;
 
 /// Design alternatives. The defaults are the measured best.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,19 +41,54 @@ pub(crate) struct Policy<'a> {
     pub now: Instant,
 }
 
+/// How a lock would get to the peer.
+#[derive(Clone, Copy, Debug)]
+enum Delivery {
+    /// Over a live path or not at all.
+    Live { is_reachable: bool },
+    /// Most of the town has live paths, so a relay without one is best avoided.
+    Connected { is_reachable: bool },
+    /// By walkers.
+    Carried { delay: Duration },
+}
+
 impl Admission for Policy<'_> {
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
-        if offer.overdue_lock_count >= MAX_OVERDUE_LOCK_COUNT {
-            return Err(ReleaseCause::TooManyLocks);
-        }
-        let is_unreachable = offer.pending_duration > LIVE_QUEUE_TIMEOUT && offer.is_resumed
-            || self.mesh.estimate_path(self.now, offer.peer, None) == PathEstimate::Unreachable;
-        if self.options.carry_locks && offer.time_left >= MIN_CARRY_TIME {
-            Ok(offer.time_left / 4)
-        } else if is_unreachable {
-            Err(ReleaseCause::Unreachable)
+        let estimate = self.mesh.estimate_path(self.now, offer.peer, None);
+        let is_reachable = estimate != PathEstimate::Unreachable;
+        let delivery = if !self.options.carry_locks || offer.time_left <= MAX_INTERACTIVE_TIMEOUT {
+            Delivery::Live { is_reachable }
+        } else if self.mesh.get_kiosk_hop_count().is_some() && !self.mesh.is_partitioned() {
+            Delivery::Connected { is_reachable }
         } else {
-            Ok(LIVE_QUEUE_TIMEOUT)
-        }
+            let learned = self.mesh.estimate_carry_delay(self.now, offer.peer, None);
+            let default = if is_reachable { Duration::ZERO } else { DEFAULT_CARRY_DELAY };
+            Delivery::Carried { delay: learned.unwrap_or(default.min(offer.time_left / 2)) }
+        };
+        judge_offer(offer, delivery)
     }
+}
+
+/// Returns how long the lock may wait unsigned for its turn on the channel.
+fn judge_offer(offer: &LockOffer, delivery: Delivery) -> Result<Duration, ReleaseCause> {
+    if offer.overdue_lock_count >= MAX_OVERDUE_LOCK_COUNT {
+        return Err(ReleaseCause::TooManyLocks);
+    }
+    let is_silent_for = |limit| offer.is_resumed && offer.pending_duration > limit;
+    let wait = match delivery {
+        Delivery::Live { is_reachable } => {
+            (is_reachable && !is_silent_for(LIVE_QUEUE_TIMEOUT)).then_some(LIVE_QUEUE_TIMEOUT)
+        }
+        Delivery::Connected { is_reachable } => {
+            // Only at the two ends of a route may there be no other way.
+            let is_end = offer.is_own || offer.remaining_hop_count == 0;
+            let is_avoidable = !is_reachable || is_silent_for(CONNECTED_QUEUE_TIMEOUT);
+            (is_end || !is_avoidable).then_some(CONNECTED_QUEUE_TIMEOUT)
+        }
+        Delivery::Carried { delay } => {
+            let is_down = is_silent_for(4 * delay + SILENCE_MARGIN);
+            offer.time_left.checked_sub(delay).filter(|_| !is_down)
+        }
+    };
+    wait.ok_or(ReleaseCause::Unreachable)
 }

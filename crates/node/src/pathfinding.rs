@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_mesh::Mesh;
+use meshpay_mesh::{Locator, Mesh};
 use meshpay_protocol::{
     Amount, ChannelPhase, ChannelView, FailureReason, FeePolicy, Hop, Payment, PaymentId,
     PaymentStatus, ReleaseCause,
@@ -28,7 +28,16 @@ pub(crate) struct MeshRadio<'a> {
 
 impl Radio for MeshRadio<'_> {
     fn estimate_path(&self, destination: Address) -> PathEstimate {
-        match self.mesh.estimate_path(self.now, destination, None) {
+        let estimate = self.mesh.estimate_path(self.now, destination, None);
+        // In a partitioned town, a long live path rarely outlasts a payment.
+        let is_short = matches!(estimate, meshpay_mesh::PathEstimate::Live { hop_count: ..=3, .. });
+        if !is_short
+            && self.mesh.is_partitioned()
+            && let Some(delay) = self.mesh.estimate_carry_delay(self.now, destination, None)
+        {
+            return PathEstimate::Carried { delay };
+        }
+        match estimate {
             meshpay_mesh::PathEstimate::Live { hop_count: 0, .. } => PathEstimate::Internet,
             meshpay_mesh::PathEstimate::Live { latency, hop_count } => PathEstimate::Live {
                 latency,
@@ -37,6 +46,18 @@ impl Radio for MeshRadio<'_> {
             meshpay_mesh::PathEstimate::Unknown => PathEstimate::Unknown,
             meshpay_mesh::PathEstimate::Unreachable => PathEstimate::Unreachable,
         }
+    }
+
+    fn is_partitioned(&self) -> bool {
+        self.mesh.is_partitioned()
+    }
+
+    fn filter_nearby_kiosks(&self, kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
+        let nearby = self.mesh.list_nearby_kiosks();
+        kiosks
+            .filter(|&kiosk| nearby.contains(&Locator::from_kiosk(kiosk)))
+            .take(nearby.len())
+            .collect()
     }
 
     fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
@@ -191,8 +212,12 @@ impl Pathfinder {
                     Step::GiveUp(search.id, search.obstacle.unwrap_or(to_failure_reason(reason)))
                 }),
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),
-                Output::Send { destination, is_upkeep, payload } => {
-                    Some(Step::Send(pack_routing(destination, is_upkeep, &payload)))
+                Output::Send { destination, is_to_kiosk, is_upkeep, payload } => {
+                    let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));
+                    Some(Step::Send(meshpay_mesh::Message {
+                        locator,
+                        ..pack_routing(destination, is_upkeep, &payload)
+                    }))
                 }
             };
             if step.is_some() {

@@ -35,9 +35,14 @@ pub enum PathEstimate {
         /// The number of radio links.
         hop_count: u8,
     },
+    /// Walkers carry messages there.
+    Carried {
+        /// The expected one-way delay of a message.
+        delay: Duration,
+    },
     /// The mesh cannot tell.
     Unknown,
-    /// No radio path is up, so a message would have to be stored and carried.
+    /// No radio path is up, and no way for walkers is known.
     Unreachable,
 }
 
@@ -46,7 +51,17 @@ pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
 
-    /// The nodes that a message reaches in one or very few radio links, nearest first.
+    /// Whether most of the town is reachable only by walkers.
+    fn is_partitioned(&self) -> bool {
+        false
+    }
+
+    /// Those of `kiosks` that are a few radio links away, through phones.
+    fn filter_nearby_kiosks(&self, _kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
+        Vec::new()
+    }
+
+    /// The nodes at the other ends of this node's radio links.
     fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
         Vec::new()
     }
@@ -110,6 +125,8 @@ pub enum Output {
         /// A channel peer, a neighbour, a node near the payee of a running search, or the source
         /// of a recent message.
         destination: Address,
+        /// Whether `destination` is known to be a kiosk, which the mesh reaches without a lookup.
+        is_to_kiosk: bool,
         /// True for table upkeep, false for discovery on behalf of a payment.
         is_upkeep: bool,
         /// The argument of the destination's `handle_message`.
@@ -118,6 +135,16 @@ pub enum Output {
 }
 
 impl PathEstimate {
+    /// Whether a message that is not carried can arrive.
+    pub(crate) fn may_be_live(self) -> bool {
+        !matches!(self, Self::Carried { .. } | Self::Unreachable)
+    }
+
+    /// Whether the destination is at most a few radio links away.
+    pub(crate) fn is_nearby(self) -> bool {
+        matches!(self, Self::Live { hop_count: ..=3, .. })
+    }
+
     /// Whether a message needs no relay.
     pub(crate) fn is_direct(self) -> bool {
         matches!(self, Self::Internet | Self::Live { hop_count: 0 | 1, .. })

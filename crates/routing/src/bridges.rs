@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::{Address, Instant};
 
 use crate::Radio;
 use crate::graph::{Edge, Graph};
@@ -78,7 +78,7 @@ fn estimate_delay(own: Address, kiosk: Address, radio: &dyn Radio) -> Delay {
 }
 
 /// The side of the phone, if `edge` joins a phone and a kiosk.
-fn find_phone_side(graph: &Graph, edge: &Edge) -> Option<usize> {
+pub fn find_phone_side(graph: &Graph, edge: &Edge) -> Option<usize> {
     let [first, second] = graph.get_edge_vertices(edge).map(|vertex| vertex.is_kiosk());
     (first != second).then_some(usize::from(first))
 }
@@ -113,17 +113,9 @@ pub struct Anchor {
 
 impl Anchor {
     /// Returns the kiosk to report to, if a report is due.
-    pub fn poll_report(
-        &mut self,
-        now: Instant,
-        neighbours: &[(Address, NodeKind)],
-    ) -> Option<Address> {
-        let mut kiosks =
-            neighbours.iter().filter(|(_, kind)| *kind == NodeKind::Kiosk).map(|&(kiosk, _)| kiosk);
-        let first = kiosks.clone().next()?;
-        let Some((kiosk, since)) =
-            self.kiosk.filter(|&(anchor, _)| kiosks.any(|kiosk| kiosk == anchor))
-        else {
+    pub fn poll_report(&mut self, now: Instant, kiosks: &[Address]) -> Option<Address> {
+        let first = *kiosks.first()?;
+        let Some((kiosk, since)) = self.kiosk.filter(|(anchor, _)| kiosks.contains(anchor)) else {
             self.kiosk = Some((first, now));
             return None;
         };

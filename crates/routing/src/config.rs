@@ -34,8 +34,6 @@ pub struct RouterOptions {
     pub flood_search: bool,
     /// Pulls the delays and balances of backbone channels from radio neighbours.
     pub refresh_from_neighbours: bool,
-    /// The interval at which a phone pulls them.
-    pub phone_refresh_seconds: u64,
     /// The most channels of other nodes to hold in a town of any size, from 200 to 1,024.
     pub max_channel_count: usize,
 }
@@ -45,12 +43,12 @@ impl Default for RouterOptions {
         Self {
             hedge: true,
             bridge_percent: 30,
-            k: vec![800.0, 60.0, 0.3, 1.3, 15.0, 0.15],
+            k: vec![400.0, 30.0, 0.2, 1.3, 1.5, 16.0, 3.0],
             ask_kiosk_first: true,
             probe_first: false,
             flood_search: false,
             refresh_from_neighbours: true,
-            phone_refresh_seconds: 180,
+
             max_channel_count: 1024,
         }
     }

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, NodeKind};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cache::Cache;
+use crate::cost::CostModel;
 use crate::graph::Graph;
 use crate::table::Table;
 use crate::units::Tick;
@@ -42,8 +43,13 @@ impl Shared {
                 | Message::TableUpdate(_)
                 | Message::Report(_)
         );
+        let graph = self.table.get_graph();
+        let is_to_kiosk = graph
+            .find_vertex(destination)
+            .is_some_and(|index| graph.get_vertices()[index].is_kiosk());
         self.outputs.push_back(Output::Send {
             destination,
+            is_to_kiosk,
             is_upkeep,
             payload: encode_value(message),
         });
@@ -57,6 +63,26 @@ impl Shared {
     pub fn create_snapshot(&self, overlay: &Graph, now: Instant, radio: &dyn Radio) -> Graph {
         let tick = self.get_tick(now);
         let cached = self.cache.get_graph(self.table.get_graph(), tick);
-        self.table.create_snapshot(&[&cached, overlay], tick, radio)
+        let mut graph = self.table.create_snapshot(&[&cached, overlay], tick, radio);
+        CostModel::new(tick, radio).estimate_carry_delays(&mut graph, self.config.address, radio);
+        graph
+    }
+
+    /// The kiosks in radio range or, if those are too few, the ones that phones lead to.
+    pub fn list_nearby_kiosks(&self, radio: &dyn Radio) -> Vec<Address> {
+        let neighbours = radio.get_neighbours().into_iter();
+        let mut kiosks: Vec<Address> = neighbours
+            .filter(|&(_, kind)| kind == NodeKind::Kiosk)
+            .map(|(kiosk, _)| kiosk)
+            .collect();
+        if kiosks.len() <= usize::from(self.config.kind == NodeKind::Kiosk) {
+            let known =
+                self.table.get_graph().get_vertices().iter().filter(|vertex| vertex.is_kiosk());
+            let mut others =
+                known.map(|vertex| vertex.address).filter(|kiosk| !kiosks.contains(kiosk));
+            let nearby = radio.filter_nearby_kiosks(&mut others);
+            kiosks.extend(nearby);
+        }
+        kiosks
     }
 }

@@ -11,6 +11,7 @@ mod config;
 mod context;
 mod cost;
 mod graph;
+mod neighbours;
 mod path;
 mod probe;
 mod query;

@@ -1,5 +1,6 @@
 //! Cheapest paths under a hop limit.
 
+use crate::cost::CostModel;
 use crate::graph::Graph;
 
 /// The cost of a hop that cannot be used.
@@ -102,7 +103,7 @@ pub fn find_path(
 /// Adds `penalty` to a cost without blocking the hop.
 pub fn add_penalty(cost: &mut u32, penalty: u32) {
     if *cost != BLOCKED {
-        *cost = cost.saturating_add(penalty).min(BLOCKED / 512);
+        *cost = cost.saturating_add(penalty).min(BLOCKED / 64);
     }
 }
 
@@ -110,15 +111,16 @@ pub fn add_penalty(cost: &mut u32, penalty: u32) {
 pub fn find_diverse_edges(
     graph: &Graph,
     mut costs: Costs,
+    model: CostModel,
     ends: [usize; 2],
     max_hop_count: usize,
     path_count: usize,
 ) -> Vec<usize> {
-    const OVERLAP_PENALTY: u32 = 1000;
+    const OVERLAP_PENALTY_MS: u32 = 500;
     let mut edges = Vec::new();
     for _ in 0..path_count {
         for hop in find_path(graph, &costs, ends, max_hop_count).unwrap_or_default() {
-            add_penalty(&mut costs[hop.edge][hop.side], OVERLAP_PENALTY);
+            model.add_penalty(&mut costs[hop.edge][hop.side], OVERLAP_PENALTY_MS);
             if !edges.contains(&hop.edge) {
                 edges.push(hop.edge);
             }

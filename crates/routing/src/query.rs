@@ -5,7 +5,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 use crate::Radio;
 use crate::bridges::estimate_phone_delays;
 use crate::context::Shared;
-use crate::cost::compute_payment_costs;
+use crate::cost::CostModel;
 use crate::graph::Graph;
 use crate::path::{BLOCKED, find_diverse_edges};
 use crate::selection::select_vicinity;
@@ -72,16 +72,16 @@ pub fn answer_query(
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
+    let model = CostModel::new(tick, radio);
     let mut graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
-    if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_direct() {
+    if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
         estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
-    let mut costs = compute_payment_costs(
+    let mut costs = model.compute_payment_costs(
         &graph,
         query.payee,
         query.amount_cents,
-        tick,
-        &shared.config.options,
+        &shared.config.options.k,
     );
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
@@ -91,7 +91,14 @@ pub fn answer_query(
     let mut edges = match (graph.find_vertex(payer), graph.find_vertex(query.payee)) {
         (Some(source), Some(target)) => {
             let max_hop_count = shared.config.max_hop_count.into();
-            find_diverse_edges(&graph, costs, [source, target], max_hop_count, ANSWER_PATH_COUNT)
+            find_diverse_edges(
+                &graph,
+                costs,
+                model,
+                [source, target],
+                max_hop_count,
+                ANSWER_PATH_COUNT,
+            )
         }
         _ => Vec::new(),
     };

@@ -10,6 +10,7 @@ use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
 use crate::context::Shared;
 use crate::graph::Graph;
+use crate::neighbours::Neighbours;
 use crate::probe::{FloodFilter, forward_probe};
 use crate::query::{answer_query, encode_hints};
 use crate::rate_limit::RateLimit;
@@ -33,6 +34,7 @@ const TABLE_REQUEST_EDGE_COUNT: u32 = 20;
 pub struct Router {
     shared: Shared,
     upkeep: Upkeep,
+    neighbours: Neighbours,
     searches: BTreeMap<SearchId, Search>,
     flood_filter: FloodFilter,
     query_limit: RateLimit,
@@ -52,6 +54,7 @@ impl Router {
         };
         Self {
             upkeep: Upkeep::new(&mut shared, now),
+            neighbours: Neighbours::new(&mut shared, now),
             shared,
             searches: BTreeMap::new(),
             flood_filter: FloodFilter::default(),
@@ -64,7 +67,7 @@ impl Router {
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
         let previous = self.shared.table.update_channel(channel);
         if previous.is_none() {
-            self.upkeep.reset_peer(&self.shared, now, channel.peer);
+            self.upkeep.reset_peer(&mut self.shared, now, channel.peer);
         }
         let get_usable_cents =
             |own: ChannelInfo| if own.is_usable { own.outbound_cents } else { 0 };
@@ -85,7 +88,7 @@ impl Router {
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
     pub fn handle_peer_restarted(&mut self, now: Instant, peer: Address) {
-        self.upkeep.reset_peer(&self.shared, now, peer);
+        self.upkeep.reset_peer(&mut self.shared, now, peer);
     }
 
     /// Handles the payload of another router's [`Output::Send`]. A malformed one changes nothing.
@@ -162,7 +165,11 @@ impl Router {
         let tick = self.shared.get_tick(now);
         let graph = graph.to_graph(tick)?;
         self.prepare_import(tick, radio);
-        self.upkeep.handle_table(&mut self.shared, now, source, &graph, is_reply, radio);
+        if !(is_reply
+            && self.neighbours.handle_reply(&mut self.shared, tick, source, &graph, radio))
+        {
+            self.upkeep.handle_table(&mut self.shared, now, source, &graph, radio);
+        }
         Ok(())
     }
 
@@ -187,6 +194,7 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
         if !self.shared.config.options.flood_search {
             self.upkeep.handle_timeout(&mut self.shared, now, radio);
+            self.neighbours.handle_timeout(&mut self.shared, now, radio);
         }
         let due = self.searches.iter().filter(|(_, search)| search.get_next_deadline() <= now);
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -197,7 +205,8 @@ impl Router {
     /// The time of the next call of [`Self::handle_timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let has_upkeep = !self.shared.config.options.flood_search;
-        let upkeep = has_upkeep.then(|| self.upkeep.get_next_deadline());
+        let upkeep = has_upkeep
+            .then(|| self.upkeep.get_next_deadline().min(self.neighbours.get_next_deadline()));
         self.searches.values().map(Search::get_next_deadline).chain(upkeep).min()
     }
 
@@ -274,14 +283,16 @@ impl Router {
     ) {
         let Some(mut search) = self.searches.remove(&id) else { return };
         update(&mut search, &mut self.shared);
-        let table = &self.shared.table;
-        let used_count =
-            table.get_foreign_edge_count() + Cache::MAX_EDGE_COUNT + self.count_overlay_edges();
-        let free_count = table.get_channel_limit().saturating_sub(used_count);
+        // Searches may take a third of the limit, and the table gives way to them.
+        let free_count =
+            (self.shared.table.get_channel_limit() / 3).saturating_sub(self.count_overlay_edges());
         match search.advance(&mut self.shared, now, free_count, radio) {
             Ok(()) => drop(self.searches.insert(id, search)),
             Err(reason) => self.shared.outputs.push_back(Output::GiveUp { search: id, reason }),
         }
+        let tick = self.shared.get_tick(now);
+        self.prepare_import(tick, radio);
+        self.shared.table.enforce_limit(tick, radio);
     }
 
     fn count_overlay_edges(&self) -> usize {
@@ -302,6 +313,7 @@ impl Router {
             + self.shared.table.get_size_bytes()
             + self.shared.cache.get_size_bytes()
             + self.upkeep.get_size_bytes()
+            + self.neighbours.get_size_bytes()
             + self.flood_filter.get_size_bytes()
             + self.searches.values().map(Search::get_size_bytes).sum::<usize>()
     }

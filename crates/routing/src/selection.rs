@@ -1,9 +1,9 @@
 //! Chooses the channels that are worth holding or naming when not all fit.
 
-use crate::cost::compute_radio_costs;
+use crate::bridges::find_phone_side;
+use crate::cost::CostModel;
 use crate::graph::{Graph, Vertex};
 use crate::path::PathTree;
-use crate::units::Tick;
 
 /// Ranks are in quarters of a hop, and lower is better.
 const HOP_RANK: i32 = 4;
@@ -88,9 +88,9 @@ pub fn select_table(
     root: usize,
     foreign_edge_count: usize,
     max_hop_count: usize,
-    now: Tick,
+    model: CostModel,
 ) -> Graph {
-    let tree = PathTree::compute(graph, &compute_radio_costs(graph, now), root, max_hop_count);
+    let tree = PathTree::compute(graph, &model.compute_radio_costs(graph), root, max_hop_count);
     let mut is_held: Vec<bool> =
         graph.get_edges().iter().map(|edge| edge.find_side(root).is_some()).collect();
     let mut free_count = foreign_edge_count;
@@ -104,6 +104,9 @@ pub fn select_table(
     };
     for edge in select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true) {
         hold_edges(&[edge]);
+    }
+    for bridge in list_own_bridges(graph, root).into_iter().take(foreign_edge_count / 8) {
+        hold_edges(&bridge);
     }
     let mut edges = Vec::new();
     for (_, candidate) in rank_candidates(graph, &tree, root, max_hop_count) {
@@ -121,6 +124,28 @@ pub fn select_table(
         }
     }
     graph.filter_edges(|index, _| is_held[index])
+}
+
+/// Pairs of edges that lead through a phone from one of the root's kiosks, or from the root itself
+/// if it is a kiosk, to another kiosk. One of these starts or ends most short routes.
+pub fn list_own_bridges(graph: &Graph, root: usize) -> Vec<[usize; 2]> {
+    let vertices = graph.get_vertices();
+    let mut is_own_kiosk = vec![false; vertices.len()];
+    is_own_kiosk[root] = vertices[root].is_kiosk();
+    for edge in graph.get_edges().iter().filter(|_| !vertices[root].is_kiosk()) {
+        if let Some(side) = edge.find_side(root) {
+            is_own_kiosk[edge.get_ends()[1 - side]] = true;
+        }
+    }
+    // Per phone, an edge to an own kiosk and an edge to another one.
+    let mut legs = vec![[None; 2]; vertices.len()];
+    for (index, edge) in graph.get_edges().iter().enumerate() {
+        if let Some(side) = find_phone_side(graph, edge) {
+            let (phone, kiosk) = (edge.get_ends()[side], edge.get_ends()[1 - side]);
+            legs[phone][usize::from(is_own_kiosk[kiosk])] = Some(index);
+        }
+    }
+    legs.into_iter().filter_map(|[other, own]| Some([other?, own?])).collect()
 }
 
 fn rank_candidates(

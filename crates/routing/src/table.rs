@@ -6,6 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Address, NodeKind};
 
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
+use crate::cost::CostModel;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
@@ -21,6 +22,7 @@ const SEARCH_RESERVE_COUNT: usize = 72;
 const MAX_OWN_CHANNEL_COUNT: usize = 16_384;
 /// The shortest time between two reports about one backbone channel.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
 /// The size of a [`Scope::Vicinity`] reply.
 const VICINITY_EDGE_COUNT: usize = 8;
 
@@ -70,6 +72,17 @@ impl Table {
 
     pub fn get_own_channels(&self) -> &BTreeMap<Address, ChannelInfo> {
         &self.own_channels
+    }
+
+    pub fn is_kiosk_peer(&self, peer: Address) -> bool {
+        self.own_channels.get(&peer).is_some_and(|own| own.peer_kind == NodeKind::Kiosk)
+    }
+
+    /// Whether there are enough backbone edges to need only the vicinity of distant peers.
+    pub fn has_backbone(&self) -> bool {
+        let mut backbone =
+            self.graph.get_edges().iter().filter(|edge| self.graph.is_backbone(edge));
+        backbone.nth(SUFFICIENT_BACKBONE_EDGE_COUNT - 1).is_some()
     }
 
     /// The most channels of other nodes that the router may hold: a tenth of the town's.
@@ -204,11 +217,17 @@ impl Table {
 
     /// Merges another node's edges and drops what exceeds the limit. Returns whether the table
     /// gained or changed an edge.
-    pub fn import_edges(&mut self, source: Address, offered: &Graph, now: Tick) -> bool {
+    pub fn import_edges(
+        &mut self,
+        source: Address,
+        offered: &Graph,
+        now: Tick,
+        radio: &dyn Radio,
+    ) -> bool {
         self.graph.merge(&self.remove_own_edges(offered));
         self.graph.copy_vertex(offered, source);
         self.update_census(source, offered);
-        self.enforce_limit(now);
+        self.enforce_limit(now, radio);
         self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
     }
 
@@ -225,7 +244,8 @@ impl Table {
         self.town_channel_count = self.town_channel_count.max(shares[0].max(shares[1]) / 4);
     }
 
-    fn enforce_limit(&mut self, now: Tick) {
+    /// Drops the least useful edges if there are too many.
+    pub fn enforce_limit(&mut self, now: Tick, radio: &dyn Radio) {
         let bridge_count = self.bridges.get_graph().get_edge_count();
         let edge_count =
             self.get_channel_limit().saturating_sub(self.reserved_count + bridge_count);
@@ -236,7 +256,13 @@ impl Table {
         // The slack lets the next few imports pass without a selection.
         let edge_count = edge_count - edge_count / 24;
         self.graph = match self.graph.find_vertex(self.address) {
-            Some(root) => select_table(&self.graph, root, edge_count, self.max_hop_count, now),
+            Some(root) => select_table(
+                &self.graph,
+                root,
+                edge_count,
+                self.max_hop_count,
+                CostModel::new(now, radio),
+            ),
             None => Graph::default(),
         };
         self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
@@ -252,7 +278,7 @@ impl Table {
             now,
             radio,
         );
-        self.enforce_limit(now);
+        self.enforce_limit(now, radio);
     }
 
     /// This phone's best funded channels with kiosks, if it can join two kiosks.
@@ -272,8 +298,7 @@ impl Table {
         let graph = &self.graph;
         let Some(root) = graph.find_vertex(self.address) else { return Graph::default() };
         let is_changed = |edge: &Edge| edge.changed_at >= since;
-        let is_for_kiosk = self.kind == NodeKind::Phone
-            && self.own_channels.get(&receiver).is_some_and(|own| own.peer_kind == NodeKind::Kiosk);
+        let is_for_kiosk = self.kind == NodeKind::Phone && self.is_kiosk_peer(receiver);
         match scope {
             Scope::Vicinity => {
                 graph.select_edges(select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true))

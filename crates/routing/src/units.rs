@@ -47,36 +47,55 @@ impl Delay {
     pub const UNKNOWN: Self = Self(0);
     pub const MIN: Self = Self(1);
     pub const UNREACHABLE: Self = Self(u8::MAX);
+    /// Classes are this far apart up to `LINEAR_LIMIT_MS`, and an eighth of an octave above it.
     const STEP_MS: u32 = 8;
+    const LINEAR_LIMIT_MS: u32 = 1024;
+    const LINEAR_CLASS_COUNT: u32 = Self::LINEAR_LIMIT_MS / Self::STEP_MS;
+    const MAX_MS: u32 = 2 * 3600 * 1000;
+    /// A longer delay means that walkers carry the messages.
+    const MAX_LIVE_MS: u32 = 5000;
+
+    pub fn from_ms(delay_ms: u32) -> Self {
+        let delay_ms = delay_ms.clamp(1, Self::MAX_MS);
+        if delay_ms <= Self::LINEAR_LIMIT_MS {
+            return Self(delay_ms.div_ceil(Self::STEP_MS) as u8);
+        }
+        let octave = (delay_ms / Self::LINEAR_LIMIT_MS).ilog2();
+        let eighths = 8 * (delay_ms >> octave) / Self::LINEAR_LIMIT_MS - 8;
+        Self((Self::LINEAR_CLASS_COUNT + 8 * octave + eighths) as u8)
+    }
 
     pub fn from_estimate(estimate: PathEstimate) -> Self {
         match estimate {
-            PathEstimate::Live { latency, .. } => {
-                Self(latency.as_millis().div_ceil(Self::STEP_MS.into()).clamp(1, 254) as u8)
+            PathEstimate::Live { latency: delay, .. } | PathEstimate::Carried { delay } => {
+                Self::from_ms(u32::try_from(delay.as_millis()).unwrap_or(u32::MAX))
             }
             PathEstimate::Unreachable => Self::UNREACHABLE,
             PathEstimate::Internet | PathEstimate::Unknown => Self::UNKNOWN,
         }
     }
 
-    /// The delay of a live path.
     pub fn get_ms(self) -> Option<u32> {
-        (self != Self::UNKNOWN && self != Self::UNREACHABLE)
-            .then(|| u32::from(self.0) * Self::STEP_MS)
+        let class = u32::from(self.0);
+        let delay_ms = match class.checked_sub(Self::LINEAR_CLASS_COUNT) {
+            None => class * Self::STEP_MS,
+            Some(rest) => (Self::LINEAR_LIMIT_MS / 8 * (8 + rest % 8)) << (rest / 8),
+        };
+        (self != Self::UNKNOWN && self != Self::UNREACHABLE).then_some(delay_ms.min(Self::MAX_MS))
     }
 
-    /// The delay of this path followed by `other`, if both are live; otherwise this one's.
+    /// The delay of this path followed by `other`, if both are known; otherwise this one's.
     pub fn add_delay(self, other: Self) -> Self {
-        let is_live = self.get_ms().is_some() && other.get_ms().is_some();
-        if is_live { Self(self.0.saturating_add(other.0).min(254)) } else { self }
+        self.get_ms()
+            .zip(other.get_ms())
+            .map_or(self, |(first, second)| Self::from_ms(first + second))
     }
 
     /// Whether the difference is large enough to change the choice of a route.
     pub fn is_far_from(self, other: Self) -> bool {
-        match (self.get_ms(), other.get_ms()) {
-            (Some(first), Some(second)) => first.abs_diff(second) > 64 + first.min(second) / 2,
-            _ => self != other,
-        }
+        let Some((first, second)) = self.get_ms().zip(other.get_ms()) else { return self != other };
+        let noise_ms = if first.max(second) > Self::MAX_LIVE_MS { 90_000 } else { 64 };
+        first.abs_diff(second) > noise_ms + first.min(second) / 2
     }
 }
 
@@ -101,11 +120,6 @@ impl Tick {
         now.0.max(self.0).abs_diff(self.0).div_ceil(Self::PER_SECOND)
     }
 
-    /// Whether the router is older than `seconds` at this tick.
-    pub fn is_after_seconds(self, seconds: u32) -> bool {
-        self.subtract_seconds(seconds).0 > 0
-    }
-
     pub fn get_age(self, now: Self) -> Duration {
         Duration::from_secs(self.get_age_seconds(now).into())
     }
@@ -119,6 +133,13 @@ mod tests {
 
     proptest! {
         #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn delay_class_is_within_an_eighth(bits in 1..Delay::MAX_MS, shift in 0..20u32) {
+            let delay_ms = (bits >> shift).max(1);
+            let class_ms = Delay::from_ms(delay_ms).get_ms().unwrap();
+            prop_assert!(class_ms.abs_diff(delay_ms) <= Delay::STEP_MS.max(delay_ms / 8));
+        }
 
         #[test]
         fn liquidity_class_brackets_the_balance(bits in any::<u64>(), shift in 0..64u32) {

@@ -1,89 +1,75 @@
-//! Keeps the table filled and current.
+//! Upkeep with channel peers.
 //!
-//! Over the internet, channel peers push every change to each other. Over the radio a message to a
-//! channel peer crosses many links, so nodes pull backbone changes from their radio neighbours and
-//! ask their channel peers only for what the neighbours cannot know.
+//! Over the internet, they push every change to each other. Over the radio, a node asks them only
+//! for what its neighbours cannot know.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 
-use crate::bridges::Anchor;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::units::Tick;
 use crate::wire::{Message, Scope};
-use crate::{Output, PathEstimate, Radio};
+use crate::{PathEstimate, Radio};
 
 /// How long changes accumulate before they are pushed.
-const KIOSK_PUSH_DELAY: Duration = Duration::from_millis(500);
+const KIOSK_PUSH_DELAY: Duration = Duration::from_millis(700);
 const PHONE_PUSH_DELAY: Duration = Duration::from_secs(2);
 /// The shortest time between two pushes to one phone, whose many copies dominate the total.
-const PHONE_PUSH_INTERVAL: Duration = Duration::from_secs(4);
-/// The interval at which a kiosk measures its channels and pulls from the kiosks around it.
-const KIOSK_PULL_INTERVAL: Duration = Duration::from_secs(12);
-/// The interval at which a phone looks at its neighbours.
-const PHONE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
-/// Covers the time that a change needs to spread from the last neighbour to the current one.
-const NEIGHBOUR_CHANGE_SLACK_SECONDS: u32 = 20;
-const MIN_PEER_PULL_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_PEER_PULL_INTERVAL: Duration = Duration::from_secs(3600);
-/// The interval between pulls from channel peers for a node that the backbone already serves.
+const PHONE_PUSH_INTERVAL: Duration = Duration::from_secs(8);
+const MIN_PULL_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_PULL_INTERVAL: Duration = Duration::from_secs(3600);
+/// The interval between pulls for a node that the backbone already serves.
 const BACKGROUND_PULL_INTERVAL: Duration = Duration::from_secs(300);
-/// A table with this many backbone edges needs only the vicinity of distant channel peers.
-const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
-const MAX_NEIGHBOUR_COUNT: usize = 8;
+/// How long after a boot the neighbours get to supply a backbone.
+const BACKBONE_TIMEOUT: Duration = Duration::from_secs(45);
 
-/// The progress of the exchange with one other node.
+/// The progress of the exchange with one peer.
 #[derive(Clone, Copy, Default)]
 struct Cursor {
-    /// When the unanswered request was sent.
-    requested_at: Option<Tick>,
-    /// When the last answered request was sent, or the last push arrived.
-    pulled_at: Option<Tick>,
+    /// When a table was last requested or received.
+    exchanged_at: Option<Tick>,
+    has_answered: bool,
     pushed_at: Option<Tick>,
 }
 
 pub struct Upkeep {
     peers: BTreeMap<Address, Cursor>,
-    neighbours: BTreeMap<Address, Cursor>,
-    /// When the last answered request to any neighbour was sent.
-    backbone_pulled_at: Option<Tick>,
-    anchor: Anchor,
     push_at: Option<Instant>,
-    neighbour_pull_at: Instant,
-    peer_pull_at: Instant,
-    peer_pull_interval: Duration,
+    pull_at: Instant,
+    pull_interval: Duration,
 }
 
 impl Upkeep {
     pub fn new(shared: &mut Shared, now: Instant) -> Self {
         Self {
             peers: BTreeMap::new(),
-            neighbours: BTreeMap::new(),
-            backbone_pulled_at: None,
-            anchor: Anchor::default(),
             push_at: None,
-            neighbour_pull_at: now + shared.add_jitter(MIN_PEER_PULL_INTERVAL),
-            peer_pull_at: now + shared.add_jitter(2 * MIN_PEER_PULL_INTERVAL),
-            peer_pull_interval: MIN_PEER_PULL_INTERVAL,
+            pull_at: now + shared.add_jitter(2 * MIN_PULL_INTERVAL),
+            pull_interval: MIN_PULL_INTERVAL,
         }
     }
 
     pub fn get_next_deadline(&self) -> Instant {
-        self.push_at.into_iter().fold(self.neighbour_pull_at.min(self.peer_pull_at), Instant::min)
+        self.push_at.map_or(self.pull_at, |push_at| push_at.min(self.pull_at))
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        (self.peers.len() + self.neighbours.len()) * size_of::<(Address, Cursor)>()
+        self.peers.len() * size_of::<(Address, Cursor)>()
     }
 
     /// Sends `peer` the whole table at the next push.
-    pub fn reset_peer(&mut self, shared: &Shared, now: Instant, peer: Address) {
+    pub fn reset_peer(&mut self, shared: &mut Shared, now: Instant, peer: Address) {
         if shared.table.get_own_channels().contains_key(&peer) {
+            let is_new = !self.peers.contains_key(&peer);
             self.peers.entry(peer).or_default().pushed_at = None;
             self.schedule_push(shared, now);
+            if is_new {
+                self.pull_interval = MIN_PULL_INTERVAL;
+                self.pull_at = self.pull_at.min(now + shared.add_jitter(2 * MIN_PULL_INTERVAL));
+            }
         }
     }
 
@@ -99,189 +85,90 @@ impl Upkeep {
     }
 
     pub fn handle_timeout(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
-        if self.get_next_deadline() > now {
-            return;
-        }
-        shared.table.publish_own_channels(shared.get_tick(now), radio);
         if self.push_at.take_if(|push_at| *push_at <= now).is_some() {
+            shared.table.publish_opened_channels(shared.get_tick(now), radio);
             self.push_changes(shared, now, radio);
         }
-        if self.neighbour_pull_at <= now {
-            self.pull_from_neighbours(shared, now, radio);
-        }
-        if self.peer_pull_at <= now {
+        if self.pull_at <= now {
             self.pull_from_peer(shared, now, radio);
         }
     }
 
     fn push_changes(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
         let tick = shared.get_tick(now);
+        // Peers that are equally up to date get the same bytes.
+        let mut previous: Option<((Tick, bool), Option<Message>)> = None;
         for (&peer, cursor) in &mut self.peers {
             if radio.estimate_path(peer) != PathEstimate::Internet {
                 continue;
             }
-            let channel = shared.table.get_own_channels().get(&peer);
-            let is_phone = channel.is_some_and(|channel| channel.peer_kind == NodeKind::Phone);
+            let is_phone = !shared.table.is_kiosk_peer(peer);
             if is_phone && cursor.pushed_at.is_some_and(|at| at.get_age(tick) < PHONE_PUSH_INTERVAL)
             {
                 self.push_at = Some(now + KIOSK_PUSH_DELAY);
                 continue;
             }
-            let since = cursor.pushed_at.unwrap_or(Tick::MIN);
-            let changes = shared.table.export_edges(peer, Scope::Full, since);
-            if changes.get_edge_count() > 0 {
+            let key = (cursor.pushed_at.unwrap_or(Tick::MIN), is_phone);
+            previous.take_if(|(previous_key, _)| *previous_key != key);
+            let (_, message) = previous.get_or_insert_with(|| {
+                let changes = shared.table.export_edges(peer, Scope::Full, key.0);
+                let has_changes = changes.get_edge_count() > 0;
+                (key, has_changes.then(|| Message::TableUpdate(shared.encode_graph(&changes, now))))
+            });
+            if let Some(message) = message {
                 cursor.pushed_at = Some(tick);
-                shared
-                    .send_message(peer, &Message::TableUpdate(shared.encode_graph(&changes, now)));
+                shared.send_message(peer, message);
             }
-        }
-    }
-
-    /// A kiosk pulls from every kiosk around it, and a phone from the nearest one.
-    fn pull_from_neighbours(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
-        let tick = shared.get_tick(now);
-        let is_kiosk = shared.config.kind == NodeKind::Kiosk;
-        let mut sources = radio.get_neighbours();
-        if !is_kiosk {
-            self.report_position(shared, now, &sources, radio);
-        }
-        let has_kiosk = sources.iter().any(|&(_, kind)| kind == NodeKind::Kiosk);
-        let is_due = self.backbone_pulled_at.is_none_or(|pulled_at| {
-            pulled_at.get_age(tick).as_secs() >= shared.config.options.phone_refresh_seconds
-        });
-        if has_kiosk && (is_kiosk || is_due) {
-            sources.retain(|&(_, kind)| kind == NodeKind::Kiosk);
-            sources.truncate(if is_kiosk { MAX_NEIGHBOUR_COUNT } else { 1 });
-        } else {
-            // Phones pass changes to kiosks that hear no other kiosk, and to empty tables.
-            let needs_phone = is_due && (is_kiosk || !has_backbone(shared.table.get_graph()));
-            sources.truncate(usize::from(needs_phone));
-        }
-        if !shared.config.options.refresh_from_neighbours {
-            sources.clear();
-        }
-        let previous = std::mem::take(&mut self.neighbours);
-        let fallback =
-            self.backbone_pulled_at.map(|at| at.subtract_seconds(NEIGHBOUR_CHANGE_SLACK_SECONDS));
-        for (source, _) in sources {
-            let mut cursor = previous.get(&source).copied().unwrap_or_default();
-            cursor.pulled_at = cursor.pulled_at.or(fallback);
-            let scope = if is_kiosk { Scope::Neighbourhood } else { Scope::Backbone };
-            request_table(shared, source, &mut cursor, scope, tick);
-            self.neighbours.insert(source, cursor);
-        }
-        let interval = if is_kiosk { KIOSK_PULL_INTERVAL } else { PHONE_CHECK_INTERVAL };
-        self.neighbour_pull_at = now + shared.add_jitter(interval);
-    }
-
-    fn report_position(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        neighbours: &[(Address, NodeKind)],
-        radio: &dyn Radio,
-    ) {
-        let Some(kiosk) = self.anchor.poll_report(now, neighbours) else { return };
-        shared.outputs.push_back(Output::AnnounceLocation);
-        if let Some(report) = shared.table.create_report(shared.get_tick(now), radio) {
-            shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
         }
     }
 
     /// Pulls from the channel peer that was asked longest ago.
     fn pull_from_peer(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
-        let tick = shared.get_tick(now);
-        let channels = shared.table.get_own_channels();
-        let is_kiosk_peer =
-            |peer: &Address| channels.get(peer).is_some_and(|own| own.peer_kind == NodeKind::Kiosk);
-        let has_kiosk_peer = self.peers.keys().any(is_kiosk_peer);
-        let has_backbone = has_backbone(shared.table.get_graph());
-        let next_peer = (self.peers.iter_mut())
-            .filter(|(_, cursor)| !has_backbone || cursor.pulled_at.is_none())
-            .map(|(peer, cursor)| (*peer, radio.estimate_path(*peer), cursor))
-            .filter(|(_, estimate, _)| *estimate != PathEstimate::Unreachable)
-            .min_by_key(|(peer, _, cursor)| {
-                (cursor.requested_at.max(cursor.pulled_at), !is_kiosk_peer(peer))
-            });
+        let table = &shared.table;
+        let has_backbone = table.has_backbone();
+        let needs_full_table = !has_backbone && now - shared.created_at > BACKBONE_TIMEOUT;
         // The neighbours serve a node with a kiosk channel first, at a tenth of the radio time.
-        let is_urgent = !has_kiosk_peer || (!has_backbone && tick.is_after_seconds(45));
-        if let Some((peer, estimate, cursor)) = next_peer
-            && (is_urgent
-                || estimate.is_direct()
-                || self.peer_pull_interval >= BACKGROUND_PULL_INTERVAL)
-        {
-            let is_full = estimate.is_direct() || (!has_backbone && tick.is_after_seconds(45));
-            request_table(
-                shared,
-                peer,
-                cursor,
-                if is_full { Scope::Full } else { Scope::Vicinity },
-                tick,
-            );
+        let is_due = needs_full_table
+            || self.pull_interval >= BACKGROUND_PULL_INTERVAL
+            || !self.peers.keys().any(|&peer| table.is_kiosk_peer(peer));
+        let next_peer = (self.peers.iter_mut())
+            .filter(|(_, cursor)| !has_backbone || !cursor.has_answered)
+            .map(|(peer, cursor)| (*peer, radio.estimate_path(*peer), cursor))
+            .filter(|(_, estimate, _)| estimate.is_direct() || (is_due && estimate.may_be_live()))
+            .min_by_key(|(peer, _, cursor)| (cursor.exchanged_at, !table.is_kiosk_peer(*peer)));
+        if let Some((peer, estimate, cursor)) = next_peer {
+            cursor.exchanged_at = Some(shared.get_tick(now));
+            let scope = if needs_full_table || estimate.is_direct() {
+                Scope::Full
+            } else {
+                Scope::Vicinity
+            };
+            shared.send_message(peer, &Message::TableRequest { scope, max_age_seconds: None });
         }
-        let has_new_peer = self.peers.values().any(|cursor| cursor.pulled_at.is_none());
-        let limit = if has_new_peer { BACKGROUND_PULL_INTERVAL } else { MAX_PEER_PULL_INTERVAL };
-        self.peer_pull_interval = self.peer_pull_interval.mul_f64(1.5).min(limit);
-        self.peer_pull_at = now + shared.add_jitter(self.peer_pull_interval);
+        let has_new_peer = self.peers.values().any(|cursor| !cursor.has_answered);
+        let limit = if has_new_peer { BACKGROUND_PULL_INTERVAL } else { MAX_PULL_INTERVAL };
+        self.pull_interval = self.pull_interval.mul_f64(1.5).min(limit);
+        self.pull_at = now + shared.add_jitter(self.pull_interval);
     }
 
-    /// Handles a table from `source`. Unless a channel peer sent it, it must have been requested.
+    /// Imports a table from `source`, if that is a channel peer.
     pub fn handle_table(
         &mut self,
         shared: &mut Shared,
         now: Instant,
         source: Address,
         graph: &Graph,
-        is_reply: bool,
         radio: &dyn Radio,
     ) {
         let tick = shared.get_tick(now);
-        let take_request = |cursor: &mut Cursor| {
-            let requested_at = cursor.requested_at.take_if(|_| is_reply)?;
-            cursor.pulled_at = Some(requested_at);
-            cursor.pulled_at
-        };
-        if let Some(requested_at) = self.neighbours.get_mut(&source).and_then(take_request) {
-            self.backbone_pulled_at = Some(requested_at);
-            let backbone = graph.filter_edges(|_, edge| graph.is_backbone(edge));
-            if backbone.get_edge_count() > 0 {
-                shared.table.import_edges(source, &backbone, tick);
-            }
-            if backbone.get_edge_count() < graph.get_edge_count() {
-                shared.table.import_bridges(graph, tick, radio);
-            }
-            return;
-        } else if let Some(cursor) = self.peers.get_mut(&source) {
-            cursor.pulled_at = take_request(cursor).or(Some(tick));
-        } else {
-            return;
+        let Some(cursor) = self.peers.get_mut(&source) else { return };
+        (cursor.exchanged_at, cursor.has_answered) = (Some(tick), true);
+        let previous_count = shared.table.get_foreign_edge_count();
+        if shared.table.import_edges(source, graph, tick, radio) {
+            self.schedule_push(shared, now);
         }
-        if graph.get_edge_count() > 0 && shared.table.import_edges(source, graph, tick) {
-            if !is_reply {
-                self.schedule_push(shared, now);
-            } else if !has_backbone(shared.table.get_graph()) {
-                self.peer_pull_interval = MIN_PEER_PULL_INTERVAL.max(self.peer_pull_interval / 2);
-            }
+        if shared.table.get_foreign_edge_count() > previous_count && !shared.table.has_backbone() {
+            self.pull_interval = MIN_PULL_INTERVAL.max(self.pull_interval / 2);
         }
     }
-}
-
-fn has_backbone(graph: &Graph) -> bool {
-    let mut backbone = graph.get_edges().iter().filter(|edge| graph.is_backbone(edge));
-    backbone.nth(SUFFICIENT_BACKBONE_EDGE_COUNT - 1).is_some()
-}
-
-fn request_table(
-    shared: &mut Shared,
-    source: Address,
-    cursor: &mut Cursor,
-    scope: Scope,
-    now: Tick,
-) {
-    cursor.requested_at = Some(now);
-    // A full table is requested whole: the previous reply may have had a narrower scope.
-    let since =
-        cursor.pulled_at.filter(|_| matches!(scope, Scope::Backbone | Scope::Neighbourhood));
-    let max_age_seconds = since.map(|since| since.get_age_seconds(now));
-    shared.send_message(source, &Message::TableRequest { scope, max_age_seconds });
 }

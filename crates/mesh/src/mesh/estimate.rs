@@ -123,6 +123,17 @@ impl Mesh {
         })
     }
 
+    /// A phone's home kiosk, or the kiosks that a kiosk reaches with no other kiosk between.
+    pub fn list_nearby_kiosks(&self) -> Vec<Locator> {
+        let kiosks: Vec<_> = match &self.role {
+            Role::Phone(phone) => {
+                phone.gradient.get_home().iter().map(|home| home.offer.kiosk).collect()
+            }
+            Role::Kiosk(kiosk) => kiosk.backbone.iter_adjacent().map(|(kiosk, _)| kiosk).collect(),
+        };
+        kiosks.into_iter().map(|kiosk| Locator { kiosk }).collect()
+    }
+
     /// The number of radio links to the nearest kiosk: zero at a kiosk, `None` if there is no route.
     pub fn get_kiosk_hop_count(&self) -> Option<u32> {
         match &self.role {

@@ -1,18 +1,26 @@
 //! The queries of one search.
 
+use std::time::Duration;
+
 use meshpay_base::{Address, Instant, NodeKind};
 
 use super::Search;
+use crate::Radio;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::query::{Direction, select_access_edges};
+use crate::selection::list_own_bridges;
 use crate::wire::{Message, Query};
-use crate::{PathEstimate, Radio};
 
 const MAX_ROUND_COUNT: u32 = 8;
 const QUERIES_PER_ROUND: usize = 2;
 /// The ways out, and the ways in, that a query names.
 const QUERY_EDGE_COUNT: usize = 8;
+
+/// How long an interactive payment waits for the answer of a nearby kiosk.
+const KIOSK_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+const KIOSK_ANSWER_LIFETIME: Duration = Duration::from_secs(60);
+const QUERY_BRIDGE_COUNT: usize = 24;
 
 #[derive(Default)]
 pub struct Discovery {
@@ -20,11 +28,15 @@ pub struct Discovery {
     pub next_round_at: Instant,
     /// The destination of each query so far.
     asked: Vec<Address>,
+    pub has_answer: bool,
+    /// When a nearby kiosk was last asked, and whether its answer is outstanding.
+    kiosk_query: Option<(Instant, bool)>,
 }
 
 impl Discovery {
-    pub fn is_unused(&self) -> bool {
-        self.asked.is_empty()
+    pub fn handle_answer(&mut self) {
+        self.has_answer = true;
+        self.kiosk_query = self.kiosk_query.map(|(asked_at, _)| (asked_at, false));
     }
 
     /// When another round may start.
@@ -33,7 +45,7 @@ impl Discovery {
     }
 
     /// Counts a round and returns whether it is due.
-    pub fn start_round(&mut self, now: Instant, first_delay: std::time::Duration) -> bool {
+    pub fn start_round(&mut self, now: Instant, first_delay: Duration) -> bool {
         if self.get_next_round().is_none_or(|next_round_at| now < next_round_at) {
             return false;
         }
@@ -58,23 +70,55 @@ impl Search {
         for responder in
             self.list_responders(shared, graph, radio).into_iter().take(QUERIES_PER_ROUND)
         {
-            self.send_query(shared, now, graph, responder);
+            self.send_query(shared, now, graph, responder, &[]);
         }
+    }
+
+    /// Gets a recent answer from a nearby kiosk before a phone locks. Returns until when to wait.
+    pub(super) fn wait_for_kiosk(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        graph: &Graph,
+        radio: &dyn Radio,
+    ) -> Option<Instant> {
+        if shared.config.kind == NodeKind::Kiosk || !shared.config.options.ask_kiosk_first {
+            return None;
+        }
+        let is_recent = self
+            .discovery
+            .kiosk_query
+            .is_some_and(|(asked_at, _)| now - asked_at < KIOSK_ANSWER_LIFETIME);
+        if !is_recent && self.ask_adjacent_kiosk(shared, now, graph, radio) {
+            self.discovery.kiosk_query = Some((now, true));
+        }
+        let timeout = if self.schedule.is_interactive {
+            KIOSK_ANSWER_TIMEOUT
+        } else {
+            5 * KIOSK_ANSWER_TIMEOUT
+        };
+        let (asked_at, is_awaited) = self.discovery.kiosk_query?;
+        Some(asked_at + timeout).filter(|&until| is_awaited && now < until)
     }
 
     /// Asks an adjacent kiosk, the payee if it is one, and returns whether there is one. Its table
     /// is newer than a phone's, and its answer takes two radio links.
-    pub(super) fn ask_adjacent_kiosk(
+    fn ask_adjacent_kiosk(
         &mut self,
         shared: &mut Shared,
         now: Instant,
         graph: &Graph,
         radio: &dyn Radio,
     ) -> bool {
-        let kiosks =
-            radio.get_neighbours().into_iter().filter(|&(_, kind)| kind == NodeKind::Kiosk);
-        let kiosk = kiosks.map(|(kiosk, _)| kiosk).min_by_key(|&kiosk| kiosk != self.payee);
-        kiosk.inspect(|&kiosk| self.send_query(shared, now, graph, kiosk)).is_some()
+        let kiosk =
+            shared.list_nearby_kiosks(radio).into_iter().min_by_key(|&kiosk| kiosk != self.payee);
+        // A few hundred bytes more cost nothing beside a walker's minutes.
+        let root = graph.find_vertex(shared.config.address).filter(|_| radio.is_partitioned());
+        let bridges = root.map(|root| list_own_bridges(graph, root)).unwrap_or_default();
+        let bridges = &bridges[..bridges.len().min(QUERY_BRIDGE_COUNT)];
+        kiosk
+            .inspect(|&kiosk| self.send_query(shared, now, graph, kiosk, bridges.as_flattened()))
+            .is_some()
     }
 
     fn select_ways(&self, shared: &Shared, graph: &Graph) -> [Vec<usize>; 2] {
@@ -87,9 +131,17 @@ impl Search {
         ]
     }
 
-    fn send_query(&mut self, shared: &mut Shared, now: Instant, graph: &Graph, responder: Address) {
+    fn send_query(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        graph: &Graph,
+        responder: Address,
+        extra_edges: &[usize],
+    ) {
         self.discovery.asked.push(responder);
-        let [ways_out, ways_in] = self.select_ways(shared, graph);
+        let [mut ways_out, ways_in] = self.select_ways(shared, graph);
+        ways_out.extend(extra_edges);
         let ways_in = ways_in.into_iter().filter(|_| responder != self.payee);
         let known = graph.select_edges(ways_out.into_iter().chain(ways_in));
         let query = Query {
@@ -106,8 +158,7 @@ impl Search {
     /// kiosk, then in turns the nodes on the ways out and on the ways in.
     fn list_responders(&self, shared: &Shared, graph: &Graph, radio: &dyn Radio) -> Vec<Address> {
         let ways = self.select_ways(shared, graph);
-        let mut neighbours = radio.get_neighbours().into_iter();
-        let kiosk = neighbours.find(|&(_, kind)| kind == NodeKind::Kiosk).map(|(kiosk, _)| kiosk);
+        let kiosk = shared.list_nearby_kiosks(radio).first().copied();
         let edges = (0..QUERY_EDGE_COUNT)
             .flat_map(|index| ways.each_ref().map(|edges| edges.get(index)))
             .flatten();
@@ -118,7 +169,7 @@ impl Search {
         {
             if address != shared.config.address
                 && !responders.contains(&address)
-                && radio.estimate_path(address) != PathEstimate::Unreachable
+                && radio.estimate_path(address).may_be_live()
             {
                 responders.push(address);
             }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 
 use crate::FailureCause;
+use crate::cost::CostModel;
 use crate::graph::Graph;
-use crate::path::{BLOCKED, Costs, add_penalty};
+use crate::path::{BLOCKED, Costs};
 use crate::query::MAX_EXCLUDED_HOP_COUNT;
 
 /// Added to a hop for each of its failures, once its exclusion has ended.
@@ -47,20 +48,28 @@ impl Failures {
         self.entries.push(Failure { hop, cause, count, excluded_until });
     }
 
-    pub fn apply_penalties(&self, graph: &Graph, costs: &mut Costs, now: Instant) {
+    pub fn apply_penalties(
+        &self,
+        graph: &Graph,
+        costs: &mut Costs,
+        model: CostModel,
+        now: Instant,
+    ) {
         for failure in &self.entries {
             let [from, to] = failure.hop;
             if let Some((edge, side)) = graph.find_edge(from, to) {
-                add_penalty(&mut costs[edge][side], HOP_PENALTY_MS * failure.count);
+                model.add_penalty(&mut costs[edge][side], HOP_PENALTY_MS * failure.count);
                 if now < failure.excluded_until {
                     costs[edge][side] = BLOCKED;
                 }
             }
             match failure.cause {
                 FailureCause::PeerUnreachable => {
-                    penalize_vertex(graph, costs, to, RELAY_PENALTY_MS)
+                    penalize_vertex(graph, costs, model, to, RELAY_PENALTY_MS)
                 }
-                FailureCause::Clock => penalize_vertex(graph, costs, from, 10 * RELAY_PENALTY_MS),
+                FailureCause::Clock => {
+                    penalize_vertex(graph, costs, model, from, 10 * RELAY_PENALTY_MS)
+                }
                 _ => {}
             }
         }
@@ -85,11 +94,17 @@ impl Failures {
 }
 
 /// Adds `penalty` to every hop into the vertex at `address`.
-pub fn penalize_vertex(graph: &Graph, costs: &mut Costs, address: Address, penalty: u32) {
+pub fn penalize_vertex(
+    graph: &Graph,
+    costs: &mut Costs,
+    model: CostModel,
+    address: Address,
+    penalty: u32,
+) {
     let Some(vertex) = graph.find_vertex(address) else { return };
     for (edge, cost) in graph.get_edges().iter().zip(costs) {
         if let Some(side) = edge.find_side(vertex) {
-            add_penalty(&mut cost[1 - side], penalty);
+            model.add_penalty(&mut cost[1 - side], penalty);
         }
     }
 }

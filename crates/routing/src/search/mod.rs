@@ -2,21 +2,20 @@
 
 mod discovery;
 mod failures;
+mod plan;
 mod schedule;
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::{Address, Instant};
 
 use self::discovery::Discovery;
-use self::failures::{Failures, penalize_vertex};
+use self::failures::Failures;
+use self::plan::Plan;
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
 use self::schedule::Schedule;
 use crate::context::Shared;
-use crate::cost::{UNREACHABLE_MS, compute_payment_costs, compute_radio_costs, get_delay_ms};
 use crate::graph::Graph;
-use crate::path::{BLOCKED, Costs, Hop, add_penalty, find_diverse_edges, find_path};
-use crate::query::{Direction, select_access_edges};
 use crate::units::{Delay, Liquidity};
 use crate::wire::{Message, Probe};
 use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId};
@@ -24,12 +23,6 @@ use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId};
 const MAX_ATTEMPT_COUNT: u32 = 24;
 /// The payee may refuse one attempt because of what a relay did to it.
 const MAX_REFUSAL_COUNT: u32 = 2;
-/// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
-const OPEN_ATTEMPT_PENALTY_MS: u32 = 700;
-/// Added to the hops that no answer names, since the responder may know better why not.
-const UNCONFIRMED_PENALTY_MS: u32 = 100;
-/// How long the first lock waits for the answer of an adjacent kiosk.
-const ADJACENT_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 40;
 
@@ -56,9 +49,6 @@ pub struct Search {
     hedge_at: Instant,
     /// Since when no attempt has been open.
     idle_since: Instant,
-    /// Until when the first lock waits for an adjacent kiosk's answer.
-    answer_expected_by: Instant,
-    has_answer: bool,
     wake_at: Instant,
 }
 
@@ -86,8 +76,7 @@ impl Search {
             discovery: Discovery::default(),
             hedge_at: now,
             idle_since: now,
-            answer_expected_by: now,
-            has_answer: false,
+
             wake_at: now,
         }
     }
@@ -122,8 +111,7 @@ impl Search {
 
     pub fn handle_answer(&mut self, answer: &Graph) {
         self.overlay.merge(answer);
-        self.has_answer = true;
-        self.answer_expected_by = Instant::default();
+        self.discovery.handle_answer();
     }
 
     pub fn handle_attempt_failed(
@@ -239,26 +227,25 @@ impl Search {
         if self.refusal_count >= MAX_REFUSAL_COUNT {
             return Err(GiveUpReason::Refused);
         }
-        let graph = shared.create_snapshot(&self.overlay, now, radio);
+        let plan = self.create_plan(shared, now, radio);
         let has_no_channel = shared.table.get_own_channels().is_empty();
         if now >= self.give_up_at || has_no_channel || self.payee == shared.config.address {
-            return Err(self.diagnose_failure(shared, now, &graph));
+            return Err(self.diagnose_failure(shared, &plan));
         }
-        let costs = self.compute_costs(shared, now, &graph);
         self.wake_at = self.give_up_at;
         if self.is_attempt_allowed(shared, now) {
-            self.try_next_route(shared, now, &graph, &costs, radio);
+            self.try_next_route(shared, now, &plan, radio);
         }
         if self.open_attempts.is_empty() {
             let idle_until = self.idle_since + self.schedule.idle_timeout;
             if now >= idle_until || self.attempt_count >= MAX_ATTEMPT_COUNT {
-                return Err(self.diagnose_failure(shared, now, &graph));
+                return Err(self.diagnose_failure(shared, &plan));
             }
             self.wake_at = self.wake_at.min(idle_until);
         } else if self.hedge_at > now && self.is_attempt_allowed(shared, self.hedge_at) {
             self.wake_at = self.wake_at.min(self.hedge_at);
         }
-        self.trim_overlay(shared, &graph, costs, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
+        self.trim_overlay(&plan, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
         Ok(())
     }
 
@@ -266,99 +253,53 @@ impl Search {
         let lock_count = self.open_attempts.iter().filter(|open| !open.is_probing).count();
         let max_lock_count =
             if shared.config.options.hedge { self.schedule.max_parallel_count } else { 1 };
+        let max_lock_count = if self.schedule.is_interactive {
+            max_lock_count
+        } else {
+            max_lock_count.min(shared.config.options.k[6] as usize)
+        };
         self.attempt_count < MAX_ATTEMPT_COUNT
             && lock_count < max_lock_count
             && (self.open_attempts.is_empty() || now >= self.hedge_at)
-    }
-
-    fn compute_costs(&self, shared: &Shared, now: Instant, graph: &Graph) -> Costs {
-        let address = shared.config.address;
-        let mut costs = self.compute_base_costs(shared, now, graph);
-        for channel in shared.table.get_own_channels().values() {
-            if (!channel.is_usable || channel.outbound_cents < self.amount_cents)
-                && let Some((edge, side)) = graph.find_edge(address, channel.peer)
-            {
-                costs[edge][side] = BLOCKED;
-            }
-        }
-        if self.has_answer {
-            for (edge, cost) in graph.get_edges().iter().zip(&mut costs) {
-                let [first, second] = graph.get_edge_vertices(edge);
-                if self.overlay.find_edge(first.address, second.address).is_none() {
-                    cost.iter_mut().for_each(|cost| add_penalty(cost, UNCONFIRMED_PENALTY_MS));
-                }
-            }
-        }
-        self.failures.apply_penalties(graph, &mut costs, now);
-        for attempt in &self.open_attempts {
-            let senders = std::iter::once(&address).chain(&attempt.route);
-            for (&from, &to) in senders.zip(&attempt.route) {
-                if let Some((edge, side)) = graph.find_edge(from, to) {
-                    add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
-                }
-                penalize_vertex(graph, &mut costs, to, OPEN_ATTEMPT_PENALTY_MS);
-            }
-        }
-        costs
-    }
-
-    fn compute_base_costs(&self, shared: &Shared, now: Instant, graph: &Graph) -> Costs {
-        compute_payment_costs(
-            graph,
-            self.payee,
-            self.amount_cents,
-            shared.get_tick(now),
-            &shared.config.options,
-        )
-    }
-
-    fn find_ends(&self, shared: &Shared, graph: &Graph) -> Option<[usize; 2]> {
-        Some([graph.find_vertex(shared.config.address)?, graph.find_vertex(self.payee)?])
-    }
-
-    fn find_path(&self, shared: &Shared, graph: &Graph, costs: &Costs) -> Option<Vec<Hop>> {
-        find_path(graph, costs, self.find_ends(shared, graph)?, shared.config.max_hop_count.into())
     }
 
     fn try_next_route(
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        graph: &Graph,
-        costs: &Costs,
+        plan: &Plan,
         radio: &dyn Radio,
     ) {
         if shared.config.options.flood_search {
             return self.send_flood(shared, now);
         }
-        let path = self.find_path(shared, graph, costs).unwrap_or_default();
-        let route: Vec<Address> =
-            path.iter().map(|hop| graph.get_vertices()[hop.get_target(graph)].address).collect();
-        let is_new = !route.is_empty() && self.open_attempts.iter().all(|open| open.route != route);
-        let is_first = self.attempt_count == 0 && self.discovery.is_unused();
-        if is_first
-            && route.len() != 1
-            && shared.config.options.ask_kiosk_first
-            && shared.config.kind == NodeKind::Phone
-            && self.ask_adjacent_kiosk(shared, now, graph, radio)
+        let path = plan.find_path(&plan.costs).unwrap_or_default();
+        if path.len() != 1
+            && let Some(time) = self.wait_for_kiosk(shared, now, &plan.graph, radio)
         {
-            self.answer_expected_by = now + ADJACENT_ANSWER_TIMEOUT;
-        }
-        if now < self.answer_expected_by {
-            self.wake_at = self.wake_at.min(self.answer_expected_by);
+            self.wake_at = self.wake_at.min(time);
             return;
         }
-        let is_doubtful = path.iter().any(|hop| costs[hop.edge][hop.side] >= UNREACHABLE_MS / 2);
-        if !is_new || is_doubtful || self.attempt_count > 0 {
-            self.send_queries(shared, now, graph, radio);
+        let route = plan.get_route(&path);
+        let is_new = !route.is_empty() && self.open_attempts.iter().all(|open| open.route != route);
+        let is_doubtful =
+            path.iter().any(|hop| plan.model.is_doubtful(plan.costs[hop.edge][hop.side]));
+        if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
+            self.send_queries(shared, now, &plan.graph, radio);
         }
-        if is_new {
-            let delay_ms: u32 =
-                path.iter().map(|hop| get_delay_ms(&graph.get_edges()[hop.edge])).sum();
-            self.start_attempt(shared, now, route, Duration::from_millis(delay_ms.into()));
+        let delay = plan.get_delay(&path);
+        let is_in_time = self.schedule.is_interactive
+            || self.open_attempts.is_empty()
+            || now + delay < self.give_up_at;
+        if is_new && is_in_time {
+            self.start_attempt(shared, now, route, delay.mul_f32(shared.config.options.k[4]));
         } else {
             let times = [self.discovery.get_next_round(), self.failures.get_next_expiry(now)];
-            self.wake_at = times.into_iter().flatten().fold(self.wake_at, Instant::min);
+            self.wake_at = times
+                .into_iter()
+                .flatten()
+                .filter(|&time| time > now)
+                .fold(self.wake_at, Instant::min);
         }
     }
 
@@ -403,57 +344,11 @@ impl Search {
         }
         self.open_attempts.push(Attempt { route, is_probing });
         self.attempt_count += 1;
-        self.hedge_at = now + delay + self.schedule.hedge_delay * self.open_attempts.len() as u32;
-    }
-
-    /// Drops what exceeds `max_edge_count`, keeping the best paths and then the ways in.
-    fn trim_overlay(
-        &mut self,
-        shared: &Shared,
-        graph: &Graph,
-        costs: Costs,
-        max_edge_count: usize,
-    ) {
-        if self.overlay.get_edge_count() <= max_edge_count {
-            return;
-        }
-        let max_hop_count = shared.config.max_hop_count.into();
-        let paths = (self.find_ends(shared, graph))
-            .map(|ends| find_diverse_edges(graph, costs, ends, max_hop_count, 3))
-            .unwrap_or_default();
-        let ways_in = select_access_edges(
-            graph,
-            self.payee,
-            Direction::Inbound,
-            self.amount_cents,
-            max_edge_count,
-        );
-        let kept = paths.into_iter().chain(ways_in).filter_map(|edge| {
-            let [first, second] = graph.get_edge_vertices(&graph.get_edges()[edge]);
-            Some(self.overlay.find_edge(first.address, second.address)?.0)
-        });
-        self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
-    }
-
-    fn diagnose_failure(&self, shared: &Shared, now: Instant, graph: &Graph) -> GiveUpReason {
-        let mut channels = shared.table.get_own_channels().values();
-        let is_funded = channels.any(|channel| channel.outbound_cents >= self.amount_cents);
-        let has_path = |costs: Costs| self.find_path(shared, graph, &costs).is_some();
-        match self.failures.get_last_cause() {
-            _ if !self.open_attempts.is_empty() => GiveUpReason::Timeout,
-            Some(FailureCause::NoLiquidity) => GiveUpReason::NoLiquidity,
-            Some(FailureCause::PayeeRefused) => GiveUpReason::Refused,
-            Some(FailureCause::UnknownPeer | FailureCause::Fee | FailureCause::Clock) => {
-                GiveUpReason::NoRoute
-            }
-            Some(_) => GiveUpReason::Timeout,
-            None if !has_path(compute_radio_costs(graph, shared.get_tick(now))) => {
-                GiveUpReason::NoRoute
-            }
-            None if !is_funded || !has_path(self.compute_base_costs(shared, now, graph)) => {
-                GiveUpReason::NoLiquidity
-            }
-            None => GiveUpReason::Timeout,
-        }
+        let hedge_delay = if self.schedule.is_interactive {
+            self.schedule.hedge_delay
+        } else {
+            self.schedule.hedge_delay.mul_f32(16.0 / shared.config.options.k[5])
+        };
+        self.hedge_at = now + delay + hedge_delay * self.open_attempts.len() as u32;
     }
 }

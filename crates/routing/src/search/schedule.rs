@@ -9,6 +9,7 @@ const INTERACTIVE_GIVE_UP_DELAY: Duration = Duration::from_secs(14);
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
+    pub is_interactive: bool,
     /// From the start until the search gives up.
     pub give_up_delay: Duration,
     /// The least wait for an attempt before the next one starts beside it.
@@ -26,6 +27,7 @@ impl Schedule {
     pub fn from_timeout(timeout: Duration) -> Self {
         if timeout <= MAX_INTERACTIVE_TIMEOUT {
             return Self {
+                is_interactive: true,
                 give_up_delay: timeout.min(INTERACTIVE_GIVE_UP_DELAY),
                 hedge_delay: Duration::from_millis(700),
                 retry_delay: Duration::from_millis(700),
@@ -35,12 +37,13 @@ impl Schedule {
             };
         }
         Self {
+            is_interactive: false,
             give_up_delay: timeout,
             hedge_delay: timeout / 16,
             retry_delay: (timeout / 100).min(Duration::from_secs(10)),
             query_delay: (timeout / 100).min(Duration::from_secs(5)),
             idle_timeout: timeout / 2,
-            max_parallel_count: 3,
+            max_parallel_count: 4,
         }
     }
 }

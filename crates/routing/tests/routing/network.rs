@@ -55,6 +55,10 @@ impl Radio for NodeRadio<'_> {
         }
     }
 
+    fn is_partitioned(&self) -> bool {
+        self.0.is_fragmented
+    }
+
     fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
         let neighbours = self.0.neighbours.get(&self.1).into_iter().flatten();
         neighbours.map(|&node| (get_address(node), self.0.kinds[node])).collect()
@@ -306,7 +310,7 @@ impl Network {
     fn drain_outputs(&mut self, node: usize) {
         while let Some(output) = self.routers[node].poll_output() {
             match output {
-                Output::Send { destination, is_upkeep, payload } => {
+                Output::Send { destination, is_upkeep, payload, .. } => {
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
                     let target = get_node(destination);
                     let hears = |first, second| {

@@ -1,0 +1,150 @@
+//! What a search knows at one instant, with the price of each hop.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use super::Search;
+use super::failures::penalize_vertex;
+use crate::context::Shared;
+use crate::cost::CostModel;
+use crate::graph::Graph;
+use crate::path::{BLOCKED, Costs, Hop, find_diverse_edges, find_path};
+use crate::query::{Direction, select_access_edges};
+use crate::{FailureCause, GiveUpReason, Radio};
+
+/// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
+const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
+/// Added to the hops that no answer names, since the responder may know better why not.
+const UNCONFIRMED_PENALTY_MS: u32 = 100;
+/// The paths whose edges a search prefers to keep.
+const KEPT_PATH_COUNT: usize = 3;
+
+pub struct Plan {
+    pub graph: Graph,
+    pub model: CostModel,
+    pub costs: Costs,
+    /// The payer and the payee, if `graph` has both.
+    ends: Option<[usize; 2]>,
+    max_hop_count: usize,
+}
+
+impl Plan {
+    pub fn find_path(&self, costs: &Costs) -> Option<Vec<Hop>> {
+        find_path(&self.graph, costs, self.ends?, self.max_hop_count)
+    }
+
+    pub fn get_route(&self, path: &[Hop]) -> Vec<Address> {
+        path.iter()
+            .map(|hop| self.graph.get_vertices()[hop.get_target(&self.graph)].address)
+            .collect()
+    }
+
+    /// The time that a lock is expected to take along `path`.
+    pub fn get_delay(&self, path: &[Hop]) -> Duration {
+        let delays_ms =
+            path.iter().map(|hop| self.model.get_delay_ms(&self.graph.get_edges()[hop.edge]));
+        Duration::from_millis(delays_ms.map(u64::from).sum())
+    }
+}
+
+impl Search {
+    pub(super) fn create_plan(&self, shared: &Shared, now: Instant, radio: &dyn Radio) -> Plan {
+        let address = shared.config.address;
+        let graph = shared.create_snapshot(&self.overlay, now, radio);
+        let model = CostModel::new(shared.get_tick(now), radio);
+        let mut costs = model.compute_payment_costs(
+            &graph,
+            self.payee,
+            self.amount_cents,
+            &shared.config.options.k,
+        );
+        for channel in shared.table.get_own_channels().values() {
+            if (!channel.is_usable || channel.outbound_cents < self.amount_cents)
+                && let Some((edge, side)) = graph.find_edge(address, channel.peer)
+            {
+                costs[edge][side] = BLOCKED;
+            }
+        }
+        if self.discovery.has_answer {
+            self.prefer_overlay(&graph, &mut costs, model);
+        }
+        self.failures.apply_penalties(&graph, &mut costs, model, now);
+        for attempt in &self.open_attempts {
+            for (&from, &to) in std::iter::once(&address).chain(&attempt.route).zip(&attempt.route)
+            {
+                if let Some((edge, side)) = graph.find_edge(from, to) {
+                    model.add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
+                }
+                penalize_vertex(&graph, &mut costs, model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+            }
+        }
+        let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
+        Plan { graph, model, costs, ends, max_hop_count: shared.config.max_hop_count.into() }
+    }
+
+    fn prefer_overlay(&self, graph: &Graph, costs: &mut Costs, model: CostModel) {
+        let mut is_confirmed = vec![false; costs.len()];
+        for edge in self.overlay.get_edges() {
+            let [first, second] = self.overlay.get_edge_vertices(edge);
+            if let Some((index, _)) = graph.find_edge(first.address, second.address) {
+                is_confirmed[index] = true;
+            }
+        }
+        for (cost, _) in
+            costs.iter_mut().zip(is_confirmed).filter(|(_, is_confirmed)| !is_confirmed)
+        {
+            cost.iter_mut().for_each(|cost| model.add_penalty(cost, UNCONFIRMED_PENALTY_MS));
+        }
+    }
+
+    /// Drops what exceeds `max_edge_count`, keeping the best paths and then the ways in.
+    pub(super) fn trim_overlay(&mut self, plan: &Plan, max_edge_count: usize) {
+        if self.overlay.get_edge_count() <= max_edge_count {
+            return;
+        }
+        let graph = &plan.graph;
+        let find_edges = |ends| {
+            find_diverse_edges(
+                graph,
+                plan.costs.clone(),
+                plan.model,
+                ends,
+                plan.max_hop_count,
+                KEPT_PATH_COUNT,
+            )
+        };
+        let ways_in = select_access_edges(
+            graph,
+            self.payee,
+            Direction::Inbound,
+            self.amount_cents,
+            max_edge_count,
+        );
+        let kept = plan.ends.into_iter().flat_map(find_edges).chain(ways_in).filter_map(|edge| {
+            let [first, second] = graph.get_edge_vertices(&graph.get_edges()[edge]);
+            Some(self.overlay.find_edge(first.address, second.address)?.0)
+        });
+        self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
+    }
+
+    pub(super) fn diagnose_failure(&self, shared: &Shared, plan: &Plan) -> GiveUpReason {
+        let channels = shared.table.get_own_channels().values();
+        let mut funded = channels.filter(|channel| channel.outbound_cents >= self.amount_cents);
+        let is_resuming = funded.any(|channel| !channel.is_usable);
+        match self.failures.get_last_cause() {
+            _ if !self.open_attempts.is_empty() => GiveUpReason::Timeout,
+            Some(FailureCause::NoLiquidity) => GiveUpReason::NoLiquidity,
+            Some(FailureCause::PayeeRefused) => GiveUpReason::Refused,
+            Some(FailureCause::UnknownPeer | FailureCause::Fee | FailureCause::Clock) => {
+                GiveUpReason::NoRoute
+            }
+            Some(_) => GiveUpReason::Timeout,
+            None if plan.find_path(&plan.model.compute_radio_costs(&plan.graph)).is_none() => {
+                GiveUpReason::NoRoute
+            }
+            None if is_resuming || plan.find_path(&plan.costs).is_some() => GiveUpReason::Timeout,
+            None => GiveUpReason::NoLiquidity,
+        }
+    }
+}
