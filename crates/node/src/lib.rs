@@ -18,3 +18,4 @@ pub use admission::AdmissionOptions;
 pub use config::NodeConfig;
 pub use io::{Input, Output, RequestId};
 pub use node::Node;
+pub use retransmit::Path as DeliveryPath;

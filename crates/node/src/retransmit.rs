@@ -21,7 +21,7 @@ const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(200);
 
 /// How the mesh expects to deliver a message.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Path {
+pub enum Path {
     /// At once, with this latency.
     Live(Duration),
     /// When a path returns, which may be at any moment.
@@ -31,6 +31,7 @@ pub(crate) enum Path {
 }
 
 impl Path {
+    /// Asks `mesh` how a message sent to `receiver` now would travel.
     pub fn estimate(
         mesh: &Mesh,
         now: Instant,
@@ -47,7 +48,8 @@ impl Path {
         }
     }
 
-    fn compute_timeout(self, retry_count: u32) -> Duration {
+    /// Returns how long to wait for an answer after `retry_count` retransmissions.
+    pub fn compute_timeout(self, retry_count: u32) -> Duration {
         let (first, limit) = match self {
             Self::Live(latency) => (MIN_TIMEOUT.max(4 * latency), MAX_TIMEOUT),
             Self::Held => (HELD_TIMEOUT, MAX_TIMEOUT),

@@ -85,14 +85,19 @@ fn list_keys(tree: &Value) -> Vec<String> {
         .collect()
 }
 
+/// Returns what every relay of `scenario` charges.
+pub fn build_fee_policy(scenario: &Scenario) -> FeePolicy {
+    let fees = scenario.settings.fees;
+    FeePolicy { base_cents: fees.base_cents, rate_ppm: fees.rate_ppm.into() }
+}
+
 /// Returns the configuration of the scenario's nodes. The caller sets `kind` per node.
 pub fn build_node_config(
     scenario: &Scenario,
     settings: &[Setting],
 ) -> Result<NodeConfig, SettingError> {
-    let fees = scenario.settings.fees;
     let config = NodeConfig {
-        fees: FeePolicy { base_cents: fees.base_cents, rate_ppm: fees.rate_ppm.into() },
+        fees: build_fee_policy(scenario),
         max_hop_count: scenario.settings.max_hop_count.into(),
         record_history: true,
         ..NodeConfig::default()
@@ -112,8 +117,7 @@ pub fn parse_payment_id(id: PaymentId) -> Option<u32> {
 
 /// Returns the fee of the longest allowed route. A scenario sets no maximum fee, so none binds.
 pub fn compute_max_fee(scenario: &Scenario, payment: &Payment) -> Amount {
-    let fees = scenario.settings.fees;
-    let policy = FeePolicy { base_cents: fees.base_cents, rate_ppm: fees.rate_ppm.into() };
+    let policy = build_fee_policy(scenario);
     let amount = Amount(payment.amount_cents);
     let add_fee = |sum: Amount, _| sum.checked_add(policy.compute_fee(sum)).unwrap_or(Amount::MAX);
     (1..scenario.settings.max_hop_count).fold(amount, add_fee).saturating_sub(amount)
