@@ -1,0 +1,98 @@
+//! Measures LDK beside meshpay. `docs/benchmarks.md` describes the method.
+
+mod comparison;
+mod ldk;
+mod table;
+mod town;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use clap::{Args, Parser, Subcommand};
+use meshpay_scenario::Scenario;
+use meshpay_sim::engine::EngineOptions;
+
+use self::comparison::{Run, System};
+use self::town::Tuning;
+
+/// The allocator of the `meshpay` binary, so that neither system has a better one.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Run a scenario with one LDK node per device, or compare LDK with meshpay
+#[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    simulation: Option<SimulationArgs>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Simulate a scenario with both systems and print every ratio
+    Compare {
+        #[command(flatten)]
+        simulation: SimulationArgs,
+        #[command(flatten)]
+        tuning: Tuning,
+    },
+}
+
+#[derive(Args)]
+struct SimulationArgs {
+    /// The scenario directory
+    scenario: PathBuf,
+    /// Where the result files go
+    #[arg(long = "out", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Decides keys, frame loss and node randomness [default: the scenario's]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The number of threads [default: by town size and core count]
+    #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    thread_count: Option<u16>,
+}
+
+impl SimulationArgs {
+    fn load_scenario(&self) -> anyhow::Result<(Arc<Scenario>, EngineOptions)> {
+        let scenario = Scenario::load(&self.scenario)?;
+        let seed = self.seed.unwrap_or(scenario.settings.seed);
+        let thread_count = self.thread_count.unwrap_or(0).into();
+        Ok((Arc::new(scenario), EngineOptions { seed, thread_count, ..EngineOptions::default() }))
+    }
+}
+
+fn main() -> anyhow::Result<()> {
+    let cli = Cli::parse();
+    match (cli.command, cli.simulation) {
+        (Some(Command::Compare { simulation, tuning }), _) => compare_systems(&simulation, tuning),
+        (None, Some(args)) => {
+            let (scenario, engine) = args.load_scenario()?;
+            let report = town::simulate_ldk(&scenario, engine, cli.tuning, &args.output_directory)?;
+            Ok(writeln!(std::io::stdout(), "{report}")?)
+        }
+        (None, None) => anyhow::bail!("expected a scenario or a command; see --help"),
+    }
+}
+
+fn compare_systems(args: &SimulationArgs, tuning: Tuning) -> anyhow::Result<()> {
+    let (scenario, engine) = args.load_scenario()?;
+    let run_system = |system: System| {
+        eprintln!("Simulating {}", system.get_name());
+        let directory = args.output_directory.join(system.get_name());
+        Run::load(system.simulate_scenario(&scenario, engine, tuning, &directory)?, &directory)
+    };
+    let runs = [run_system(System::Meshpay)?, run_system(System::Ldk)?];
+    table::publish_figures(&comparison::compute_figures(&scenario, &runs), &args.output_directory)?;
+    ensure!(
+        !runs[0].report.verdict.has_violation(),
+        "meshpay broke a promise; see its report.json"
+    );
+    Ok(())
+}

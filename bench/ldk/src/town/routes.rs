@@ -1,0 +1,159 @@
+//! Routes for LDK's payers, from a map of the whole town that costs them no time and no bytes.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use meshpay_mesh::PathEstimate;
+use meshpay_scenario::{NodeId, NodeKind, Scenario};
+
+/// The delay assumed where the mesh has no estimate.
+const DEFAULT_DELAY_MS: u32 = 220;
+/// The cost of a hop that has no live radio path, or that has refused this payment once.
+const UNREACHABLE_COST_MS: u32 = 4000;
+/// The cost of sending a channel's whole balance. It falls in proportion for smaller amounts.
+const DEPLETION_COST_MS: u64 = 300;
+
+/// What a node knows of one of its channels.
+pub struct ChannelView {
+    pub peer: NodeId,
+    pub is_usable: bool,
+    pub outbound_cents: u64,
+    pub inbound_cents: u64,
+    pub path: PathEstimate,
+}
+
+/// One direction of a channel.
+#[derive(Clone)]
+struct Edge {
+    receiver: NodeId,
+    available_cents: u64,
+    is_usable: bool,
+    /// The sender's estimate of the radio path.
+    path: PathEstimate,
+    /// Whether the receiver has no power or no path back.
+    is_receiver_unreachable: bool,
+}
+
+/// What a route must do.
+pub struct Query<'a> {
+    pub payer: NodeId,
+    pub payee: NodeId,
+    pub amount_cents: u64,
+    /// Whether a hop with no live radio path is allowed.
+    pub may_be_carried: bool,
+    /// The sender and the receiver of each hop that has refused the payment.
+    pub failed_hops: &'a [[NodeId; 2]],
+}
+
+/// The channel graph with the last known state of each channel.
+#[derive(Clone)]
+pub struct TownMap {
+    /// By sender.
+    edges: Vec<Vec<Edge>>,
+    is_phone: Vec<bool>,
+    max_hop_count: u8,
+    hop_cost_ms: u32,
+}
+
+impl TownMap {
+    /// Returns a map that knows only each channel's total.
+    pub fn new(scenario: &Scenario, hop_cost_ms: u32) -> Self {
+        let mut edges = vec![Vec::new(); scenario.nodes.len()];
+        for channel in &scenario.channels {
+            let (a, b) = (channel.node_a, channel.node_b);
+            for (sender, receiver) in [(a, b), (b, a)] {
+                edges[sender as usize].push(Edge {
+                    receiver,
+                    available_cents: channel.get_total_cents(),
+                    is_usable: true,
+                    path: PathEstimate::Unknown,
+                    is_receiver_unreachable: false,
+                });
+            }
+        }
+        let is_phone = scenario.nodes.iter().map(|node| node.kind == NodeKind::Phone).collect();
+        Self { edges, is_phone, max_hop_count: scenario.settings.max_hop_count, hop_cost_ms }
+    }
+
+    /// Records the `views` of `node`, which are absent if it has no power.
+    pub fn update_node(&mut self, node: NodeId, views: Option<&[ChannelView]>) {
+        for index in 0..self.edges[node as usize].len() {
+            let edge = &mut self.edges[node as usize][index];
+            let peer = edge.receiver;
+            let view = views.into_iter().flatten().find(|view| view.peer == peer);
+            edge.is_usable = view.is_some_and(|view| view.is_usable);
+            if let Some(view) = view {
+                (edge.available_cents, edge.path) = (view.outbound_cents, view.path);
+            }
+            for reverse in self.edges[peer as usize].iter_mut().filter(|e| e.receiver == node) {
+                reverse.is_receiver_unreachable =
+                    view.is_none_or(|view| view.path == PathEstimate::Unreachable);
+                if let Some(view) = view {
+                    reverse.available_cents = view.inbound_cents;
+                    reverse.is_usable |= view.is_usable;
+                }
+            }
+        }
+    }
+
+    /// Returns the cheapest route from the payer to the payee, both included.
+    pub fn find_route(&self, query: &Query) -> Option<Vec<NodeId>> {
+        // Each label is a node and the index of the label before it. A node is expanded again only
+        // with fewer hops, which a dearer route may need to stay within the hop limit.
+        let mut labels = vec![(query.payer, 0)];
+        let mut queue = BinaryHeap::from([Reverse((0, 0, 0))]);
+        let mut least_hop_counts = vec![u8::MAX; self.edges.len()];
+        while let Some(Reverse((cost_ms, hop_count, index))) = queue.pop() {
+            let node = labels[index].0;
+            if node == query.payee {
+                let indices = std::iter::successors(Some(index), |&i| (i > 0).then(|| labels[i].1));
+                let mut route: Vec<_> = indices.map(|index| labels[index].0).collect();
+                route.reverse();
+                return Some(route);
+            }
+            if hop_count >= least_hop_counts[node as usize].min(self.max_hop_count) {
+                continue;
+            }
+            least_hop_counts[node as usize] = hop_count;
+            for edge in &self.edges[node as usize] {
+                let receiver = edge.receiver as usize;
+                let is_useful = edge.receiver == query.payee
+                    || (self.edges[receiver].len() > 1 && hop_count < least_hop_counts[receiver]);
+                if is_useful && let Some(edge_ms) = self.compute_cost(node, edge, query) {
+                    queue.push(Reverse((
+                        cost_ms + u64::from(edge_ms),
+                        hop_count + 1,
+                        labels.len(),
+                    )));
+                    labels.push((edge.receiver, index));
+                }
+            }
+        }
+        None
+    }
+
+    fn compute_cost(&self, sender: NodeId, edge: &Edge, query: &Query) -> Option<u32> {
+        let is_unreachable = edge.path == PathEstimate::Unreachable;
+        // Only the payer's own channels are known to be as the map says.
+        let is_blocked = !edge.is_usable || (is_unreachable && !query.may_be_carried);
+        if edge.available_cents < query.amount_cents || (sender == query.payer && is_blocked) {
+            return None;
+        }
+        let delay_ms = match edge.path {
+            PathEstimate::Live { latency, .. } => latency.as_millis() as u32,
+            _ => DEFAULT_DELAY_MS,
+        };
+        let ends = [sender, edge.receiver];
+        let failure_count = query.failed_hops.iter().filter(|hop| **hop == ends).count() as u32
+            + u32::from(is_unreachable || edge.is_receiver_unreachable)
+            + 4 * u32::from(!edge.is_usable);
+        let phone_count = ends.iter().filter(|node| self.is_phone[**node as usize]).count() as u32;
+        let depletion_ms = DEPLETION_COST_MS * query.amount_cents / edge.available_cents;
+        Some(
+            delay_ms
+                + self.hop_cost_ms * (1 + phone_count)
+                + UNREACHABLE_COST_MS * failure_count
+                + depletion_ms as u32,
+        )
+    }
+}
