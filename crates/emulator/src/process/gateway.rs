@@ -8,8 +8,9 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use meshpay_base::Instant;
 use meshpay_emulator_client::{MAX_DATAGRAM_BYTES, wire};
 use rustc_hash::FxHashMap;
 
@@ -43,7 +44,7 @@ impl Gateway {
             emulator_socket,
             routes: FxHashMap::from_iter([(PROBE_NODE, address)]),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
-            batch: Batch::default(),
+            batch: Batch::new(emulator_address),
             is_stopped: is_stopped.clone(),
         };
         std::thread::Builder::new().name("gateway".into()).spawn(|| forwarder.run_loop())?;
@@ -75,17 +76,20 @@ struct Forwarder {
 impl Forwarder {
     fn run_loop(mut self) -> io::Result<()> {
         raise_thread_priority();
-        let mut announce_at = Instant::now();
+        let origin = std::time::Instant::now();
+        let get_now = || Instant(0) + origin.elapsed();
+        let mut announce_at = get_now();
         while !self.is_stopped.load(Ordering::Relaxed) {
             if self.forward_to_nodes() {
-                announce_at = Instant::now() + ANNOUNCE_INTERVAL;
-            } else if announce_at <= Instant::now() {
-                announce_at = Instant::now() + ANNOUNCE_INTERVAL;
+                announce_at = get_now() + ANNOUNCE_INTERVAL;
+            } else if announce_at <= get_now() {
+                announce_at = get_now() + ANNOUNCE_INTERVAL;
                 let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
                 let _ = self.emulator_socket.send(&announcement);
             }
-            self.forward_to_emulator();
-            wait_for_datagram([&self.node_socket, &self.emulator_socket], ANNOUNCE_INTERVAL)?;
+            self.forward_to_emulator(get_now());
+            let timeout = self.batch.get_next_deadline().unwrap_or(announce_at) - get_now();
+            wait_for_datagram([&self.node_socket, &self.emulator_socket], timeout)?;
         }
         Ok(())
     }
@@ -101,7 +105,7 @@ impl Forwarder {
         true
     }
 
-    fn forward_to_emulator(&mut self) {
+    fn forward_to_emulator(&mut self, now: Instant) {
         let send = |datagram: &[u8]| drop(self.emulator_socket.send(datagram));
         for _ in 0..MAX_NODE_DATAGRAMS_PER_TURN {
             let Ok((length, source)) = self.node_socket.recv_from(&mut self.buffer) else { break };
@@ -112,6 +116,6 @@ impl Forwarder {
                 self.batch.append_envelopes(envelope.bytes, send);
             }
         }
-        self.batch.flush_datagram(send);
+        self.batch.flush_datagram(now, send);
     }
 }

@@ -181,7 +181,15 @@ impl<'a> Hub<'a> {
         let model_deadline = model_us
             .min()
             .map(|at| Instant(at.saturating_sub(self.origin_us).max(0).cast_unsigned()));
-        [model_deadline, self.timers.peek_key(), Some(self.next_probe)].into_iter().flatten().min()
+        [
+            model_deadline,
+            self.timers.peek_key(),
+            self.peers.get_next_deadline(),
+            Some(self.next_probe),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

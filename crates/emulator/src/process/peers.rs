@@ -52,7 +52,7 @@ impl Peers {
             return false;
         }
         let gateway = self.gateways.entry(source).or_insert_with(|| GatewayState {
-            batch: Batch::default(),
+            batch: Batch::new(source),
             last_heard: now,
             is_cut_off: false,
             lateness_us: Vec::new(),
@@ -104,7 +104,12 @@ impl Peers {
         }
     }
 
-    /// Sends every batch, with a probe at its end if `is_probe_due`.
+    /// Returns when the next batch is due.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.gateways.values().filter_map(|gateway| gateway.batch.get_next_deadline()).min()
+    }
+
+    /// Sends every batch that is due, with a probe at its end if `is_probe_due`.
     pub fn flush_batches(
         &mut self,
         now: Instant,
@@ -117,7 +122,7 @@ impl Peers {
                 let probe = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: Some(now.0) });
                 gateway.batch.append_envelopes(&probe, send);
             }
-            gateway.batch.flush_datagram(send);
+            gateway.batch.flush_datagram(now, send);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use meshpay_base::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt;
@@ -13,6 +14,9 @@ const SOCKET_BUFFER_BYTES: usize = 32 << 20;
 const THREAD_NICENESS: i32 = -20;
 /// A batch exceeds this only if its single datagram does.
 const BATCH_BYTES: usize = 16 << 10;
+/// The least time between two partial batches to another machine. A network that is limited in
+/// packets per second gives no back-pressure that would make the batches grow.
+const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Lets the calling thread preempt the nodes, of which thousands may be runnable at once. Without
 /// the privilege for that, the lag is higher while the processors are saturated.
@@ -43,23 +47,39 @@ pub(super) fn wait_for_datagram<const N: usize>(
 }
 
 /// Envelopes that will share one datagram.
-#[derive(Default)]
-pub(super) struct Batch(Vec<u8>);
+pub(super) struct Batch {
+    bytes: Vec<u8>,
+    interval: Duration,
+    next_flush: Instant,
+}
 
 impl Batch {
-    /// Appends `envelopes`, after sending the batch if they do not fit.
-    pub fn append_envelopes(&mut self, envelopes: &[u8], send: impl FnOnce(&[u8])) {
-        if self.0.len() + envelopes.len() > BATCH_BYTES {
-            self.flush_datagram(send);
-        }
-        self.0.extend_from_slice(envelopes);
+    pub fn new(destination: SocketAddr) -> Self {
+        let is_local = destination.ip().is_loopback();
+        let interval = if is_local { Duration::ZERO } else { NETWORK_BATCH_INTERVAL };
+        Self { bytes: Vec::new(), interval, next_flush: Instant(0) }
     }
 
-    /// Sends the batch unless it is empty.
-    pub fn flush_datagram(&mut self, send: impl FnOnce(&[u8])) {
-        if !self.0.is_empty() {
-            send(&self.0);
-            self.0.clear();
+    /// Appends `envelopes`, after sending the batch if they do not fit.
+    pub fn append_envelopes(&mut self, envelopes: &[u8], send: impl FnOnce(&[u8])) {
+        if self.bytes.len() + envelopes.len() > BATCH_BYTES && !self.bytes.is_empty() {
+            send(&self.bytes);
+            self.bytes.clear();
+        }
+        self.bytes.extend_from_slice(envelopes);
+    }
+
+    /// Returns when [`flush_datagram`](Self::flush_datagram) will send.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        (!self.bytes.is_empty()).then_some(self.next_flush)
+    }
+
+    /// Sends the batch unless it is empty or the last one was too recent.
+    pub fn flush_datagram(&mut self, now: Instant, send: impl FnOnce(&[u8])) {
+        if self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            send(&self.bytes);
+            self.bytes.clear();
+            self.next_flush = now + self.interval;
         }
     }
 }
