@@ -3,6 +3,7 @@
 
 mod admission;
 pub mod api;
+mod challenge_limit;
 mod config;
 mod delayed_ack;
 mod io;

@@ -16,6 +16,7 @@ use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
 use crate::api::{ApiError, Response, Statistics, WalletEvent};
+use crate::challenge_limit::ChallengeLimit;
 use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
@@ -42,6 +43,7 @@ pub struct Node {
     pub(crate) visits: Visits,
     retransmitter: Retransmitter,
     delayed_acks: DelayedAcks,
+    challenge_limit: ChallengeLimit,
     links: BTreeSet<LinkId>,
     outputs: VecDeque<Output>,
     /// The outputs that wait for the engine's barriers, which come in the same order.
@@ -98,6 +100,7 @@ impl Node {
             visits: Visits::new(now.monotonic),
             retransmitter: Retransmitter::default(),
             delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
+            challenge_limit: ChallengeLimit::default(),
             links: BTreeSet::new(),
             outputs: VecDeque::new(),
             held_outputs: VecDeque::new(),
@@ -393,6 +396,9 @@ impl Node {
     }
 
     fn send(&mut self, now: Instant, outgoing: &Outgoing) {
+        if !self.challenge_limit.admit(now, outgoing) {
+            return;
+        }
         let receiver = outgoing.receiver;
         let retry_count = outgoing.topic.map_or(0, |topic| {
             let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
