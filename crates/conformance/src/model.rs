@@ -9,10 +9,10 @@ use stateright::{Checker, HasDiscoveries, Model as _, Property};
 
 pub use self::catalog::list_models;
 use self::steps::{Fault, Forged, Request, Step};
-use crate::{NodeIndex, Setup, Status, Violation, World};
+use crate::{NodeIndex, Setup, Violation, World};
 
 const PROMISES: &str = "the promises hold";
-const PAID: &str = "a payee is paid";
+const PAID: &str = "an honest node sees a lock paid";
 
 /// One search space.
 #[derive(Clone)]
@@ -33,7 +33,7 @@ pub struct Model {
 pub struct Report {
     pub state_count: usize,
     pub max_depth: usize,
-    /// Whether some execution pays a payee, so that the search was not trivial.
+    /// Whether some execution pays a lock, so that the search was not trivial.
     pub has_paid_execution: bool,
     pub counterexample: Option<Counterexample>,
 }
@@ -139,9 +139,7 @@ impl stateright::Model for Search {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(PROMISES, |_, state: &State| state.world.check_promises().is_ok()),
-            Property::sometimes(PAID, |_, state: &State| {
-                state.world.has_sale() || state.world.was_shown(0, Status::Saved)
-            }),
+            Property::sometimes(PAID, |_, state: &State| state.world.has_paid_lock()),
         ]
     }
 }

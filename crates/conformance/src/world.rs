@@ -245,6 +245,12 @@ impl World {
         self.replace_disk(node, disk);
     }
 
+    /// Boots `node` from the store of its backup and its current channel list.
+    pub fn restore_store(&mut self, node: NodeIndex) {
+        let store = self.hosts[node].backup.as_ref().expect("the node has a backup").store.clone();
+        self.replace_disk(node, Disk { store, list: self.hosts[node].node.disk.list.clone() });
+    }
+
     /// Boots `node` with an empty store and its current channel list.
     pub fn wipe(&mut self, node: NodeIndex) {
         let list = self.hosts[node].node.disk.list.clone();

@@ -47,7 +47,7 @@ fn list_honest_models() -> Vec<Model> {
         Model::new("resume", 2, 2, &[Network, Reboot])
             .with_preparation(|world| world.reboot(0))
             .with_script(&[Pay(ONE_HOP, 10)]),
-        Model::new("three-hops", 4, 1, &[Network, Reboot, DiskLoss(&[0, 1, 2, 3])])
+        Model::new("three-hops", 4, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2, 3])])
             .with_script(&[Pay(&[0, 1, 2, 3], 10), PassDeadline]),
         Model::new("parallel-attempts", 3, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2])])
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
@@ -121,21 +121,47 @@ fn list_ledger_models() -> Vec<Model> {
         close("payer-closes", [0, 1], true),
         close("relay-closes", [1, 2], true),
         close("payee-closes", [2, 1], true),
+        Model::new("close-from-backup", 3, 1, &[DiskLoss(&[1])]).with_script(&[
+            Pay(TWO_HOPS, 10),
+            BackUp(1),
+            Close { ends: [1, 2], force: true },
+            Visit(1),
+        ]),
+        Model::new("reopened-channel", 3, 1, &[DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.back_up(1);
+                world.reopen_channel([1, 2]);
+            })
+            .with_script(&[Pay(TWO_HOPS, 10)]),
         Model::new("claim-expiry", 3, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2])])
             .with_script(&[&[Pay(TWO_HOPS, 10)][..], &[const { PassVisitInterval }; 4]].concat()),
     ]
 }
 
+/// The dishonest node 0 has a lock open up to node 2.
+fn offer_forged_lock(world: &mut World) {
+    let lock = Operation::Add(world.forge_lock(TWO_HOPS, 10, 1).0);
+    world.deliver_forged_list([0, 1], crate::Forgery::Concurrent, &[lock]);
+    world.deliver_matching(|packet| !packet.involves(0));
+    world.drop_packets();
+}
+
 fn list_dishonest_models() -> Vec<Model> {
     vec![
-        Model::new("dishonest-payer", 3, 2, &[Forgery, ForgedPayment(TWO_HOPS)]).with_preparation(
-            |world| {
-                let lock = Operation::Add(world.forge_lock(TWO_HOPS, 10, 1).0);
-                world.deliver_forged_list([0, 1], crate::Forgery::Concurrent, &[lock]);
-                world.deliver_matching(|packet| !packet.involves(0));
-                world.drop_packets();
-            },
-        ),
+        Model::new("dishonest-payer", 3, 2, &[Forgery, ForgedPayment(TWO_HOPS)])
+            .with_preparation(offer_forged_lock),
+        Model::new("abort-after-wipe", 3, 2, &[ForgedPayment(TWO_HOPS), DiskLoss(&[2])])
+            .with_preparation(offer_forged_lock),
+        // The payee's engine has signed the settlement, so both ends of the relay can use the proof.
+        Model::new("collusion", 3, 1, &[Forgery, Reboot])
+            .with_preparation(|world| {
+                world.make_dishonest(0);
+                world.make_dishonest(2);
+                world.pay(TWO_HOPS, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+                world.deliver_one(0, Kind::Secret);
+            })
+            .with_script(&[PassVisitInterval, Visit(2)]),
         Model::new("dishonest-relay", 3, 1, &[Forgery, Reboot])
             .with_preparation(|world| world.make_dishonest(1))
             .with_script(&[Pay(TWO_HOPS, 10), PassDeadline]),

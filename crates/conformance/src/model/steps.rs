@@ -51,6 +51,8 @@ pub(super) enum BootDisk {
     Current,
     Empty,
     Backup,
+    /// The store of the backup, with the current channel list.
+    BackupStore,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -173,6 +175,7 @@ impl Search {
                     list_boots(world, node, BootDisk::Empty, steps);
                     if world.has_backup(node) {
                         list_boots(world, node, BootDisk::Backup, steps);
+                        list_boots(world, node, BootDisk::BackupStore, steps);
                     }
                 }
             }
@@ -290,6 +293,7 @@ impl Step {
                     BootDisk::Current => return world.reboot(node),
                     BootDisk::Empty => world.wipe(node),
                     BootDisk::Backup => world.restore(node),
+                    BootDisk::BackupStore => world.restore_store(node),
                 }
                 state.damaged_node = Some(node);
             }

@@ -39,6 +39,15 @@ impl World {
         self.visit_ledger(nodes[0]);
     }
 
+    /// Closes the idle channel of `nodes` cooperatively, and opens and resumes their next one.
+    pub fn reopen_channel(&mut self, nodes: [NodeIndex; 2]) {
+        self.close_channel(nodes[0], nodes[1], false);
+        self.deliver_all();
+        self.visit_with_honest_nodes();
+        self.open_channel(nodes);
+        self.deliver_all();
+    }
+
     /// Makes `node` visit the ledger until a visit changes nothing, as a node that is online does.
     pub fn visit_ledger(&mut self, node: NodeIndex) {
         assert!(!self.is_stalled(node), "a visit waits for the node's commit");

@@ -79,9 +79,11 @@ impl World {
         0..self.observations.payments.len()
     }
 
-    /// Whether an honest payee has shown anything as paid.
-    pub fn has_sale(&self) -> bool {
+    /// Whether an honest node has shown a payment as paid or saved, or has earned a fee.
+    pub fn has_paid_lock(&self) -> bool {
         !self.observations.sales.is_empty()
+            || self.was_shown(0, Status::Saved)
+            || self.iter_nodes().any(|node| self.is_honest(node) && self.compute_gain(node) > 0)
     }
 
     /// Starts a payment without an attempt.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshpay_conformance::{DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
-use meshpay_protocol::limits::MAX_LOCK_COUNT;
+use meshpay_protocol::limits::{MAX_CHANNEL_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::state::Operation::Add;
 use meshpay_protocol::{Amount, Message, PaymentId, Proof, SecretHash, Terms};
 
@@ -308,4 +308,19 @@ fn payload_of_another_payer_or_direction_is_refused() {
     assert!(world.get_packets().iter().all(|packet| packet.get_kind() == Kind::Update));
     world.deliver_forged_list([forger, payee], Forgery::Countersigning, &[]);
     assert_eq!(count_locks(&world, payee, forger), 0);
+}
+
+#[test]
+fn free_proposals_do_not_take_all_channels() {
+    let mut world = create_kiosk();
+    let mut view = world.submit_actions(KIOSK, Vec::new());
+    let engine = world.get_engine(KIOSK);
+    let strangers = meshpay_ledger::provision::derive_identities(1, MAX_CHANNEL_COUNT as u32);
+    let propose = |stranger: &meshpay_protocol::Identity| {
+        engine
+            .make_opening((stranger.key(), meshpay_base::NodeKind::Phone), Amount::ZERO, Amount(1))
+            .unwrap()
+    };
+    view.proposals = strangers.iter().map(propose).collect();
+    assert_eq!(view.channels.len() + engine.select_proposals(&view).len(), MAX_CHANNEL_COUNT / 2);
 }

@@ -1,6 +1,8 @@
 //! The model checks with their small bounds, and the proof that they can fail.
 
+use meshpay_conformance::Violation;
 use meshpay_conformance::model::{Model, list_models};
+use meshpay_protocol::Experiments;
 
 const THREAD_COUNT: usize = 2;
 
@@ -13,19 +15,30 @@ fn every_model_keeps_the_promises() {
     }
 }
 
+fn find_model(name: &str) -> Model {
+    list_models().into_iter().find(|model| model.name == name).unwrap()
+}
+
+#[test]
+fn showing_paid_before_the_countersignature_is_found() {
+    let experiments =
+        Experiments { confirm_before_countersignature: true, ..Experiments::default() };
+    let report = find_model("abort-after-wipe").with_experiments(experiments).check(1);
+    let violation = report.counterexample.map(|counterexample| counterexample.violation);
+    assert_eq!(violation, Some(Violation::WrongBalance { node: 2, gain: 0 }));
+}
+
 #[cfg(debug_assertions)]
 mod defects {
-    use meshpay_conformance::Violation;
-    use meshpay_protocol::{Defect, Experiments};
+    use meshpay_protocol::Defect;
 
     use super::*;
 
     #[track_caller]
     fn find_violation(name: &str, defect: Defect) -> Violation {
-        let model: Model = list_models().into_iter().find(|model| model.name == name).unwrap();
         let experiments = Experiments { defect: Some(defect), ..Experiments::default() };
         // One thread always finds the same counterexample.
-        let report = model.with_experiments(experiments).check(1);
+        let report = find_model(name).with_experiments(experiments).check(1);
         let counterexample = report.counterexample.expect("the model finds the defect");
         println!(
             "{defect:?} in {name}: {:?} after {:#?}",

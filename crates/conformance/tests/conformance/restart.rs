@@ -282,3 +282,17 @@ fn wiped_payee_shows_a_sale_whose_lock_is_dropped_in_the_resume() {
     world.wipe(PAYEE);
     assert_eq!(world.assert_heals(), [-12, 1, -4, 15]);
 }
+
+/// X39 with a channel list that names only the pair's earlier, closed channel.
+#[test]
+fn relay_with_an_old_channel_list_learns_of_the_next_generation() {
+    let mut world = create_line();
+    world.back_up(RELAY_2);
+    world.reopen_channel([RELAY_2, PAYEE]);
+    world.pay(&PATH, AMOUNT);
+    world.deliver_channel_messages();
+    world.restore(RELAY_2);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+    assert_eq!(world.assert_heals(), PAID);
+}

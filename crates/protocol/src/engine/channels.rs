@@ -133,7 +133,11 @@ impl Engine {
         match channel.filter(|channel| channel.peer().key == sender) {
             Some(channel) if !channel.is_frozen() => return Some(channel.id),
             Some(channel) if !channel.is_closed() => {}
-            _ => self.send_to(sender, &[], Message::ChannelQuery, None),
+            _ => {
+                self.send_to(sender, &[], Message::ChannelQuery, None);
+                // The old list may be the sender's, which then lacks the pair's next channel.
+                self.handle_channel_query(sender);
+            }
         }
         None
     }
