@@ -38,6 +38,8 @@ pub(crate) struct Visitor {
     pub resolvers: Resolvers,
     /// The earliest time of the next publication.
     pub publish_at: Instant,
+    /// Whether the last publication is unconfirmed.
+    pub is_publishing: bool,
     /// When this kiosk noticed that it has no path to the phone.
     pub lost_at: Option<Instant>,
 }
@@ -63,8 +65,13 @@ impl Directory {
     }
 
     pub fn insert_visitor(&mut self, now: Instant, binding: Binding, resolvers: Resolvers) {
-        let visitor =
-            Visitor { version: binding.version, resolvers, publish_at: now, lost_at: None };
+        let visitor = Visitor {
+            version: binding.version,
+            resolvers,
+            publish_at: now,
+            is_publishing: false,
+            lost_at: None,
+        };
         self.visitors.insert(now, binding.phone, visitor, now + BINDING_LIFETIME);
     }
 

@@ -100,6 +100,7 @@ impl Registrant {
             former_kiosks: [previous, anchor],
             should_publish,
             travel_s,
+            is_carrying: false,
         })
     }
 

@@ -1,10 +1,8 @@
 //! The kiosk map: every known kiosk's latest record, and shortest paths over it.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use meshpay_base::Instant;
 
+use super::bucket_queue::BucketQueue;
 use crate::id::{Edge, KioskId};
 use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT};
 
@@ -173,12 +171,11 @@ impl KioskMap {
     ) -> PathTree {
         let mut nodes = vec![(UNREACHABLE, ROOT); self.entries.len()];
         nodes[usize::from(ROOT)].0 = 0;
-        let mut heap = BinaryHeap::with_capacity(64);
+        let mut queue = BucketQueue::new(self.entries.len());
         let mut own_edges =
             own_edges.filter_map(|(kiosk, cost)| Some((self.find_index(kiosk)?, cost)));
-        heap.push(Reverse(u32::from(ROOT)));
-        while let Some(Reverse(key)) = heap.pop() {
-            let (distance, index) = ((key >> 16) as u16, key as u16);
+        queue.push(0, ROOT);
+        while let Some((distance, index)) = queue.pop() {
             if distance > nodes[usize::from(index)].0 {
                 continue;
             }
@@ -190,7 +187,7 @@ impl KioskMap {
                 };
                 if candidate < nodes[usize::from(target)].0 && !failed_edges.iter().any(is_failed) {
                     nodes[usize::from(target)] = (candidate, index);
-                    heap.push(Reverse(u32::from(candidate) << 16 | u32::from(target)));
+                    queue.push(candidate, target);
                 }
             };
             if index == ROOT {

@@ -7,6 +7,7 @@
 //! avoids all of them. So no loop forms, however much the kiosks' maps differ.
 
 mod adjacency;
+mod bucket_queue;
 mod flooding;
 mod map;
 
@@ -37,6 +38,11 @@ const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(500);
 const BATCH_REVIEW_DELAY: Duration = Duration::from_secs(10);
 /// Forwarding uses shortest paths that miss the other kiosks' changes of up to this long.
 const MAX_TREE_AGE: Duration = Duration::from_secs(5);
+/// A queue of this many bytes delays a packet as much as one unit of path cost does. The factor is
+/// conservative, because a longer path also takes capacity from other packets.
+const QUEUED_BYTES_PER_COST: usize = 300;
+const MIN_AVOIDED_QUEUE_COST: usize = 3;
+const MAX_DIVERSION_COUNT: u8 = 4;
 /// How long an unreachable kiosk stays in the map, unless the map is nearly full.
 const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -138,7 +144,13 @@ impl Backbone {
     }
 
     /// The link on which `packet` continues toward the kiosk `target`, if a path exists.
-    pub fn route(&mut self, now: Instant, target: KioskId, packet: &mut Packet) -> Option<LinkId> {
+    pub fn route(
+        &mut self,
+        now: Instant,
+        links: &LinkTable,
+        target: KioskId,
+        packet: &mut Packet,
+    ) -> Option<LinkId> {
         let planned = packet.detour.route.pop();
         let next = match planned {
             Some(next) if self.adjacencies.find_live(next).is_some() => next,
@@ -153,9 +165,40 @@ impl Backbone {
                 self.follow_tree(target, packet).or_else(|| self.plan_detour(target, packet))?
             }
         };
+        let next = self.avoid_congestion(links, target, next, packet).unwrap_or(next);
         let adjacency = self.adjacencies.find_live(next)?;
         packet.detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, next));
         adjacency.link
+    }
+
+    /// If the queue toward `next` takes longer than another path, writes that path into `packet` and
+    /// returns its first kiosk.
+    fn avoid_congestion(
+        &self,
+        links: &LinkTable,
+        target: KioskId,
+        next: ShortId,
+        packet: &mut Packet,
+    ) -> Option<ShortId> {
+        let get_queue_cost =
+            |link| links.count_bytes_ahead(link, packet.priority) / QUEUED_BYTES_PER_COST;
+        let queue_cost = get_queue_cost(self.adjacencies.find_live(next)?.link?);
+        if queue_cost < MIN_AVOIDED_QUEUE_COST
+            || packet.detour.diversion_count >= MAX_DIVERSION_COUNT
+        {
+            return None;
+        }
+        let own_edges = self.adjacencies.iter_live().filter_map(|adjacency| {
+            let cost = usize::from(adjacency.cost) + get_queue_cost(adjacency.link?);
+            Some((adjacency.kiosk, u8::try_from(cost).unwrap_or(u8::MAX)))
+        });
+        let tree = self.map.compute_tree(own_edges, &packet.detour.failed_edges);
+        let mut route: Vec<ShortId> =
+            self.map.find_path(&tree, target)?.1.map(ShortId::from).collect();
+        let first = route.pop().filter(|first| *first != next && route.len() < MAX_ROUTE_LENGTH)?;
+        packet.detour.route = route;
+        packet.detour.diversion_count += 1;
+        Some(first)
     }
 
     /// The next kiosk on the shortest path, if `packet` needs no explicit route.
@@ -197,12 +240,16 @@ impl Backbone {
         detour.route.pop()
     }
 
-    /// Forgets the failures of `packet` that this kiosk knows to be over.
+    /// Forgets the failures of `packet` that this kiosk knows to be over. A bridge may look usable
+    /// from here and fail further on, so it is tried again only by a packet that has waited.
     pub fn remove_repaired_edges(&self, packet: &mut Packet) {
+        let has_waited = packet.held_since.is_some();
         packet.detour.failed_edges.retain(|failed| {
-            let mut direct =
-                self.adjacencies.iter_live().filter(|adjacency| !adjacency.is_bridge());
-            !direct.any(|adjacency| failed.has_same_ends(Edge::new(self.kiosk, adjacency.kiosk)))
+            let mut usable = self
+                .adjacencies
+                .iter_live()
+                .filter(|adjacency| has_waited || !adjacency.is_bridge());
+            !usable.any(|adjacency| failed.has_same_ends(Edge::new(self.kiosk, adjacency.kiosk)))
         });
     }
 

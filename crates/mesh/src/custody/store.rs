@@ -21,6 +21,8 @@ pub(crate) struct StoredPacket {
     pub stored_at: Instant,
     /// The nodes that were given a copy.
     pub recipients: Vec<Address>,
+    /// Whether there is news of the destination, so that the packet is to be routed again.
+    pub is_released: bool,
     /// Whether the store is to refuse further copies once it has dropped this one.
     pub is_finished: bool,
 }
@@ -89,6 +91,15 @@ impl CustodyStore {
             self.byte_count -= self.entries.remove(index).get_size_bytes();
             self.eviction_count += 1;
         }
+    }
+
+    /// Marks the packets for `address` as released. Returns whether there is any.
+    pub fn mark_released(&mut self, address: Address) -> bool {
+        let entries = self
+            .entries
+            .iter_mut()
+            .filter(|entry| entry.packet.destination.address == Some(address));
+        entries.map(|entry| entry.is_released = true).count() > 0
     }
 
     /// Records the delivery of a carried packet to this node. Returns false for a duplicate.

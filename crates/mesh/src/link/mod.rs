@@ -81,6 +81,7 @@ impl Link {
                 return Ok(());
             }
         };
+        let is_first_frame = self.neighbor_session.is_none();
         match (self.neighbor_session, header.session) {
             // The frame may belong to a session that ended before this link began.
             (None, None) => return Ok(()),
@@ -91,6 +92,13 @@ impl Link {
         self.sender.handle_acknowledgement(now, header.acknowledgement, radio);
         if let Some(sequence) = header.sequence {
             self.receiver.handle_frame(now, sequence, header.is_retransmission, records, output);
+        }
+        // The two hellos acknowledge each other: an end that lacks one repeats its own. That halves the
+        // frames of a contact that carries nothing else, as most do.
+        if is_first_frame && !header.is_retransmission && self.sender.suspend_hello() {
+            self.receiver.pending_ack.take_if(|pending| !pending.has_packets);
+        } else if header.session.is_some() && header.is_retransmission {
+            self.sender.resume_hello();
         }
         Ok(())
     }
@@ -124,7 +132,7 @@ impl Link {
 
     fn poll_data_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
         let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk());
-        let is_first = !self.sender.is_established;
+        let is_established = self.sender.is_established;
         let has_queued_bulk = self.has_queued_bulk();
         let sent = match self.sender.start_transmission(!has_queued_bulk) {
             Some(sent) => sent,
@@ -138,7 +146,7 @@ impl Link {
         let header = FrameHeader {
             acknowledgement: self.receiver.take_acknowledgement(),
             sequence: Some(sent.sequence),
-            session: is_first.then_some(self.session),
+            session: (!is_established && sent.sequence == 0).then_some(self.session),
             is_retransmission: sent.transmission_count > 1,
         };
         let body = &sent.body;
@@ -161,15 +169,17 @@ impl Link {
     }
 
     fn may_send_new(&self) -> bool {
-        let window = if self.sender.is_established { WINDOW_FRAME_COUNT } else { 1 };
+        let window = if self.neighbor_session.is_some() { WINDOW_FRAME_COUNT } else { 1 };
         !self.sender.is_stalled && self.sender.get_frame_count() < window
     }
 
     /// The driver's queue is first in, first out. With one bulk frame in it at most, a payment
     /// waits for one at most.
     fn may_send_bulk(&self) -> bool {
+        let has_window =
+            self.sender.get_frame_count() + RESERVED_WINDOW_FRAME_COUNT < WINDOW_FRAME_COUNT;
         self.may_send_new()
-            && self.sender.get_frame_count() + RESERVED_WINDOW_FRAME_COUNT < WINDOW_FRAME_COUNT
+            && (has_window || self.scheduler.is_bulk_share_due())
             && !self.has_queued_bulk()
     }
 

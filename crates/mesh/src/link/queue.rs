@@ -32,6 +32,10 @@ impl FairQueue {
         self.entries.is_empty()
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Adds `packet`; `ingress` is `None` for this node's own packets. If the queue overflows, it
     /// drops and returns the newest packets of the longest flow.
     pub fn push(&mut self, ingress: Option<LinkId>, packet: Packet) -> Vec<Packet> {

@@ -24,6 +24,7 @@ pub(crate) enum Received {
 pub(crate) struct PendingAck {
     pub is_rtt_sample: bool,
     pub is_payment: bool,
+    pub has_packets: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,10 +48,13 @@ impl Receiver {
         output: &mut Vec<Received>,
     ) {
         let mut unread = records;
-        let mut streams = std::iter::from_fn(|| Some(Record::decode(&mut unread).ok()?.stream));
+        let streams = std::iter::from_fn(|| Some(Record::decode(&mut unread).ok()?.stream));
         let pending = self.pending_ack.get_or_insert_default();
         pending.is_rtt_sample = !is_retransmission;
-        pending.is_payment |= streams.any(Stream::is_payment);
+        for stream in streams {
+            pending.is_payment |= stream.is_payment();
+            pending.has_packets |= stream != Stream::Link;
+        }
 
         let offset = usize::from(sequence.wrapping_sub(self.next_sequence));
         if offset == 0 {

@@ -100,11 +100,30 @@ impl Scheduler {
         self.backlog_bits & 1 << priority as usize != 0
     }
 
+    /// The bytes that a new packet of `priority` would wait for.
+    pub fn count_bytes_ahead(&self, priority: Priority) -> usize {
+        if self.backlog_bits == 0 {
+            return 0;
+        }
+        self.queues[..=priority as usize].iter().map(FairQueue::get_byte_count).sum()
+    }
+
     /// When a token bucket next admits waiting bulk traffic.
     pub fn get_bulk_ready_time(&self) -> Option<Instant> {
         let buckets = BULK_RATES.iter().zip(self.bulk_buckets);
         let waiting = buckets.filter(|((priority, _), _)| self.has_backlog(*priority));
         waiting.map(|((_, rate), bucket)| bucket.get_ready_time(*rate)).min()
+    }
+
+    /// Whether bulk traffic goes before payments in the next frame.
+    pub fn is_bulk_share_due(&self) -> bool {
+        let has_resolutions = self.has_backlog(Priority::Resolve);
+        self.payment_bytes_since_bulk
+            >= if has_resolutions {
+                RESOLVE_BYTES_PER_BULK_FRAME
+            } else {
+                LOCK_BYTES_PER_BULK_FRAME
+            }
     }
 
     /// Fills a frame with at most `capacity` bytes of records.
@@ -118,12 +137,7 @@ impl Scheduler {
             return None;
         }
         let mut body = FrameBody::default();
-        let share_bytes = if self.has_backlog(Priority::Resolve) {
-            RESOLVE_BYTES_PER_BULK_FRAME
-        } else {
-            LOCK_BYTES_PER_BULK_FRAME
-        };
-        if may_send_bulk && self.payment_bytes_since_bulk >= share_bytes {
+        if may_send_bulk && self.is_bulk_share_due() {
             self.fill_bulk(now, capacity, &mut body);
         }
         if !body.is_bulk {

@@ -13,7 +13,7 @@ use crate::wire::packet::Packet;
 pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
 /// Transmissions of one frame after which a link is stalled even though the neighbour is heard.
 const MAX_TRANSMISSION_COUNT: u8 = 8;
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -23,6 +23,8 @@ enum State {
     Queued,
     /// Left the driver's queue at this time.
     InFlight(Instant),
+    /// The first frame, which is assumed to have arrived because the neighbour has not asked again.
+    Suspended,
     /// Received, but not yet read because an earlier frame is missing.
     Acknowledged,
 }
@@ -59,6 +61,11 @@ impl Sender {
         self.window.len()
     }
 
+    /// Whether no frame is being timed, so that a dead link would go unnoticed.
+    pub fn is_idle(&self) -> bool {
+        self.window.iter().all(|frame| frame.state == State::Suspended)
+    }
+
     pub fn push(&mut self, body: FrameBody) {
         let sequence = self.base_sequence.wrapping_add(self.window.len() as u8);
         if self.window.capacity() == 0 {
@@ -83,6 +90,25 @@ impl Sender {
         frame.state = State::Queued;
         frame.transmission_count = frame.transmission_count.saturating_add(1);
         Some(frame)
+    }
+
+    /// Stops the timeout of the first frame if that is the only one and was sent once. Returns whether
+    /// it did.
+    pub fn suspend_hello(&mut self) -> bool {
+        let is_alone = !self.is_established && self.window.len() == 1;
+        let hello = self
+            .window
+            .front_mut()
+            .filter(|frame| is_alone && frame.transmission_count == 1 && frame.state != State::Due);
+        hello.map(|frame| frame.state = State::Suspended).is_some()
+    }
+
+    /// Sends a suspended first frame again.
+    pub fn resume_hello(&mut self) {
+        if let Some(frame) = self.window.front_mut().filter(|frame| frame.state == State::Suspended)
+        {
+            frame.state = State::Due;
+        }
     }
 
     /// Starts the timeout of frame `sequence`, which has left the driver's queue.
@@ -143,16 +169,21 @@ impl Sender {
     /// Marks overdue frames for retransmission, and stalls the link after `timeout_limit` timeouts.
     pub fn handle_timeout(&mut self, now: Instant, timeout_limit: u8) {
         let timeout = self.get_timeout();
+        let oldest_index =
+            usize::from(self.window.front().is_some_and(|frame| frame.state == State::Suspended));
         for (index, frame) in self.window.iter_mut().enumerate() {
             if !matches!(frame.state, State::InFlight(sent_at) if sent_at + timeout <= now) {
                 continue;
             }
             frame.state = State::Due;
-            if index == 0 {
+            if index == oldest_index {
                 self.timeout_count = self.timeout_count.saturating_add(1);
                 self.is_stalled |= self.timeout_count >= timeout_limit
                     || frame.transmission_count >= MAX_TRANSMISSION_COUNT;
             }
+        }
+        if self.is_stalled {
+            self.resume_hello();
         }
     }
 
@@ -162,7 +193,7 @@ impl Sender {
     }
 
     fn get_eligible_count(&self) -> usize {
-        if self.is_stalled || !self.is_established { 1 } else { WINDOW_FRAME_COUNT }
+        if self.is_stalled { 1 } else { WINDOW_FRAME_COUNT }
     }
 
     fn get_timeout(&self) -> Duration {

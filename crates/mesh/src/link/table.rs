@@ -6,12 +6,12 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 
 use super::estimator::{RadioEstimator, RttEstimator};
 use super::{Link, Received, SessionRestarted};
-use crate::Frame;
 use crate::id::{KioskId, ShortId};
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
 use crate::wire::packet::Packet;
+use crate::{Frame, Priority};
 
 /// The registrations, queries and replies that one neighbour may send: 100 a second.
 const REQUEST_RATE: Rate =
@@ -39,9 +39,7 @@ struct Slot {
     neighbor: Option<Neighbor>,
     /// A copy of the sender's flag, as of the last [`LinkTable::update_slot`].
     is_stalled: bool,
-    /// Whether the link may have a frame to send.
-    needs_poll: bool,
-    deadline: Option<Instant>,
+
     sent_advertisement: Advertisement,
     request_bucket: TokenBucket,
     link: Box<Link>,
@@ -51,7 +49,13 @@ struct Slot {
 pub(crate) struct LinkTable {
     hello: LinkMessage,
     slots: Vec<Slot>,
+    /// The id of each slot, apart from it so that a search reads one cache line.
+    ids: Vec<LinkId>,
     radio: RadioEstimator,
+    /// The links that may have a frame to send, or a deadline other than the one in `deadlines`.
+    dirty_links: Vec<LinkId>,
+    /// The deadline of each link that has one. Most links have none, so this saves a scan of `slots`.
+    deadlines: Vec<(LinkId, Instant)>,
     /// Packets that lost their link and need another route.
     pub orphans: Vec<Packet>,
     /// Neighbours whose link became usable.
@@ -66,7 +70,10 @@ impl LinkTable {
         Self {
             hello: LinkMessage::Hello { address, kind },
             slots: Vec::new(),
+            ids: Vec::new(),
             radio: RadioEstimator::default(),
+            dirty_links: Vec::new(),
+            deadlines: Vec::new(),
             orphans: Vec::new(),
             arrivals: Vec::new(),
             has_changed: false,
@@ -77,13 +84,13 @@ impl LinkTable {
     pub fn open(&mut self, id: LinkId, kind: LinkKind, mtu_bytes: usize, session: u16) {
         self.close(id);
         let rtt = if kind == LinkKind::Radio { self.radio.rtt } else { RttEstimator::default() };
+        self.ids.push(id);
         self.slots.push(Slot {
             id,
             kind,
             neighbor: None,
             is_stalled: false,
-            needs_poll: true,
-            deadline: None,
+
             sent_advertisement: Advertisement::default(),
             request_bucket: TokenBucket::default(),
             link: Box::new(Link::new(mtu_bytes, session, rtt)),
@@ -94,11 +101,15 @@ impl LinkTable {
 
     /// Removes the link, and returns the address of its neighbour.
     pub fn close(&mut self, id: LinkId) -> Option<Address> {
-        let mut slot = self.slots.swap_remove(self.find_index(id)?);
+        let index = self.find_index(id)?;
+        self.ids.swap_remove(index);
+        self.deadlines.retain(|entry| entry.0 != id);
+        let mut slot = self.slots.swap_remove(index);
         slot.link.take_packets(&mut self.orphans);
         self.has_changed |= !slot.is_stalled;
         if self.slots.capacity() > 4 * self.slots.len() + 8 {
             self.slots.shrink_to_fit();
+            self.ids.shrink_to_fit();
         }
         Some(slot.neighbor?.address)
     }
@@ -137,13 +148,14 @@ impl LinkTable {
     pub fn handle_drained(&mut self, now: Instant, id: LinkId, frame_count: usize) {
         if let Some(slot) = self.find_slot(id) {
             slot.link.handle_drained(now, frame_count);
-            slot.needs_poll = true;
+            self.mark_dirty(id);
         }
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        for index in 0..self.slots.len() {
-            if self.slots[index].deadline.is_some_and(|deadline| deadline <= now) {
+        while let Some(position) = self.deadlines.iter().position(|entry| entry.1 <= now) {
+            let (id, _) = self.deadlines.swap_remove(position);
+            if let Some(index) = self.find_index(id) {
                 self.slots[index].link.sender.handle_timeout(now, self.radio.get_timeout_limit());
                 self.update_slot(index);
             }
@@ -152,8 +164,8 @@ impl LinkTable {
 
     /// Reacts to a link that stalled or recovered.
     fn update_slot(&mut self, index: usize) {
+        self.mark_dirty(self.ids[index]);
         let slot = &mut self.slots[index];
-        slot.needs_poll = true;
         if slot.is_stalled == slot.link.sender.is_stalled {
             return;
         }
@@ -167,20 +179,24 @@ impl LinkTable {
         }
     }
 
+    /// Exact once [`Self::poll_frame`] has returned `None`.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let get_deadline = |slot: &Slot| {
-            if slot.needs_poll { slot.link.get_next_deadline() } else { slot.deadline }
-        };
-        self.slots.iter().filter_map(get_deadline).min()
+        self.deadlines.iter().map(|entry| entry.1).min()
     }
 
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.slots.iter_mut().filter(|slot| slot.needs_poll).find_map(|slot| {
-            let frame = slot.link.poll_frame(now, slot.id);
-            slot.needs_poll = frame.is_some();
-            slot.deadline = slot.link.get_next_deadline();
-            frame
-        })
+        while let Some(&id) = self.dirty_links.last() {
+            if let Some(index) = self.find_index(id) {
+                let link = &mut self.slots[index].link;
+                if let Some(frame) = link.poll_frame(now, id) {
+                    return Some(frame);
+                }
+                self.deadlines.retain(|entry| entry.0 != id);
+                self.deadlines.extend(link.get_next_deadline().map(|deadline| (id, deadline)));
+            }
+            self.dirty_links.pop();
+        }
+        None
     }
 
     /// Names the neighbour on link `id`. A second hello on one link is ignored.
@@ -223,13 +239,14 @@ impl LinkTable {
 
     pub fn send_message(&mut self, id: LinkId, message: &LinkMessage) {
         if let Some(slot) = self.find_slot(id) {
-            slot.needs_poll |= slot.link.scheduler.push_link_message(encode(message));
+            slot.link.scheduler.push_link_message(encode(message));
+            self.mark_dirty(id);
         }
     }
 
     /// Tests link `id`, unless a frame is already testing it.
     pub fn send_probe(&mut self, id: LinkId) {
-        if self.find_slot(id).is_some_and(|slot| slot.link.sender.get_frame_count() == 0) {
+        if self.find_slot(id).is_some_and(|slot| slot.link.sender.is_idle()) {
             self.send_message(id, &LinkMessage::Probe);
         }
     }
@@ -241,9 +258,15 @@ impl LinkTable {
         ingress: Option<LinkId>,
         packet: Packet,
     ) -> Vec<Packet> {
+        self.mark_dirty(id);
         let Some(slot) = self.find_slot(id) else { return vec![packet] };
-        slot.needs_poll = true;
         slot.link.scheduler.push_packet(ingress, packet)
+    }
+
+    /// The bytes that a new packet of `priority` would wait for on link `id`.
+    pub fn count_bytes_ahead(&self, id: LinkId, priority: Priority) -> usize {
+        self.find_index(id)
+            .map_or(0, |index| self.slots[index].link.scheduler.count_bytes_ahead(priority))
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {
@@ -266,7 +289,7 @@ impl LinkTable {
                 && slot.link.scheduler.push_link_message(encode(&message))
             {
                 slot.sent_advertisement = advertisement;
-                slot.needs_poll = true;
+                self.dirty_links.push(slot.id);
                 has_sent |= slot.neighbor.is_some();
             }
         }
@@ -286,7 +309,8 @@ impl LinkTable {
             if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))
             {
                 let bytes = encode(&LinkMessage::PathChanged);
-                slot.needs_poll |= slot.link.scheduler.push_link_message(bytes);
+                slot.link.scheduler.push_link_message(bytes);
+                self.dirty_links.push(slot.id);
             }
         }
     }
@@ -301,10 +325,16 @@ impl LinkTable {
     }
 
     fn find_index(&self, id: LinkId) -> Option<usize> {
-        self.slots.iter().position(|slot| slot.id == id)
+        self.ids.iter().position(|other| *other == id)
     }
 
     fn find_slot(&mut self, id: LinkId) -> Option<&mut Slot> {
-        self.slots.iter_mut().find(|slot| slot.id == id)
+        self.find_index(id).map(|index| &mut self.slots[index])
+    }
+
+    fn mark_dirty(&mut self, id: LinkId) {
+        if !self.dirty_links.contains(&id) {
+            self.dirty_links.push(id);
+        }
     }
 }

@@ -10,7 +10,7 @@ use super::{Mesh, Role};
 use crate::Event;
 use crate::timer::{self, find_earliest};
 use crate::token_bucket::Rate;
-use crate::wire::control::LinkMessage;
+use crate::wire::control::{LinkMessage, Registration};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
@@ -21,6 +21,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// When a whole town starts at once, the kiosk map and the resolvers need this long.
 const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 10_000..60_000;
+
+/// An announcement follows the registration by this long, so that it cannot overtake it.
+const ANNOUNCEMENT_DELAY_MS: u64 = 100;
 
 impl Mesh {
     pub(super) fn update_routes(&mut self, now: Instant) {
@@ -87,12 +90,17 @@ impl Mesh {
         let Role::Phone(phone) = &mut self.role else { return };
         let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach(now) };
         let is_first = phone.registrant.get_last_kiosk().is_none();
-        let registration = phone.registrant.register(now, home.offer.kiosk);
+        let is_carrying = self.store.get_packet_count() > 0;
+        let registration =
+            Registration { is_carrying, ..phone.registrant.register(now, home.offer.kiosk) };
         self.links.send_message(home.link, &LinkMessage::Register(registration));
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
         if registration.should_publish {
-            let delay_ms =
-                if is_first { self.rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS) } else { 0 };
+            let delay_ms = if is_first {
+                self.rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS)
+            } else {
+                ANNOUNCEMENT_DELAY_MS
+            };
             phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
         }
     }

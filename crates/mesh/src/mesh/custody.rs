@@ -18,6 +18,7 @@ use crate::wire::packet::{CustodyTag, Packet};
 
 /// How soon after a change the store is examined. Changes within this time share one pass.
 pub(super) const PASS_DELAY: Duration = Duration::from_millis(300);
+const RELEASE_DELAY: Duration = Duration::from_millis(1);
 /// The longest time between two passes over a store that is not empty.
 const IDLE_PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// The bytes that one pass hands to one link: about two thirds of a 250 kbit/s link.
@@ -100,6 +101,7 @@ impl Mesh {
                 tag,
                 stored_at: now,
                 recipients: Vec::new(),
+                is_released: false,
                 is_finished: false,
             },
         );
@@ -107,18 +109,16 @@ impl Mesh {
     }
 
     pub(super) fn schedule_pass(&mut self, at: Instant) {
-        if self.store.get_packet_count() > 0 && self.config.options.relay {
+        if self.store.get_packet_count() > 0 {
             schedule_earliest(&mut self.pass_at, at);
         }
     }
 
     /// Routes the stored packets for `address` again.
     pub(super) fn release_custody(&mut self, now: Instant, address: Address) {
-        self.store.retain(now, |entry| {
-            let is_match = entry.packet.destination.address == Some(address);
-            self.unrouted.extend(is_match.then(|| entry.copy_packet(now)));
-            !is_match
-        });
+        if self.store.mark_released(address) {
+            self.schedule_pass(now + RELEASE_DELAY);
+        }
     }
 
     /// Moves each stored packet that can make progress.
@@ -131,6 +131,8 @@ impl Mesh {
         let mut pass = Pass::default();
 
         store.retain(now, |entry| match &self.role {
+            _ if entry.is_released => pass.add_copy(now, None, entry).is_none(),
+            _ if !self.config.options.relay => true,
             Role::Phone(_) => self.advance_at_phone(now, entry, spray_count, &mut pass),
             Role::Kiosk(_) => self.advance_at_kiosk(now, entry, &walkers, spray_count, &mut pass),
         });
@@ -192,16 +194,20 @@ impl Mesh {
         if copy_count == 0 {
             return true;
         }
+        // Which walkers will leave toward the target is unknown, but how often one does is known.
+        let departure_count = (waited + WALKER_LEAD_TIME).as_secs_f32() / exit.departure_interval_s;
         for (walker, link) in walkers {
-            if get_delay_s(walker.origin).is_none_or(|origin_s| origin_s >= progress_s)
+            // At a dead end, the only walkers who leave toward the target are those who came from there.
+            let is_approaching =
+                get_delay_s(walker.origin).is_none_or(|origin_s| origin_s >= progress_s);
+            if (is_approaching || (entry.recipients.len() as f32) < departure_count - 1.0)
                 && !entry.recipients.contains(&walker.phone)
                 && let Some(tag) = pass.add_carried_copy(now, (walker.phone, *link), entry)
             {
                 (tag.delay_s, tag.copy_count) = (progress_s, 0);
             }
         }
-        // Which walkers will leave toward the target is unknown, but how often one does is known.
-        let departure_count = (waited + WALKER_LEAD_TIME).as_secs_f32() / exit.departure_interval_s;
+
         let given_count = entry.recipients.len();
         entry.is_finished = given_count >= usize::from(copy_count) * MAX_WALKERS_PER_COPY
             || (given_count >= copy_count.into() && departure_count >= copy_count.into());

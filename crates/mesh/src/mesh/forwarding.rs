@@ -189,6 +189,7 @@ impl Mesh {
         if uplink.is_none()
             && packet.destination.get_phone().is_some()
             && packet.held_since.is_none()
+            && !packet.is_control
         {
             self.start_search(now, destination);
         }
@@ -224,7 +225,7 @@ impl Mesh {
                 None => self.locate_phone(now, packet),
                 Some(target) => {
                     kiosk.backbone.remove_repaired_edges(packet);
-                    match kiosk.backbone.route(now, target, packet) {
+                    match kiosk.backbone.route(now, &self.links, target, packet) {
                         Some(link) => Step::Send(link),
                         // A resolver has named this target, so no other would name a better one.
                         None if packet.progress.lookup_count > 0
@@ -262,7 +263,10 @@ impl Mesh {
         let is_carried = packet.carry && kiosk.is_partitioned;
         if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
             let absence = now - *visitor.lost_at.get_or_insert(now);
-            if absence < MAX_SEARCHED_ABSENCE {
+            if absence < MAX_SEARCHED_ABSENCE
+                && !packet.is_control
+                && packet.priority < Priority::Upkeep
+            {
                 self.start_search(now, phone);
             }
             if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 || is_carried {

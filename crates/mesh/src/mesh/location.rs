@@ -118,8 +118,11 @@ impl Mesh {
             let unconfirmed =
                 resolvers.into_iter().find(|resolver| !visitor.resolvers.contains(resolver));
             let Some(Some((resolver, _))) = unconfirmed else { continue };
+            if !visitor.is_publishing && unconfirmed == Some(resolvers[0]) {
+                visitor.publish_at = now;
+            }
             if visitor.publish_at <= now && kiosk.publish_bucket.try_consume(now, PUBLISH_RATE, 1) {
-                visitor.publish_at = now + PUBLISH_TIMEOUT;
+                (visitor.publish_at, visitor.is_publishing) = (now + PUBLISH_TIMEOUT, true);
                 publications.push((resolver, Control::Publish { phone, version: visitor.version }));
             }
             let at = visitor.publish_at.max(kiosk.publish_bucket.get_ready_time(PUBLISH_RATE));
@@ -137,7 +140,7 @@ impl Mesh {
         visitor.resolvers = kiosk.backbone.find_resolvers(phone).map(|current| {
             current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
         });
-        visitor.publish_at = now + REPLICA_DELAY;
+        (visitor.publish_at, visitor.is_publishing) = (now + REPLICA_DELAY, false);
         schedule_earliest(&mut kiosk.publish_at, visitor.publish_at);
     }
 

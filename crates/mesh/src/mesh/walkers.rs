@@ -63,7 +63,9 @@ impl Mesh {
             }
         }
         let is_border = kiosk.is_partitioned || now < kiosk.border_until;
-        if (is_border && journey.is_some()) || (kiosk.is_partitioned && registration.should_publish)
+        if (is_border && journey.is_some())
+            || registration.is_carrying
+            || (kiosk.is_partitioned && registration.should_publish)
         {
             let foreign = journey
                 .map(|journey| journey.0)

@@ -102,6 +102,8 @@ pub(crate) struct Registration {
     pub should_publish: bool,
     /// If the phone has walked here from the first of `former_kiosks`, how long that took.
     pub travel_s: Option<u16>,
+    /// Whether the phone has packets in custody, and so needs the kiosk's delay vector.
+    pub is_carrying: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -112,6 +112,8 @@ pub(crate) struct Detour {
     pub route: Vec<ShortId>,
     /// Edges of the map that the packet found unusable.
     pub failed_edges: Vec<Edge>,
+    /// How often the packet left its path to avoid a long queue.
+    pub diversion_count: u8,
 }
 
 impl Detour {

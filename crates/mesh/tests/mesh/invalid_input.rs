@@ -1,0 +1,110 @@
+//! A neighbour that sends garbage.
+
+use meshpay_base::{LinkId, LinkKind};
+use meshpay_mesh::WireError;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use crate::network::Network;
+
+const LINK_STREAM: u8 = 4;
+/// A frame that opens session 7 and holds the hello of a node whose kind is the last byte.
+const HELLO_FRAME: [u8; 15] = [0x23, 0, 0, 0, 7, 0x98, 8, 0, 9, 9, 9, 9, 9, 9, 0];
+
+/// A valid frame around one complete, arbitrary message.
+fn build_frame(sequence: u8, stream: u8, message: &[u8]) -> Vec<u8> {
+    [&[0x21, 1, sequence, stream << 5 | 0x18, message.len() as u8], message].concat()
+}
+
+/// Mostly small values, which decode as variants, lengths and flags more often than random bytes.
+fn generate_message() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![3 => 0..4u8, 2 => 0..32u8, 1 => any::<u8>()], 0..40)
+}
+
+/// The line phone 0, kiosk 1, kiosk 2, phone 3, with a silent link from `victim` to phone 4.
+fn build_network(victim: usize, is_kiosk: bool) -> (Network, LinkId) {
+    let mut network = Network::new("PKKPP");
+    network.connect_path(&[0, 1, 2, 3]);
+    let link = network.connect(victim, 4);
+    network.links[link].is_silent = true;
+    network.run_for_ms(5000);
+    let mut hello = HELLO_FRAME;
+    hello[14] = is_kiosk.into();
+    network.meshes[victim].handle_frame(network.now, LinkId(link as u32), &hello);
+    (network, LinkId(link as u32))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn arbitrary_messages_leave_the_other_links_working(
+        (victim, is_kiosk) in (0..2usize, any::<bool>()),
+        messages in vec((0..=LINK_STREAM, generate_message()), 1..200),
+    ) {
+        let (mut network, link) = build_network(victim, is_kiosk);
+        for (sequence, (stream, message)) in (1..).zip(&messages) {
+            network.meshes[victim].handle_frame(network.now, link, &build_frame(sequence, *stream, message));
+            network.drain_outputs(victim);
+            network.run_for_ms(5);
+        }
+        network.run_for_ms(10_000);
+        prop_assert!(network.is_delivered(0, 3, 2000));
+    }
+
+    #[test]
+    fn arbitrary_frames_leave_the_other_links_working(frames in vec((0x20..0x40u8, generate_message()), 1..200)) {
+        let (mut network, link) = build_network(1, false);
+        for (flags, rest) in &frames {
+            network.meshes[1].handle_frame(network.now, link, &[&[*flags], &rest[..]].concat());
+            network.drain_outputs(1);
+            network.run_for_ms(5);
+        }
+        prop_assert!(network.is_delivered(0, 3, 2000));
+    }
+}
+
+#[test]
+fn the_test_hello_is_accepted() {
+    let (network, _) = build_network(1, false);
+    assert_eq!(network.meshes[1].iter_neighbors().count(), 3);
+    assert_eq!(network.meshes[1].get_statistics().invalid_count, 0);
+}
+
+#[test]
+fn a_message_that_never_ends_is_refused_at_the_limit() {
+    let (mut network, link) = build_network(1, false);
+    for index in 0..700u16 {
+        let flags = if index == 0 { 0x10 } else { 0 };
+        let frame = [&[0x21, 1, (index + 1) as u8, flags, 255], &[0; 255][..]].concat();
+        network.meshes[1].handle_frame(network.now, link, &frame);
+    }
+    assert!(matches!(
+        network.meshes[1].get_statistics().last_error,
+        Some(WireError::TooLong { .. })
+    ));
+}
+
+#[test]
+fn a_neighbor_that_floods_requests_is_rate_limited() {
+    let (mut network, link) = build_network(1, false);
+    for index in 0..1000u16 {
+        let query =
+            [4, index as u8, (index >> 8) as u8, 0, 0, 8, 8, 8, 8, 8, 8, 7, 7, 7, 7, 7, 7, 255];
+        network.meshes[1].handle_frame(
+            network.now,
+            link,
+            &build_frame((index + 1) as u8, LINK_STREAM, &query),
+        );
+    }
+    assert!(network.meshes[1].get_statistics().rate_limited_count > 500);
+    assert!(network.is_delivered(0, 3, 1000));
+}
+
+#[test]
+fn a_link_with_too_small_an_mtu_is_ignored() {
+    let mut network = Network::new("P");
+    network.meshes[0].handle_link_up(network.now, LinkId(0), LinkKind::Radio, 3);
+    assert_eq!(network.meshes[0].poll_frame(network.now), None);
+}

@@ -1,0 +1,147 @@
+//! Finding phones.
+
+use std::time::Duration;
+
+use meshpay_base::NodeKind;
+use meshpay_mesh::{Event, Message};
+
+use crate::network::{Network, create_message, get_address};
+
+const KIOSK_COUNT: usize = 10;
+const ALICE: usize = KIOSK_COUNT;
+const BOB: usize = KIOSK_COUNT + 1;
+const RELAY: usize = KIOSK_COUNT + 2;
+
+/// A ring of kiosks, with Alice at kiosk 0 and Bob at kiosk 5. Returns Bob's link too.
+fn build_town() -> (Network, usize) {
+    let mut network = Network::new(&format!("{}PPP", "K".repeat(KIOSK_COUNT)));
+    network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([0])));
+    network.connect(ALICE, 0);
+    let link = network.connect(BOB, 5);
+    network.run_for_ms(4000);
+    (network, link)
+}
+
+fn move_bob(network: &mut Network, link: usize, kiosk: usize) -> usize {
+    network.disconnect(link);
+    let link = network.connect(BOB, kiosk);
+    network.run_for_ms(2000);
+    link
+}
+
+#[test]
+fn phones_find_each_other_seconds_after_the_start_with_no_locator() {
+    let (mut network, _) = build_town();
+    assert!(network.is_delivered(ALICE, BOB, 500));
+    assert!(network.is_delivered(BOB, ALICE, 500));
+    assert_eq!(network.meshes[ALICE].get_statistics().delivered_hop_count, 7);
+}
+
+#[test]
+fn a_stale_locator_delivers_on_the_first_try() {
+    let (mut network, mut link) = build_town();
+    let locator = network.meshes[BOB].get_locator();
+    for (step, kiosk) in [6, 7, 8, 9, 1, 2, 3, 2, 3, 4].into_iter().enumerate() {
+        link = move_bob(&mut network, link, kiosk);
+        network.send(ALICE, Message { locator, ..create_message(BOB, &[step as u8]) });
+        network.run_for_ms(1000);
+        assert!(network.find_delivery(BOB, &[step as u8]).is_some(), "step {step}");
+    }
+}
+
+#[test]
+fn a_cached_location_at_a_dead_kiosk_does_not_fail_every_retry() {
+    let (mut network, link) = build_town();
+    assert!(network.is_delivered(BOB, ALICE, 500));
+    network.disconnect(4);
+    network.disconnect(5);
+    move_bob(&mut network, link, 8);
+    assert!(network.is_delivered(ALICE, BOB, 1500));
+}
+
+#[test]
+fn a_phone_is_found_after_any_kiosk_reboots() {
+    for kiosk in 0..KIOSK_COUNT {
+        let (mut network, _) = build_town();
+        network.reboot(kiosk);
+        network.run_for_ms(5000);
+        assert!(network.is_delivered(ALICE, BOB, 1000), "kiosk {kiosk}");
+    }
+}
+
+#[test]
+fn a_phone_is_found_after_all_other_kiosks_have_rebooted_in_turn() {
+    let (mut network, _) = build_town();
+    for kiosk in (0..KIOSK_COUNT).filter(|kiosk| *kiosk != 5) {
+        network.reboot(kiosk);
+        network.run_for_ms(1000);
+    }
+    network.run_for_ms(20_000);
+    assert!(network.is_delivered(ALICE, BOB, 1000));
+}
+
+#[test]
+fn a_rebooted_phone_with_a_reset_sequence_number_is_found_at_its_new_kiosk() {
+    let (mut network, mut link) = build_town();
+    for kiosk in [6, 5, 6, 5] {
+        link = move_bob(&mut network, link, kiosk);
+    }
+    network.disconnect(link);
+    network.meshes[BOB] = network.create_mesh(BOB);
+    network.connect(BOB, 2);
+    network.run_for_ms(5000);
+    assert!(network.is_delivered(ALICE, BOB, 1000));
+}
+
+#[test]
+fn an_old_registration_does_not_overtake_a_new_one() {
+    let (mut network, link) = build_town();
+    let slow_link = network.connect(RELAY, 3);
+    network.run_for_ms(1000);
+    // Bob registers at kiosk 3 through the relay, but is at kiosk 4 before that arrives.
+    network.links[slow_link].latency = Duration::from_secs(3);
+    network.disconnect(link);
+    let relay_link = network.connect(BOB, RELAY);
+    network.run_for_ms(50);
+    move_bob(&mut network, relay_link, 4);
+    network.run_for_ms(5000);
+    assert!(network.is_delivered(3, BOB, 100));
+}
+
+#[test]
+fn a_phone_whose_link_died_unnoticed_is_found_through_a_neighbor() {
+    let (mut network, link) = build_town();
+    network.connect_path(&[5, RELAY, BOB]);
+    network.run_for_ms(1000);
+    network.links[link].is_silent = true;
+    assert!(network.is_delivered(ALICE, BOB, 800));
+}
+
+#[test]
+fn a_peer_that_was_unreachable_is_reported_when_it_returns() {
+    let (mut network, link) = build_town();
+    network.meshes[ALICE].add_peer(get_address(BOB), NodeKind::Phone);
+    network.disconnect(link);
+    assert!(!network.is_delivered(ALICE, BOB, 20_000));
+    network.events.clear();
+    network.connect(BOB, 7);
+    network.run_for_ms(1000);
+    assert!(
+        network
+            .events
+            .iter()
+            .any(|event| event.1 == ALICE && event.2 == Event::Reachable(get_address(BOB)))
+    );
+}
+
+#[test]
+fn an_announcement_saves_a_peer_the_resolver() {
+    let (mut network, link) = build_town();
+    network.meshes[BOB].add_peer(get_address(1), NodeKind::Kiosk);
+    move_bob(&mut network, link, 2);
+    network.meshes[BOB].announce_location(network.now);
+    network.drain_outputs(BOB);
+    network.run_for_ms(500);
+    assert!(network.is_delivered(1, BOB, 100));
+    assert_eq!(network.meshes[BOB].get_statistics().delivered_hop_count, 2);
+}

@@ -1,0 +1,224 @@
+//! A scripted network of meshes on a virtual clock: 250 kbit/s links with 10 ms of latency.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LINK_QUEUE_FRAME_COUNT, LinkId, LinkKind, NodeKind};
+use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+const BYTE_TIME: Duration = Duration::from_micros(32);
+const FRAME_OVERHEAD_BYTES: usize = 20;
+
+pub fn get_address(node: usize) -> Address {
+    Address([node as u8, (node >> 8) as u8, 1, 2, 3, 4])
+}
+
+pub fn create_message(destination: usize, payload: &[u8]) -> Message {
+    Message {
+        destination: get_address(destination),
+        locator: None,
+        priority: Priority::Lock,
+        lifetime: Duration::from_secs(30),
+        carry: false,
+        topic: None,
+        payload: payload.to_vec(),
+    }
+}
+
+pub fn create_carried_message(destination: usize, payload: &[u8]) -> Message {
+    Message {
+        carry: true,
+        lifetime: Duration::from_secs(3600),
+        ..create_message(destination, payload)
+    }
+}
+
+pub struct Link {
+    ends: [usize; 2],
+    is_open: bool,
+    /// Whether frames vanish although neither end has been told.
+    pub is_silent: bool,
+    pub latency: Duration,
+    busy_until: Instant,
+    queued_counts: [usize; 2],
+    /// When each frame left its queue, its sender, and its payment byte count.
+    pub frames: Vec<(Instant, usize, usize)>,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub meshes: Vec<Mesh>,
+    pub links: Vec<Link>,
+    pub loss_rate: f64,
+    pub mtu_bytes: usize,
+    pub events: Vec<(Instant, usize, Event)>,
+    kinds: Vec<NodeKind>,
+    /// By time and order of creation: the node, the link, and a frame, or none for a drained frame.
+    schedule: BTreeMap<(Instant, u64), (usize, usize, Option<Vec<u8>>)>,
+    scheduled_count: u64,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Network {
+    /// One node per letter of `kinds`: `K` for a kiosk, `P` for a phone.
+    pub fn new(kinds: &str) -> Self {
+        let get_kind = |letter| if letter == 'K' { NodeKind::Kiosk } else { NodeKind::Phone };
+        let mut network = Self {
+            now: Instant(0),
+            meshes: Vec::new(),
+            links: Vec::new(),
+            loss_rate: 0.0,
+            mtu_bytes: 512,
+            events: Vec::new(),
+            kinds: kinds.chars().map(get_kind).collect(),
+            schedule: BTreeMap::new(),
+            scheduled_count: 0,
+            rng: Xoshiro256PlusPlus::seed_from_u64(1),
+        };
+        network.meshes = (0..kinds.len()).map(|node| network.create_mesh(node)).collect();
+        network
+    }
+
+    pub fn create_mesh(&mut self, node: usize) -> Mesh {
+        Mesh::new(MeshConfig::new(get_address(node), self.kinds[node]), self.rng.random(), self.now)
+    }
+
+    /// Opens a radio link, and returns its index, which is also its id at both ends.
+    pub fn connect(&mut self, a: usize, b: usize) -> usize {
+        self.connect_by(LinkKind::Radio, a, b)
+    }
+
+    pub fn connect_path(&mut self, nodes: &[usize]) -> Vec<usize> {
+        nodes.windows(2).map(|pair| self.connect(pair[0], pair[1])).collect()
+    }
+
+    pub fn connect_by(&mut self, kind: LinkKind, a: usize, b: usize) -> usize {
+        let link = self.links.len();
+        self.links.push(Link {
+            ends: [a, b],
+            is_open: true,
+            is_silent: false,
+            latency: Duration::from_millis(10),
+            busy_until: self.now,
+            queued_counts: [0; 2],
+            frames: Vec::new(),
+        });
+        for node in [a, b] {
+            self.meshes[node].handle_link_up(self.now, LinkId(link as u32), kind, self.mtu_bytes);
+            self.drain_outputs(node);
+        }
+        link
+    }
+
+    pub fn disconnect(&mut self, link: usize) {
+        self.links[link].is_open = false;
+        for node in self.links[link].ends {
+            self.meshes[node].handle_link_down(self.now, LinkId(link as u32));
+            self.drain_outputs(node);
+        }
+    }
+
+    /// Restarts `node` with no state, and gives it new links to the same neighbours.
+    pub fn reboot(&mut self, node: usize) {
+        let links = (0..self.links.len())
+            .filter(|i| self.links[*i].is_open && self.links[*i].ends.contains(&node));
+        let links: Vec<usize> = links.collect();
+        links.iter().for_each(|link| self.disconnect(*link));
+        self.meshes[node] = self.create_mesh(node);
+        for link in links {
+            self.connect(self.links[link].ends[0], self.links[link].ends[1]);
+        }
+    }
+
+    pub fn send(&mut self, node: usize, message: Message) {
+        self.meshes[node].send(self.now, message);
+        self.drain_outputs(node);
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        let end = self.now + Duration::from_millis(duration_ms);
+        loop {
+            let timers = self.meshes.iter().enumerate();
+            let timer =
+                timers.filter_map(|(node, mesh)| Some((mesh.get_next_deadline()?, node))).min();
+            let limit = timer.map_or(end, |timer| timer.0.min(end));
+            if let Some(entry) = self.schedule.first_entry().filter(|entry| entry.key().0 <= limit)
+            {
+                let ((time, _), (node, link, frame)) = entry.remove_entry();
+                self.now = time;
+                self.handle_link_event(node, link, frame);
+            } else if let Some((time, node)) = timer.filter(|timer| timer.0 <= end) {
+                self.now = self.now.max(time);
+                self.meshes[node].handle_timeout(self.now);
+                self.drain_outputs(node);
+                let deadline = self.meshes[node].get_next_deadline();
+                assert!(deadline.is_none_or(|at| at > self.now), "node {node} left a timer due");
+            } else {
+                self.now = end;
+                return;
+            }
+        }
+    }
+
+    /// When `payload` first reached `node`.
+    pub fn find_delivery(&self, node: usize, payload: &[u8]) -> Option<Instant> {
+        self.iter_deliveries(node).find(|delivery| delivery.1 == payload).map(|delivery| delivery.0)
+    }
+
+    pub fn iter_deliveries(&self, node: usize) -> impl Iterator<Item = (Instant, &[u8])> {
+        self.events.iter().filter_map(move |(time, receiver, event)| match event {
+            Event::Delivered { payload, .. } if *receiver == node => Some((*time, &payload[..])),
+            _ => None,
+        })
+    }
+
+    /// Whether a new message from `source` reaches `destination` within `limit_ms`.
+    pub fn is_delivered(&mut self, source: usize, destination: usize, limit_ms: u64) -> bool {
+        let payload: [u8; 8] = self.rng.random();
+        self.send(source, create_message(destination, &payload));
+        self.run_for_ms(limit_ms);
+        self.find_delivery(destination, &payload).is_some()
+    }
+
+    pub fn count_frames(&self) -> usize {
+        self.links.iter().map(|link| link.frames.len()).sum()
+    }
+
+    fn handle_link_event(&mut self, node: usize, index: usize, frame: Option<Vec<u8>>) {
+        let (link, id) = (&mut self.links[index], LinkId(index as u32));
+        match frame {
+            _ if !link.is_open => {}
+            Some(bytes) => self.meshes[node].handle_frame(self.now, id, &bytes),
+            None => {
+                link.queued_counts[usize::from(link.ends[1] == node)] -= 1;
+                self.meshes[node].handle_link_drained(self.now, id, 1);
+            }
+        }
+        self.drain_outputs(node);
+    }
+
+    pub fn drain_outputs(&mut self, node: usize) {
+        while let Some(event) = self.meshes[node].poll_event() {
+            self.events.push((self.now, node, event));
+        }
+        while let Some(frame) = self.meshes[node].poll_frame(self.now) {
+            let index = frame.link.0 as usize;
+            let link = &mut self.links[index];
+            let side = usize::from(link.ends[1] == node);
+            link.queued_counts[side] += 1;
+            assert!(link.queued_counts[side] <= LINK_QUEUE_FRAME_COUNT, "link {index} overflowed");
+            assert!(frame.bytes.len() <= self.mtu_bytes, "a frame exceeds the MTU");
+            let duration = BYTE_TIME * (frame.bytes.len() + FRAME_OVERHEAD_BYTES) as u32;
+            link.busy_until = link.busy_until.max(self.now) + duration;
+            link.frames.push((link.busy_until, node, frame.payment_byte_count));
+            self.scheduled_count += 2;
+            self.schedule.insert((link.busy_until, self.scheduled_count), (node, index, None));
+            if !link.is_silent && !self.rng.random_bool(self.loss_rate) {
+                let key = (link.busy_until + link.latency, self.scheduled_count + 1);
+                self.schedule.insert(key, (link.ends[1 - side], index, Some(frame.bytes)));
+            }
+        }
+    }
+}
