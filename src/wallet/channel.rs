@@ -68,6 +68,8 @@ pub(super) async fn manage_channels(
         }
         command @ (ChannelCommand::List | ChannelCommand::Sync) => {
             if matches!(command, ChannelCommand::Sync) {
+                // The node learns of proposals at one visit, and agrees to them at the next.
+                client.visit_ledger().await?;
                 client.visit_ledger().await?;
             }
             let channels = client.list_channels().await?;

@@ -135,7 +135,8 @@ fn compute_deadline(query: WaitQuery) -> Result<Instant, ErrorBody> {
 }
 
 /// Returns an invoice, optionally once it is paid or expired.
-#[utoipa::path(get, path = "/v1/invoices/{id}", params(("id" = String, Path), WaitQuery),
+#[utoipa::path(get, path = "/v1/invoices/{id}",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$"), WaitQuery),
     responses((status = OK, description = "The invoice", body = Invoice)))]
 async fn get_invoice(
     State(handle): Handle,
@@ -189,7 +190,8 @@ async fn list_active_payments(State(handle): Handle) -> Answer<Vec<Payment>> {
 }
 
 /// Returns a payment, optionally once it is decided or final.
-#[utoipa::path(get, path = "/v1/payments/{id}", params(("id" = String, Path), WaitQuery),
+#[utoipa::path(get, path = "/v1/payments/{id}",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{32}$"), WaitQuery),
     responses((status = OK, description = "The payment", body = Payment)))]
 async fn get_payment(
     State(handle): Handle,
@@ -265,7 +267,8 @@ async fn open_channel(
 }
 
 /// Starts to close a channel. The node submits the close when it reaches the ledger.
-#[utoipa::path(post, path = "/v1/channels/{id}/close", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/channels/{id}/close",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
     responses((status = OK, description = "The channel", body = Channel)))]
 async fn close_channel(
     State(handle): Handle,

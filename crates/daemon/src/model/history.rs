@@ -15,6 +15,7 @@ pub struct HistoryQuery {
     /// Only entries with a lower `sequence`.
     pub before: Option<u64>,
     /// The most entries, from 1 to 1,000; 50 by default.
+    #[param(minimum = 1, maximum = 1000)]
     pub limit: Option<usize>,
 }
 

@@ -41,6 +41,7 @@ pub struct WaitQuery {
     #[param(inline)]
     pub wait: Option<Wait>,
     /// The longest wait; 30,000 by default and at most one day.
+    #[param(maximum = 86_400_000)]
     pub timeout_ms: Option<u64>,
 }
 
@@ -238,11 +239,13 @@ impl From<FailureReason> for Failure {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct InvoiceRequest {
+    #[schema(minimum = 1, maximum = 1_000_000_000_000_u64)]
     pub amount_cents: u64,
     /// At most 64 bytes of UTF-8, shown to the payer.
     #[serde(default)]
     pub memo: String,
     /// From now to the expiry; 600 by default and at most one day.
+    #[schema(minimum = 1, maximum = 86_400)]
     pub lifetime_s: Option<u64>,
 }
 
