@@ -13,6 +13,7 @@ use meshpay_sim::plan::build_node_config;
 use meshpay_sim::town::{Observer, TownOptions, run_town};
 use serde::Deserialize;
 
+use crate::chart::Chart;
 use crate::table::{Better, Figure};
 use crate::town::{PENDING_COUNT_KEY, Tuning, simulate_ldk};
 
@@ -118,7 +119,7 @@ fn convert_us(time_us: u64) -> f64 {
 }
 
 /// Returns each system's durations, in seconds, of the counter payments that both finished.
-pub fn list_paired_durations(scenario: &Scenario, runs: &[Run; 2]) -> [Vec<f64>; 2] {
+fn list_paired_durations(scenario: &Scenario, runs: &[Run; 2]) -> [Vec<f64>; 2] {
     let payments = scenario.payments.iter().enumerate();
     let pairs = payments.filter(|(_, payment)| payment.method == Method::Invoice).filter_map(
         |(index, payment)| {
@@ -127,6 +128,20 @@ pub fn list_paired_durations(scenario: &Scenario, runs: &[Run; 2]) -> [Vec<f64>;
         },
     );
     <(Vec<_>, Vec<_>)>::from_iter(pairs).into()
+}
+
+/// Returns the distribution of the times of the counter payments that both systems finished.
+pub fn build_time_chart(scenario: &Scenario, runs: &[Run; 2]) -> Chart<'static> {
+    let series = list_paired_durations(scenario, runs).map(|durations| {
+        let limits_s = (0..=200).map(|step| f64::from(step) / 20.0);
+        let compute_point = |limit_s: f64| {
+            let count = durations.iter().filter(|duration| **duration <= limit_s).count();
+            (limit_s, 100.0 * count as f64 / durations.len().max(1) as f64)
+        };
+        limits_s.map(compute_point).collect()
+    });
+    let title = "Counter payments that both systems finish";
+    Chart { title, x_label: "seconds", y_label: "% finished", series }
 }
 
 fn count_payments(group: &GroupFigures, share: f64) -> f64 {

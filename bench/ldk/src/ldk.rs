@@ -223,6 +223,12 @@ impl Node {
         channels.map(|channel| (channel.user_channel_id as NodeId, channel)).collect()
     }
 
+    /// Returns the short id of each usable channel, by peer.
+    pub fn list_short_ids(&self) -> BTreeMap<NodeId, u64> {
+        let channels = self.list_channels().into_iter().filter(|(_, channel)| channel.is_usable);
+        channels.filter_map(|(peer, channel)| Some((peer, channel.outbound_scid_alias?))).collect()
+    }
+
     /// Takes what LDK has done to its sockets.
     pub fn take_socket_output(&self) -> SocketOutput {
         std::mem::take(&mut lock_mutex(&self.socket_output))

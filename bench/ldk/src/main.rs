@@ -1,8 +1,11 @@
 //! Measures LDK beside meshpay. `docs/benchmarks.md` describes the method.
 
+mod capacity;
+mod chart;
 mod comparison;
 mod ldk;
 mod table;
+mod throughput;
 mod town;
 
 use std::io::Write;
@@ -42,6 +45,12 @@ enum Command {
         #[command(flatten)]
         tuning: Tuning,
     },
+    /// Find the highest payment rate at which each system keeps 90% of the ceiling on time
+    Capacity(capacity::Args),
+    /// Time real processes of both systems over loopback, with fsync on
+    Throughput(throughput::Args),
+    #[command(hide = true)]
+    LdkProcess(throughput::ldk_process::Args),
 }
 
 #[derive(Args)]
@@ -72,6 +81,9 @@ fn main() -> anyhow::Result<()> {
     let cli = Cli::parse();
     match (cli.command, cli.simulation) {
         (Some(Command::Compare { simulation, tuning }), _) => compare_systems(&simulation, tuning),
+        (Some(Command::Capacity(args)), _) => capacity::run(&args),
+        (Some(Command::Throughput(args)), _) => throughput::run(&args),
+        (Some(Command::LdkProcess(args)), _) => throughput::ldk_process::run(args),
         (None, Some(args)) => {
             let (scenario, engine) = args.load_scenario()?;
             let report = town::simulate_ldk(&scenario, engine, cli.tuning, &args.output_directory)?;
@@ -89,6 +101,8 @@ fn compare_systems(args: &SimulationArgs, tuning: Tuning) -> anyhow::Result<()> 
         Run::load(system.simulate_scenario(&scenario, engine, tuning, &directory)?, &directory)
     };
     let runs = [run_system(System::Meshpay)?, run_system(System::Ldk)?];
+    comparison::build_time_chart(&scenario, &runs)
+        .write_svg(&args.output_directory.join("times.svg"))?;
     table::publish_figures(&comparison::compute_figures(&scenario, &runs), &args.output_directory)?;
     ensure!(
         !runs[0].report.verdict.has_violation(),

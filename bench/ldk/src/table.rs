@@ -42,6 +42,16 @@ fn format_value(value: Option<f64>) -> String {
     }
 }
 
+/// Writes `rows` to `runs.csv` in `output_directory`.
+pub fn write_rows(
+    rows: impl IntoIterator<Item: Serialize>,
+    output_directory: &Path,
+) -> anyhow::Result<()> {
+    let mut writer = csv::Writer::from_path(output_directory.join("runs.csv"))?;
+    rows.into_iter().try_for_each(|row| writer.serialize(row))?;
+    Ok(writer.flush()?)
+}
+
 /// Prints `figures` as a Markdown table, and writes them to `ratios.json` in `output_directory`.
 pub fn publish_figures(figures: &[Figure], output_directory: &Path) -> anyhow::Result<()> {
     let mut table = Table::new();

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bitcoin::secp256k1::PublicKey;
 use meshpay_base::Address;
 use meshpay_scenario::{NodeId, Scenario};
@@ -80,11 +80,8 @@ fn open_channels(
     exchange_bytes(nodes)?;
     let mut short_ids = HashMap::new();
     for (id, node) in (0..).zip(nodes) {
-        for (peer, channel) in node.list_channels() {
-            let short_id = channel.outbound_scid_alias.filter(|_| channel.is_usable);
-            let describe = || format!("the channel from node {id} to node {peer} did not open");
-            short_ids.insert([id, peer], short_id.with_context(describe)?);
-        }
+        let own_ids = node.list_short_ids().into_iter();
+        short_ids.extend(own_ids.map(|(peer, short_id)| ([id, peer], short_id)));
     }
     let (open_count, expected_count) = (short_ids.len() / 2, channels.len());
     ensure!(open_count == expected_count, "LDK opened {open_count} of {expected_count} channels");
