@@ -138,6 +138,9 @@ pub struct MeshStatistics {
     pub hop_limit_drop_count: u64,
     /// Links that stopped acknowledging before the driver reported their end.
     pub link_stall_count: u64,
+    /// The most `Discovery` and `Upkeep` frames that one `Resolve` packet waited for on a link,
+    /// without their retransmissions.
+    pub max_resolve_wait_frame_count: u32,
     /// Link messages refused because the neighbour exceeded its rate.
     pub rate_limited_count: u64,
     /// Frames and messages that did not decode.

@@ -9,6 +9,7 @@ use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 
 const MAX_CORRESPONDENT_COUNT: usize = 4096;
+const MAX_EXPECTED_SENDER_COUNT: usize = 16;
 /// How long the location of a node other than a channel peer is remembered.
 const CORRESPONDENT_LIFETIME: Duration = Duration::from_secs(3600);
 /// For this long, a location seen in a packet is preferred to a locator from the caller.
@@ -31,7 +32,10 @@ pub(crate) struct Whereabouts {
 impl Whereabouts {
     /// The kiosk to address, given the caller's `locator`.
     pub fn select_kiosk(&self, now: Instant, locator: Option<KioskId>) -> Option<KioskId> {
-        let is_fresh = self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE);
+        // A carried packet was the latest news, and the caller's locator is likely to be older still.
+        let max_age =
+            if self.hop_count.is_some() { FRESH_LOCATION_AGE } else { CORRESPONDENT_LIFETIME };
+        let is_fresh = self.heard_at.is_some_and(|at| now - at < max_age);
         if is_fresh { self.kiosk.or(locator) } else { locator.or(self.kiosk) }
     }
 
@@ -49,6 +53,8 @@ impl Whereabouts {
 pub(crate) struct Peers {
     channel_peers: BTreeMap<Address, (NodeKind, Whereabouts)>,
     correspondents: ExpiringMap<Address, Whereabouts, MAX_CORRESPONDENT_COUNT>,
+    /// Nodes other than channel peers that are expected to send a message, and until when.
+    expected_senders: ExpiringMap<Address, (), MAX_EXPECTED_SENDER_COUNT>,
 }
 
 impl Peers {
@@ -89,6 +95,22 @@ impl Peers {
             );
         }
         heard_at >= old.heard_at && old.kiosk != Some(kiosk)
+    }
+
+    pub fn add_expected_sender(
+        &mut self,
+        now: Instant,
+        address: Address,
+        kiosk: Option<KioskId>,
+        until: Instant,
+    ) {
+        self.expected_senders.insert(now, address, (), until);
+        let old = self.get(now, address);
+        self.set(now, address, Whereabouts { kiosk: kiosk.or(old.kiosk), ..old });
+    }
+
+    pub fn list_expected_senders(&mut self, now: Instant) -> Vec<Address> {
+        self.expected_senders.iter_mut(now).map(|entry| *entry.0).collect()
     }
 
     pub fn is_kiosk(&self, address: Address) -> bool {

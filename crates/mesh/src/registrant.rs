@@ -9,7 +9,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 
 use crate::id::KioskId;
-use crate::wire::control::{Binding, Registration, Version};
+use crate::wire::control::{Binding, MAX_DESTINATION_COUNT, Registration, Version};
 
 /// Kiosks other than the anchor that a phone visits before it publishes a new anchor.
 const MAX_UNPUBLISHED_KIOSK_COUNT: usize = 4;
@@ -18,6 +18,10 @@ const DWELL_TIME: Duration = Duration::from_secs(180);
 /// The shortest interval at which a stationary phone renews its registration.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(20 * 60);
 
+/// A phone that keeps one home kiosk for this long has not merely passed it.
+const MIN_STAY: Duration = Duration::from_secs(150);
+/// Up to this much time without a route counts as travel, and the rest as a stay out of range.
+const MAX_TRAVEL_ABSENCE: Duration = Duration::from_secs(400);
 const HISTORY_LENGTH: usize = 4;
 const HISTORY_AGE: Duration = Duration::from_secs(600);
 /// The time that a walker spends within reach of one kiosk.
@@ -39,6 +43,10 @@ pub(crate) struct Registrant {
     detached_at: Option<Instant>,
     /// The latest home kiosks and when each last became the home, the current one last.
     history: Vec<(KioskId, Instant)>,
+    /// The kiosks at which the phone has stayed longest, and the total time at each, longest first.
+    stays: Vec<(KioskId, Duration)>,
+    /// Where the phone stayed last.
+    last_stay: Option<KioskId>,
 }
 
 impl Registrant {
@@ -54,6 +62,8 @@ impl Registrant {
             refresh_at: Instant(0),
             detached_at: Some(Instant(0)),
             history: Vec::new(),
+            stays: Vec::new(),
+            last_stay: None,
         }
     }
 
@@ -101,7 +111,36 @@ impl Registrant {
             should_publish,
             travel_s,
             is_carrying: false,
+            destinations: Default::default(),
         })
+    }
+
+    /// The kiosks at which the phone has stayed longest, apart from the one that it is coming from.
+    pub fn get_destinations(&self) -> [Option<KioskId>; MAX_DESTINATION_COUNT] {
+        let mut kiosks = self
+            .stays
+            .iter()
+            .map(|stay| stay.0)
+            .filter(|kiosk| Some(*kiosk) != self.last_stay)
+            .fuse();
+        std::array::from_fn(|_| kiosks.next())
+    }
+
+    /// The phone had `kiosk` as its home for `duration`, and no route for the last `absence` of that.
+    fn record_stay(&mut self, kiosk: KioskId, duration: Duration, absence: Duration) {
+        let stay = duration.saturating_sub(absence.min(MAX_TRAVEL_ABSENCE));
+        if stay < MIN_STAY {
+            return;
+        }
+        self.last_stay = Some(kiosk);
+        let earlier = self
+            .stays
+            .extract_if(.., |entry| entry.0 == kiosk)
+            .map(|entry| entry.1)
+            .sum::<Duration>();
+        self.stays.truncate(2 * MAX_DESTINATION_COUNT);
+        self.stays.push((kiosk, earlier + stay));
+        self.stays.sort_by_key(|entry| std::cmp::Reverse(entry.1));
     }
 
     /// Returns the travel time from the previous home, unless `kiosk` was the home recently: a phone
@@ -115,6 +154,9 @@ impl Registrant {
         let (previous, arrived_at) = self.history.last().copied().unzip();
         if previous == Some(kiosk) {
             return None;
+        }
+        if let Some((previous, arrived_at)) = previous.zip(arrived_at) {
+            self.record_stay(previous, now - arrived_at, now - detached_at);
         }
         let is_recent =
             self.history.iter().any(|entry| entry.0 == kiosk && now - entry.1 < HISTORY_AGE);

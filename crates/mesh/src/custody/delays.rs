@@ -104,6 +104,29 @@ impl DelayTable {
         }
     }
 
+    /// The neighbours that a walker from `origin` passes next if it is bound for one of `destinations`.
+    pub fn predict_next(
+        &self,
+        origin: KioskId,
+        destinations: impl Iterator<Item = KioskId>,
+        min_progress_s: u16,
+    ) -> Vec<KioskId> {
+        let mut predicted = Vec::new();
+        for destination in destinations {
+            let Some(delay_s) = self.vector.get_delay_s(destination) else { continue };
+            let is_nearer = |kiosk| {
+                self.get_neighbor_delay_s(kiosk, destination)
+                    .is_some_and(|other_s| other_s.saturating_add(min_progress_s) <= delay_s)
+            };
+            if !is_nearer(origin) {
+                predicted.extend(self.neighbors.keys().filter(|kiosk| is_nearer(**kiosk)));
+            }
+        }
+        predicted.sort_unstable();
+        predicted.dedup();
+        predicted
+    }
+
     /// How packets for `target` leave this kiosk when no adjacency brings them below `limit_s`.
     pub fn find_exit(&self, now: Instant, target: KioskId, limit_s: u16) -> Exit {
         let observed_s = self.observed_since.map_or(0.0, |since| (now - since).as_secs_f32());

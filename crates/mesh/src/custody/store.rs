@@ -21,6 +21,8 @@ pub(crate) struct StoredPacket {
     pub stored_at: Instant,
     /// The nodes that were given a copy.
     pub recipients: Vec<Address>,
+    /// How many of `recipients` were predicted to walk toward the target.
+    pub predicted_count: usize,
     /// Whether there is news of the destination, so that the packet is to be routed again.
     pub is_released: bool,
     /// Whether the store is to refuse further copies once it has dropped this one.

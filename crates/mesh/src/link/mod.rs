@@ -8,24 +8,27 @@ mod sender;
 mod table;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
 
 use self::estimator::{RadioEstimator, RttEstimator};
+pub(crate) use self::queue::Flow;
 pub(crate) use self::receiver::Received;
 use self::receiver::Receiver;
 use self::scheduler::Scheduler;
 use self::sender::{Sender, WINDOW_FRAME_COUNT};
 pub(crate) use self::table::LinkTable;
-use crate::Frame;
 use crate::wire::WireError;
 use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
 use crate::wire::packet::Packet;
+use crate::{Frame, Priority};
 
 /// The smallest `mtu_bytes` with which a link is used.
 pub const MIN_MTU_BYTES: usize = 16;
 /// Larger frames would delay urgent ones for too long.
 const MAX_MTU_BYTES: usize = 2048;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 
@@ -34,11 +37,17 @@ const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 struct QueuedFrame {
     sequence: Option<u8>,
     is_bulk: bool,
+    queued_at: Instant,
 }
 
-/// The neighbour began a new session on a link that this node still had open.
+/// Why a link must start again from the hello.
 #[derive(Debug)]
-struct SessionRestarted;
+enum SessionError {
+    /// The neighbour began a new session on a link that this node still had open.
+    Restarted,
+    /// The two ends disagree on sequence numbers, because a frame of an earlier session arrived.
+    Diverged,
+}
 
 #[derive(Debug)]
 struct Link {
@@ -49,6 +58,9 @@ struct Link {
     sender: Sender,
     receiver: Receiver,
     driver_queue: VecDeque<QueuedFrame>,
+    /// The bulk frames handed to the driver, without retransmissions.
+    bulk_frame_count: u32,
+    max_resolve_wait_frame_count: u32,
 }
 
 impl Link {
@@ -61,6 +73,8 @@ impl Link {
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
             driver_queue: VecDeque::new(),
+            bulk_frame_count: 0,
+            max_resolve_wait_frame_count: 0,
         }
     }
 
@@ -71,7 +85,7 @@ impl Link {
         bytes: &[u8],
         radio: &mut RadioEstimator,
         output: &mut Vec<Received>,
-    ) -> Result<(), SessionRestarted> {
+    ) -> Result<(), SessionError> {
         let checked = crate::wire::check_length(bytes.len(), MAX_MTU_BYTES);
         let decoded: Result<_, WireError> = checked.and_then(|()| FrameHeader::decode(bytes));
         let (header, records) = match decoded {
@@ -85,9 +99,14 @@ impl Link {
         match (self.neighbor_session, header.session) {
             // The frame may belong to a session that ended before this link began.
             (None, None) => return Ok(()),
-            (Some(current), Some(received)) if current != received => return Err(SessionRestarted),
+            (Some(current), Some(received)) if current != received => {
+                return Err(SessionError::Restarted);
+            }
             (None, received) => self.neighbor_session = received,
             (Some(_), _) => {}
+        }
+        if self.sender.has_diverged(header.acknowledgement) {
+            return Err(SessionError::Diverged);
         }
         self.sender.handle_acknowledgement(now, header.acknowledgement, radio);
         if let Some(sequence) = header.sequence {
@@ -103,6 +122,13 @@ impl Link {
         Ok(())
     }
 
+    /// Returns the packets that were dropped for lack of space.
+    fn push_packet(&mut self, flow: Flow, mut packet: Packet) -> Vec<Packet> {
+        packet.earlier_bulk_frame_count =
+            self.bulk_frame_count.wrapping_sub(self.has_queued_bulk().into());
+        self.scheduler.push_packet(flow, packet)
+    }
+
     fn handle_drained(&mut self, now: Instant, frame_count: usize) {
         for frame in self.driver_queue.drain(..frame_count.min(self.driver_queue.len())) {
             if let Some(sequence) = frame.sequence {
@@ -112,6 +138,13 @@ impl Link {
     }
 
     fn poll_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
+        // A driver that drops a frame instead of queueing it never returns its credit.
+        let overdue_count = self
+            .driver_queue
+            .iter()
+            .take_while(|frame| now - frame.queued_at > DRAIN_TIMEOUT)
+            .count();
+        self.handle_drained(now, overdue_count);
         // One slot of the driver's queue is reserved, so that a backlog in this direction cannot
         // hold up the acknowledgements for the other.
         if self.has_data_credit()
@@ -125,7 +158,7 @@ impl Link {
         }
         let acknowledgement = self.receiver.take_acknowledgement();
         let bytes = FrameHeader { acknowledgement, ..FrameHeader::default() }.encode(&[]);
-        self.driver_queue.push_back(QueuedFrame { sequence: None, is_bulk: false });
+        self.driver_queue.push_back(QueuedFrame { sequence: None, is_bulk: false, queued_at: now });
         let payment_byte_count = if pending.is_payment { bytes.len() } else { 0 };
         Some(Frame { link, bytes, payment_byte_count })
     }
@@ -151,8 +184,20 @@ impl Link {
         };
         let body = &sent.body;
         let bytes = header.encode(&body.records);
-        self.driver_queue
-            .push_back(QueuedFrame { sequence: header.sequence, is_bulk: body.is_bulk });
+        if !header.is_retransmission {
+            self.bulk_frame_count = self.bulk_frame_count.wrapping_add(body.is_bulk.into());
+            let resolutions =
+                body.packets.iter().filter(|packet| packet.priority == Priority::Resolve);
+            let wait_counts = resolutions
+                .map(|packet| self.bulk_frame_count.wrapping_sub(packet.earlier_bulk_frame_count));
+            self.max_resolve_wait_frame_count =
+                wait_counts.fold(self.max_resolve_wait_frame_count, u32::max);
+        }
+        self.driver_queue.push_back(QueuedFrame {
+            sequence: header.sequence,
+            is_bulk: body.is_bulk,
+            queued_at: now,
+        });
         let payment_byte_count = match body.payment_byte_count {
             0 => 0,
             record_bytes => record_bytes + bytes.len() - body.records.len(),

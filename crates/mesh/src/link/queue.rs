@@ -9,11 +9,21 @@ use crate::wire::packet::Packet;
 /// The bytes that a queue holds, apart from one packet that crosses the limit.
 pub(crate) const MAX_QUEUE_BYTES: usize = 24 * 1024;
 
+/// Where a packet came from. Flows share a link equally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flow {
+    /// This node's own messages, unless they come out of custody.
+    Own,
+    /// Packets that waited at this node, and its control packets.
+    Stored,
+    Link(LinkId),
+}
+
 #[derive(Debug)]
 struct Entry {
     /// The virtual time at which the packet's service starts.
     start_tag: u64,
-    ingress: Option<LinkId>,
+    flow: Flow,
     packet: Packet,
 }
 
@@ -36,10 +46,10 @@ impl FairQueue {
         self.byte_count
     }
 
-    /// Adds `packet`; `ingress` is `None` for this node's own packets. If the queue overflows, it
+    /// Adds `packet`. If the queue overflows, it
     /// drops and returns the newest packets of the longest flow.
-    pub fn push(&mut self, ingress: Option<LinkId>, packet: Packet) -> Vec<Packet> {
-        let predecessor = self.entries.iter().rev().find(|entry| entry.ingress == ingress);
+    pub fn push(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
+        let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
         let start_tag = predecessor
             .map_or(self.virtual_time, |last| last.start_tag + last.packet.get_size_bytes() as u64);
         let index = self.entries.partition_point(|entry| entry.start_tag <= start_tag);
@@ -47,7 +57,7 @@ impl FairQueue {
         if self.entries.capacity() == 0 {
             self.entries.reserve_exact(1);
         }
-        self.entries.insert(index, Entry { start_tag, ingress, packet });
+        self.entries.insert(index, Entry { start_tag, flow, packet });
         let mut dropped = Vec::new();
         while let Some(entry) = self
             .entries

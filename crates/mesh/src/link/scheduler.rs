@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId};
+use meshpay_base::Instant;
 
-use super::queue::{FairQueue, MAX_QUEUE_BYTES};
+use super::queue::{FairQueue, Flow, MAX_QUEUE_BYTES};
 use crate::Priority;
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
@@ -76,9 +76,9 @@ impl Scheduler {
     }
 
     /// Returns the packets that were dropped for lack of space.
-    pub fn push_packet(&mut self, ingress: Option<LinkId>, packet: Packet) -> Vec<Packet> {
+    pub fn push_packet(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
         self.backlog_bits |= 1 << packet.priority as usize;
-        self.queues[packet.priority as usize].push(ingress, packet)
+        self.queues[packet.priority as usize].push(flow, packet)
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {

@@ -120,6 +120,17 @@ impl Sender {
         }
     }
 
+    /// Whether the neighbour acknowledges frames that were never sent, or keeps asking for frames that
+    /// it has acknowledged before.
+    pub fn has_diverged(&self, acknowledgement: Acknowledgement) -> bool {
+        match usize::try_from(
+            acknowledgement.next_sequence.wrapping_sub(self.base_sequence).cast_signed(),
+        ) {
+            Ok(read_count) => read_count > self.window.len(),
+            Err(_) => self.is_stalled,
+        }
+    }
+
     pub fn handle_acknowledgement(
         &mut self,
         now: Instant,

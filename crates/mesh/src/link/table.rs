@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 
 use super::estimator::{RadioEstimator, RttEstimator};
-use super::{Link, Received, SessionRestarted};
+use super::{Flow, Link, Received, SessionError};
 use crate::id::{KioskId, ShortId};
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::control::{Advertisement, LinkMessage};
@@ -63,6 +63,8 @@ pub(crate) struct LinkTable {
     /// Whether the usable neighbours or their advertisements changed. The owner resets it.
     pub has_changed: bool,
     pub stall_count: u64,
+    /// See [`MeshStatistics`](crate::MeshStatistics).
+    pub max_resolve_wait_frame_count: u32,
 }
 
 impl LinkTable {
@@ -78,6 +80,7 @@ impl LinkTable {
             arrivals: Vec::new(),
             has_changed: false,
             stall_count: 0,
+            max_resolve_wait_frame_count: 0,
         }
     }
 
@@ -126,17 +129,22 @@ impl LinkTable {
         let slot = &mut self.slots[index];
         let mut unused = RadioEstimator::default();
         let radio = if slot.kind == LinkKind::Radio { &mut self.radio } else { &mut unused };
-        if let Err(SessionRestarted) = slot.link.handle_frame(now, bytes, radio, output) {
-            self.restart_session(index);
-            return self.handle_frame(now, id, bytes, output);
+        let session = slot.link.session;
+        match slot.link.handle_frame(now, bytes, radio, output) {
+            Ok(()) => self.update_slot(index),
+            // The session number stays, so that the neighbour does not restart again.
+            Err(SessionError::Restarted) => {
+                self.restart_session(index, session);
+                self.handle_frame(now, id, bytes, output);
+            }
+            Err(SessionError::Diverged) => self.restart_session(index, session.wrapping_add(1)),
         }
-        self.update_slot(index);
     }
 
-    /// Starts again from the hello. The session number stays, so the neighbour does not restart too.
-    fn restart_session(&mut self, index: usize) {
+    /// Starts the link again from the hello.
+    fn restart_session(&mut self, index: usize, session: u16) {
         let Slot { id, kind, ref mut link, .. } = self.slots[index];
-        let (mtu_bytes, session) = (link.mtu_bytes, link.session);
+        let mtu_bytes = link.mtu_bytes;
         let mut driver_queue = std::mem::take(&mut link.driver_queue);
         driver_queue.iter_mut().for_each(|frame| frame.sequence = None);
         self.open(id, kind, mtu_bytes, session);
@@ -189,6 +197,8 @@ impl LinkTable {
             if let Some(index) = self.find_index(id) {
                 let link = &mut self.slots[index].link;
                 if let Some(frame) = link.poll_frame(now, id) {
+                    self.max_resolve_wait_frame_count =
+                        self.max_resolve_wait_frame_count.max(link.max_resolve_wait_frame_count);
                     return Some(frame);
                 }
                 self.deadlines.retain(|entry| entry.0 != id);
@@ -252,15 +262,10 @@ impl LinkTable {
     }
 
     /// Queues `packet` on link `id`, and returns the packets that were dropped for lack of space.
-    pub fn send_packet(
-        &mut self,
-        id: LinkId,
-        ingress: Option<LinkId>,
-        packet: Packet,
-    ) -> Vec<Packet> {
+    pub fn send_packet(&mut self, id: LinkId, flow: Flow, packet: Packet) -> Vec<Packet> {
         self.mark_dirty(id);
         let Some(slot) = self.find_slot(id) else { return vec![packet] };
-        slot.link.scheduler.push_packet(ingress, packet)
+        slot.link.push_packet(flow, packet)
     }
 
     /// The bytes that a new packet of `priority` would wait for on link `id`.

@@ -91,8 +91,12 @@ impl Mesh {
         let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach(now) };
         let is_first = phone.registrant.get_last_kiosk().is_none();
         let is_carrying = self.store.get_packet_count() > 0;
-        let registration =
+        let mut registration =
             Registration { is_carrying, ..phone.registrant.register(now, home.offer.kiosk) };
+        // Only a partitioned town has enough use for a resident's habits to disclose them.
+        if home.offer.is_partitioned && registration.travel_s.is_some() {
+            registration.destinations = phone.registrant.get_destinations();
+        }
         self.links.send_message(home.link, &LinkMessage::Register(registration));
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
         if registration.should_publish {

@@ -10,9 +10,10 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 use rand::RngExt;
 
+use super::walkers::Walker;
 use super::{Mesh, Role};
 use crate::custody::{CustodyStore, StoredPacket};
-use crate::id::Edge;
+use crate::id::{Edge, KioskId};
 use crate::timer::schedule_earliest;
 use crate::wire::packet::{CustodyTag, Packet};
 
@@ -31,6 +32,13 @@ const ADJACENCY_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_PROGRESS_S: u16 = 40;
 /// Walkers who arrived up to about this long before a packet still get a copy.
 const WALKER_LEAD_TIME: Duration = Duration::from_secs(30);
+/// How many walkers whose habits predict nothing get a copy, per walker who leaves toward the target.
+const GUESSES_PER_DEPARTURE: f32 = 2.0;
+/// About one in this many predictions of a walker's direction is right.
+const PREDICTIONS_PER_COPY: usize = 2;
+/// Pointers and announcements are as many as the node's messages, and their loss costs less.
+const CONTROL_COPY_COUNT: u8 = 2;
+const CONTROL_ADJACENCY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The most walkers who get a packet, per copy that is meant to reach a better kiosk.
 const MAX_WALKERS_PER_COPY: usize = 8;
 /// A phone drops a kiosk's copy after this long without reaching a better kiosk.
@@ -101,6 +109,7 @@ impl Mesh {
                 tag,
                 stored_at: now,
                 recipients: Vec::new(),
+                predicted_count: 0,
                 is_released: false,
                 is_finished: false,
             },
@@ -154,7 +163,7 @@ impl Mesh {
         &self,
         now: Instant,
         entry: &mut StoredPacket,
-        walkers: &[(super::walkers::Walker, LinkId)],
+        walkers: &[(Walker, LinkId)],
         spray_count: u8,
         pass: &mut Pass,
     ) -> bool {
@@ -186,32 +195,60 @@ impl Mesh {
             return false;
         }
         let progress_s = delay_s.saturating_sub(MIN_PROGRESS_S).max(1);
+        self.hand_to_walkers(now, entry, (target, progress_s), walkers, pass);
+        !entry.is_finished
+    }
+
+    /// Gives copies to walkers who may reach a kiosk with less than `progress_s` to `target`.
+    fn hand_to_walkers(
+        &self,
+        now: Instant,
+        entry: &mut StoredPacket,
+        (target, progress_s): (KioskId, u16),
+        walkers: &[(Walker, LinkId)],
+        pass: &mut Pass,
+    ) {
+        let Role::Kiosk(kiosk) = &self.role else { return };
+        let (waited, copy_count) = (now - entry.stored_at, self.config.options.custody_copy_count);
+        if walkers.is_empty() || copy_count == 0 {
+            return;
+        }
         let exit = kiosk.delays.find_exit(now, target, progress_s);
-        if exit.is_adjacency_expected && waited < ADJACENCY_TIMEOUT {
-            return true;
+        let timeout =
+            if entry.packet.is_control { CONTROL_ADJACENCY_TIMEOUT } else { ADJACENCY_TIMEOUT };
+        if exit.is_adjacency_expected && waited < timeout {
+            return;
         }
-        let copy_count = self.config.options.custody_copy_count;
-        if copy_count == 0 {
-            return true;
-        }
-        // Which walkers will leave toward the target is unknown, but how often one does is known.
+        let is_progress = |kiosk_id| {
+            kiosk
+                .delays
+                .get_neighbor_delay_s(kiosk_id, target)
+                .is_some_and(|delay_s| delay_s < progress_s)
+        };
+        // Which walkers will leave toward the target is uncertain, but how often one does is known.
         let departure_count = (waited + WALKER_LEAD_TIME).as_secs_f32() / exit.departure_interval_s;
         for (walker, link) in walkers {
+            let is_predicted = walker.predicted_kiosks.iter().copied().any(is_progress);
             // At a dead end, the only walkers who leave toward the target are those who came from there.
-            let is_approaching =
-                get_delay_s(walker.origin).is_none_or(|origin_s| origin_s >= progress_s);
-            if (is_approaching || (entry.recipients.len() as f32) < departure_count - 1.0)
+            let allowed_count = if is_progress(walker.origin) {
+                departure_count - 1.0
+            } else {
+                departure_count * GUESSES_PER_DEPARTURE
+            };
+            if (is_predicted || (entry.recipients.len() as f32) < allowed_count)
                 && !entry.recipients.contains(&walker.phone)
                 && let Some(tag) = pass.add_carried_copy(now, (walker.phone, *link), entry)
             {
                 (tag.delay_s, tag.copy_count) = (progress_s, 0);
+                entry.predicted_count += usize::from(is_predicted);
             }
         }
-
-        let given_count = entry.recipients.len();
-        entry.is_finished = given_count >= usize::from(copy_count) * MAX_WALKERS_PER_COPY
-            || (given_count >= copy_count.into() && departure_count >= copy_count.into());
-        !entry.is_finished
+        let copy_count =
+            if entry.packet.is_control { copy_count.min(CONTROL_COPY_COUNT) } else { copy_count };
+        let (given_count, expected_count) = (entry.recipients.len(), usize::from(copy_count));
+        entry.is_finished = entry.predicted_count >= expected_count * PREDICTIONS_PER_COPY
+            || given_count >= expected_count * MAX_WALKERS_PER_COPY
+            || (entry.predicted_count >= expected_count && departure_count >= copy_count.into());
     }
 
     fn is_sparse(&self, now: Instant) -> bool {

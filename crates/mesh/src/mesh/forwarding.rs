@@ -10,6 +10,7 @@ use meshpay_base::{Address, Instant, LinkId};
 use super::{Mesh, Role};
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
+use crate::link::Flow;
 use crate::wire::control::Control;
 use crate::wire::packet::{CustodyTag, MAX_REDIRECT_COUNT, Packet};
 use crate::{Event, Priority};
@@ -91,9 +92,23 @@ impl Mesh {
         }
     }
 
-    pub(super) fn enqueue_packet(&mut self, link: LinkId, ingress: Option<LinkId>, packet: Packet) {
+    pub(super) fn enqueue_packet(
+        &mut self,
+        link: LinkId,
+        ingress: Option<LinkId>,
+        mut packet: Packet,
+    ) {
         self.statistics.forwarded_count += 1;
-        for dropped in self.links.send_packet(link, ingress, packet) {
+        let is_own = self.is_source(&packet) && packet.custody.is_none() && !packet.is_control;
+        let flow = ingress.map_or(if is_own { Flow::Own } else { Flow::Stored }, Flow::Link);
+        // Two channel peers in direct contact must be able to agree, however much else the link carries.
+        if is_own
+            && packet.priority == Priority::Lock
+            && self.find_direct_link(&packet) == Some(link)
+        {
+            packet.priority = Priority::Resolve;
+        }
+        for dropped in self.links.send_packet(link, flow, packet) {
             self.statistics.queue_drop_count += 1;
             if let Some(destination) = dropped.destination.address
                 && self.is_source(&dropped)

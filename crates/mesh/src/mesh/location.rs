@@ -35,7 +35,11 @@ impl Kiosk {
 impl Mesh {
     /// Tells a phone's home kiosk to the channel peers that were last told another.
     pub(super) fn send_announcements(&mut self, now: Instant) {
-        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
+        let mut receivers = self.peers.take_uninformed(self.get_endpoint().kiosk);
+        if self.is_partitioned() {
+            receivers.extend(self.peers.list_expected_senders(now));
+        }
+        for peer in receivers {
             let destination = self.resolve_endpoint(now, peer, None);
             self.send_control(now, destination, Priority::Upkeep, &Control::Announce);
         }

@@ -265,6 +265,23 @@ impl Mesh {
         }
     }
 
+    /// Notes that `sender`, which was given this node's locator, may use it for `duration`. In a
+    /// partitioned town a phone then tells `sender` of its moves, as it does its channel peers.
+    pub fn expect_message(
+        &mut self,
+        now: Instant,
+        sender: Address,
+        locator: Option<Locator>,
+        duration: Duration,
+    ) {
+        self.peers.add_expected_sender(
+            now,
+            sender,
+            locator.map(|locator| locator.kiosk),
+            now + duration,
+        );
+    }
+
     /// Where this node is, or was when it last reached a kiosk.
     pub fn get_locator(&self) -> Option<Locator> {
         self.get_endpoint().kiosk.map(|kiosk| Locator { kiosk })
@@ -284,6 +301,7 @@ impl Mesh {
     pub fn get_statistics(&self) -> MeshStatistics {
         MeshStatistics {
             link_stall_count: self.links.stall_count,
+            max_resolve_wait_frame_count: self.links.max_resolve_wait_frame_count,
             custody_eviction_count: self.store.eviction_count,
             ..self.statistics
         }

@@ -12,6 +12,8 @@ use crate::timer::schedule_earliest;
 use crate::wire::control::{Control, DelayVector, Registration};
 use crate::wire::packet::Endpoint;
 
+/// A walker is predicted to pass a kiosk that is this much nearer to one of its destinations.
+const PREDICTION_MARGIN_S: u16 = 60;
 const MAX_WALKER_COUNT: usize = 32;
 /// How long after its arrival a phone is still expected to walk on.
 const WALKER_LIFETIME: Duration = Duration::from_secs(90);
@@ -25,10 +27,12 @@ const SEND_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(300);
 const MIN_SEND_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A phone that has just arrived from another kiosk.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Walker {
     pub phone: Address,
     pub origin: KioskId,
+    /// The neighbouring kiosks that its habits suggest it passes next.
+    pub predicted_kiosks: Vec<KioskId>,
     arrived_at: Instant,
 }
 
@@ -59,7 +63,10 @@ impl Mesh {
                 kiosk.recompute_at.get_or_insert(now + GROWTH_DELAY);
             }
             if kiosk.walkers.len() < MAX_WALKER_COUNT {
-                kiosk.walkers.push(Walker { phone, origin, arrived_at: now });
+                let destinations = registration.destinations.into_iter().flatten();
+                let predicted_kiosks =
+                    kiosk.delays.predict_next(origin, destinations, PREDICTION_MARGIN_S);
+                kiosk.walkers.push(Walker { phone, origin, predicted_kiosks, arrived_at: now });
             }
         }
         let is_border = kiosk.is_partitioned || now < kiosk.border_until;
@@ -89,7 +96,7 @@ impl Mesh {
         let recent =
             kiosk.walkers.iter().filter(|walker| now - walker.arrived_at < WALKER_LIFETIME);
         recent
-            .filter_map(|walker| Some((*walker, self.find_host_link(now, walker.phone)?)))
+            .filter_map(|walker| Some((walker.clone(), self.find_host_link(now, walker.phone)?)))
             .collect()
     }
 

@@ -11,6 +11,8 @@ pub(crate) const MAX_OFFER_COUNT: usize = 3;
 /// The most edges in one kiosk's record.
 pub(crate) const MAX_EDGE_COUNT: usize = 14;
 
+/// The most habitual destinations in one registration.
+pub(crate) const MAX_DESTINATION_COUNT: usize = 5;
 /// The most kiosks in one delay vector.
 const MAX_DELAY_COUNT: usize = 1024;
 
@@ -104,6 +106,8 @@ pub(crate) struct Registration {
     pub travel_s: Option<u16>,
     /// Whether the phone has packets in custody, and so needs the kiosk's delay vector.
     pub is_carrying: bool,
+    /// Kiosks at which a walking phone has stayed before, and to which it may be returning.
+    pub destinations: [Option<KioskId>; MAX_DESTINATION_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

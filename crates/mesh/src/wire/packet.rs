@@ -170,6 +170,8 @@ pub(crate) struct Packet {
     pub payload: Vec<u8>,
     /// When this node first found no route for the packet. Not transmitted.
     pub held_since: Option<Instant>,
+    /// The bulk frames that had left the link when the packet was queued on it. Not transmitted.
+    pub earlier_bulk_frame_count: u32,
 }
 
 impl Packet {
@@ -193,6 +195,7 @@ impl Packet {
             custody: None,
             payload,
             held_since: None,
+            earlier_bulk_frame_count: 0,
         }
     }
 

@@ -32,6 +32,7 @@ fn build_network(victim: usize, is_kiosk: bool) -> (Network, LinkId) {
     let mut hello = HELLO_FRAME;
     hello[14] = is_kiosk.into();
     network.meshes[victim].handle_frame(network.now, LinkId(link as u32), &hello);
+    network.drain_outputs(victim);
     (network, LinkId(link as u32))
 }
 

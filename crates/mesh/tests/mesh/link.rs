@@ -83,13 +83,16 @@ fn a_resolution_waits_for_at_most_one_discovery_frame() {
         assert!(frames.take_while(|frame| frame.2 == 0).count() <= 1);
         assert!(network.find_delivery(1, &[round]).is_some());
     }
+    assert_eq!(network.meshes[0].get_statistics().max_resolve_wait_frame_count, 1);
 }
 
 #[test]
 fn discovery_and_upkeep_get_a_share_of_a_link_full_of_locks() {
-    let mut network = connect_pair();
+    let mut network = Network::new("KKK");
+    network.connect_path(&[0, 1, 2]);
+    network.run_for_ms(10_000);
     for (priority, payload) in [(Priority::Discovery, b"d"), (Priority::Upkeep, b"u")] {
-        (0..50).for_each(|_| network.send(0, create_bulk(1, Priority::Lock)));
+        (0..50).for_each(|_| network.send(0, create_bulk(2, Priority::Lock)));
         network.send(0, Message { priority, ..create_message(1, payload) });
         network.run_for_ms(400);
         assert!(network.find_delivery(1, payload).is_some());
@@ -187,5 +190,43 @@ fn both_ends_learn_each_other_when_hellos_are_lost() {
         network.run_for_ms(20_000);
         assert!(network.meshes.iter().all(|mesh| mesh.iter_neighbors().count() == 1));
         network.disconnect(link);
+    }
+}
+
+#[test]
+fn a_link_recovers_from_a_hello_of_an_earlier_session() {
+    let mut network = connect_pair();
+    (0..5)
+        .for_each(|_| assert!(network.is_delivered(0, 1, 100) && network.is_delivered(1, 0, 100)));
+    let mut earlier = network.create_mesh(0);
+    earlier.handle_link_up(network.now, LinkId(0), LinkKind::Radio, 512);
+    let hello = earlier.poll_frame(network.now).unwrap();
+    network.meshes[1].handle_frame(network.now, LinkId(0), &hello.bytes);
+    network.drain_outputs(1);
+    assert!(network.is_delivered(0, 1, 3000));
+    assert!(network.is_delivered(1, 0, 100));
+}
+
+#[test]
+fn a_link_recovers_from_frames_that_the_driver_dropped_without_a_credit() {
+    let mut network = connect_pair();
+    (0..3).for_each(|_| network.meshes[0].send(network.now, create_bulk(1, Priority::Lock)));
+    assert_eq!(std::iter::from_fn(|| network.meshes[0].poll_frame(network.now)).count(), 3);
+    network.run_for_ms(4000);
+    assert!(network.is_delivered(0, 1, 500));
+}
+
+#[test]
+fn a_lock_for_a_neighbor_overtakes_resolutions_in_transit() {
+    let mut network = Network::new("KKKKK");
+    for other in [0, 2, 3, 4] {
+        network.connect(1, other);
+    }
+    network.run_for_ms(10_000);
+    for _ in 0..10 {
+        for source in 2..5 {
+            (0..20).for_each(|_| network.send(source, create_bulk(0, Priority::Resolve)));
+        }
+        assert!(network.is_delivered(1, 0, 200));
     }
 }

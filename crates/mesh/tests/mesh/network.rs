@@ -47,6 +47,9 @@ pub struct Link {
     pub frames: Vec<(Instant, usize, usize)>,
 }
 
+/// A node, a link, and the frame that arrives, or none when a frame leaves the queue.
+type LinkEvent = (usize, usize, Option<Vec<u8>>);
+
 pub struct Network {
     pub now: Instant,
     pub meshes: Vec<Mesh>,
@@ -55,8 +58,8 @@ pub struct Network {
     pub mtu_bytes: usize,
     pub events: Vec<(Instant, usize, Event)>,
     kinds: Vec<NodeKind>,
-    /// By time and order of creation: the node, the link, and a frame, or none for a drained frame.
-    schedule: BTreeMap<(Instant, u64), (usize, usize, Option<Vec<u8>>)>,
+    /// By time and order of creation.
+    schedule: BTreeMap<(Instant, u64), LinkEvent>,
     scheduled_count: u64,
     rng: Xoshiro256PlusPlus,
 }
