@@ -71,7 +71,7 @@ pub fn simulate_ldk(
         engine: Engine::new(scenario, options, machines),
         recorder,
         directory,
-        map: TownMap::new(scenario, tuning.hop_cost_ms.into()),
+        map: TownMap::new(scenario, tuning),
         wallets: Wallets::default(),
         tasks: TimeQueue::default(),
     };

@@ -311,13 +311,14 @@ impl Process {
         for peer in std::mem::take(&mut self.changed_peers) {
             let Some((address, stream)) = self.streams.get_mut(&peer) else { continue };
             let path = DeliveryPath::estimate(&self.mesh, now, *address, None);
+            let is_urgent = stream.get_unacked_byte_count() <= tuning.urgent_bytes;
             for Transmission { segment, topic } in stream.poll_transmissions(now, path, tuning) {
                 let (payload, carry) = (postcard::to_vec(&segment)?, topic.is_some());
                 byte_count += payload.len() as u64;
                 let message = Message {
                     destination: *address,
                     locator: None,
-                    priority: Priority::Resolve,
+                    priority: if is_urgent { Priority::Resolve } else { Priority::Lock },
                     lifetime: if carry { CARRIED_LIFETIME } else { LIVE_LIFETIME },
                     carry,
                     topic,

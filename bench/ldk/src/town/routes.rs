@@ -6,12 +6,12 @@ use std::collections::BinaryHeap;
 use meshpay_mesh::PathEstimate;
 use meshpay_scenario::{NodeId, NodeKind, Scenario};
 
+use super::options::Tuning;
+
 /// The delay assumed where the mesh has no estimate.
 const DEFAULT_DELAY_MS: u32 = 220;
 /// The cost of a hop that has no live radio path, or that has refused this payment once.
 const UNREACHABLE_COST_MS: u32 = 4000;
-/// The cost of sending a channel's whole balance. It falls in proportion for smaller amounts.
-const DEPLETION_COST_MS: u64 = 300;
 
 /// What a node knows of one of its channels.
 pub struct ChannelView {
@@ -52,12 +52,12 @@ pub struct TownMap {
     edges: Vec<Vec<Edge>>,
     is_phone: Vec<bool>,
     max_hop_count: u8,
-    hop_cost_ms: u32,
+    tuning: Tuning,
 }
 
 impl TownMap {
     /// Returns a map that knows only each channel's total.
-    pub fn new(scenario: &Scenario, hop_cost_ms: u32) -> Self {
+    pub fn new(scenario: &Scenario, tuning: Tuning) -> Self {
         let mut edges = vec![Vec::new(); scenario.nodes.len()];
         for channel in &scenario.channels {
             let (a, b) = (channel.node_a, channel.node_b);
@@ -72,7 +72,7 @@ impl TownMap {
             }
         }
         let is_phone = scenario.nodes.iter().map(|node| node.kind == NodeKind::Phone).collect();
-        Self { edges, is_phone, max_hop_count: scenario.settings.max_hop_count, hop_cost_ms }
+        Self { edges, is_phone, max_hop_count: scenario.settings.max_hop_count, tuning }
     }
 
     /// Records the `views` of `node`, which are absent if it has no power.
@@ -148,10 +148,12 @@ impl TownMap {
             + u32::from(is_unreachable || edge.is_receiver_unreachable)
             + 4 * u32::from(!edge.is_usable);
         let phone_count = ends.iter().filter(|node| self.is_phone[**node as usize]).count() as u32;
-        let depletion_ms = DEPLETION_COST_MS * query.amount_cents / edge.available_cents;
+        let depletion_ms =
+            u64::from(self.tuning.depletion_cost_ms) * query.amount_cents / edge.available_cents;
         Some(
             delay_ms
-                + self.hop_cost_ms * (1 + phone_count)
+                + u32::from(self.tuning.hop_cost_ms)
+                + u32::from(self.tuning.phone_cost_ms) * phone_count
                 + UNREACHABLE_COST_MS * failure_count
                 + depletion_ms as u32,
         )

@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::options::{Tuning, convert_ms};
 
-/// The most stream bytes in a message that may be carried.
-const BLOCK_BYTES: u64 = 8192;
 /// Mesh topics are reused after this many blocks.
 const BLOCK_TOPIC_COUNT: u64 = 120;
 const ACK_TOPIC: u32 = 0;
@@ -59,6 +57,8 @@ pub struct Stream {
     round_trip: Duration,
     received_offset: u64,
     reordered_bytes: BTreeMap<u64, Vec<u8>>,
+    /// The bytes received since the last acknowledgement.
+    unreported_byte_count: usize,
     ack_at: Option<Instant>,
 }
 
@@ -78,6 +78,10 @@ impl Stream {
     /// Returns for how long the peer has owed an acknowledgement.
     pub fn get_stall_duration(&self, now: Instant) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn get_unacked_byte_count(&self) -> usize {
+        self.unacked_bytes.len()
     }
 
     /// Appends `bytes` to the outgoing stream.
@@ -114,6 +118,10 @@ impl Stream {
             self.received_offset += new_bytes.len() as u64;
             ordered_bytes.extend(new_bytes);
         }
+        self.unreported_byte_count += ordered_bytes.len();
+        if self.unreported_byte_count >= tuning.window_bytes as usize / 2 {
+            self.ack_at = Some(now);
+        }
         ordered_bytes
     }
 
@@ -121,6 +129,7 @@ impl Stream {
         if ack_offset <= self.acked_offset {
             return;
         }
+        self.sent_offset = self.sent_offset.max(ack_offset);
         self.unacked_bytes.drain(..(ack_offset - self.acked_offset) as usize);
         self.acked_offset = ack_offset;
         if let (0, Some(since)) = (self.retry_count, self.waiting_since) {
@@ -142,16 +151,18 @@ impl Stream {
             self.retry_count += 1;
             self.sent_offset = self.acked_offset;
         }
-        let is_carried = self.retry_count > 0 || !matches!(path, DeliveryPath::Live(_));
-        let end_offset = self.acked_offset + self.unacked_bytes.len() as u64;
+        let is_carried = self.retry_count > 1 || !matches!(path, DeliveryPath::Live(_));
+        let block_bytes = u64::from(tuning.block_bytes);
+        let window_bytes = if is_carried { u64::MAX } else { tuning.window_bytes.into() };
+        let end_offset = self.acked_offset + window_bytes.min(self.unacked_bytes.len() as u64);
         let mut transmissions = Vec::new();
         while self.sent_offset < end_offset {
-            let block_index = self.sent_offset / BLOCK_BYTES;
+            let block_index = self.sent_offset / block_bytes;
             let (start, end, topic) = if is_carried {
                 // All of the block that is unacknowledged, so that it can supersede older copies.
-                let start = (block_index * BLOCK_BYTES).max(self.acked_offset);
+                let start = (block_index * block_bytes).max(self.acked_offset);
                 let topic = ACK_TOPIC + 1 + (block_index % BLOCK_TOPIC_COUNT) as u32;
-                (start, (block_index + 1) * BLOCK_BYTES, Some(topic))
+                (start, (block_index + 1) * block_bytes, Some(topic))
             } else {
                 (self.sent_offset, self.sent_offset + u64::from(tuning.segment_bytes), None)
             };
@@ -160,11 +171,11 @@ impl Stream {
             transmissions.push(Transmission { segment, topic });
         }
         if transmissions.is_empty() && self.ack_at.is_some_and(|deadline| deadline <= now) {
-            let segment = self.build_segment(end_offset, end_offset);
+            let segment = self.build_segment(self.acked_offset, self.acked_offset);
             transmissions.push(Transmission { segment, topic: Some(ACK_TOPIC) });
         }
         if !transmissions.is_empty() {
-            self.ack_at = None;
+            (self.ack_at, self.unreported_byte_count) = (None, 0);
         }
         if !self.unacked_bytes.is_empty() && self.retransmit_at.is_none() {
             self.waiting_since.get_or_insert(now);
