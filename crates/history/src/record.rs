@@ -106,6 +106,9 @@ pub enum Entry {
         routing_state_bytes: u64,
         /// The channels that the node knows of, beyond its own.
         known_channel_count: u64,
+        /// The most discovery and upkeep frames that a lock-ending message waited for on one link.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        resolve_wait_frame_count: Option<u32>,
         /// The stored size of the node's largest channel.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         channel_state_bytes: Option<u64>,

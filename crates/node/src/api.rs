@@ -126,6 +126,8 @@ pub struct Statistics {
     pub active_payment_count: usize,
     /// Channels of other nodes that the router holds.
     pub known_channel_count: usize,
+    /// The most discovery and upkeep frames that a lock-ending message waited for on one link.
+    pub resolve_wait_frame_count: u32,
     pub mesh_state_bytes: usize,
     pub routing_state_bytes: usize,
     /// The stored size of the largest channel.

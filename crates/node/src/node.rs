@@ -184,6 +184,7 @@ impl Node {
             link_count: self.links.len(),
             active_payment_count: self.engine.iter_active_payments().len(),
             known_channel_count: self.pathfinder.router.get_known_channel_count(),
+            resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
             mesh_state_bytes: self.mesh.get_state_size_bytes(),
             routing_state_bytes: self.pathfinder.router.get_state_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),

@@ -17,7 +17,7 @@ use crate::api::{
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, Search};
-use crate::transport::encode_locator;
+use crate::transport::{decode_locator, encode_locator};
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
@@ -137,6 +137,12 @@ impl Node {
         let timeout = timeout - MAX_DECISION_MARGIN.min(timeout / 8);
         let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
+        self.mesh.expect_message(
+            now.monotonic,
+            payee.key.to_address(),
+            decode_locator(&payee.locator),
+            timeout,
+        );
         let started = self.call_engine(now, store, |engine, context| {
             engine.start_payment(context, order, timeout, request.is_repeat)
         });

@@ -123,6 +123,9 @@ impl Report {
                 ),
             ),
         ];
+        lines.extend(state.max_resolve_wait_frame_count.map(|frame_count| {
+("Priority", format!("a lock-ending message waited for at most {frame_count} discovery or upkeep frames on a link"))
+}));
         lines.extend(state.max_known_channel_count.map(|known_count| {
             let [phone, kiosk] = [state.phone_routing_state_bytes, state.kiosk_routing_state_bytes]
                 .map(|bytes| format_count(bytes.p50));

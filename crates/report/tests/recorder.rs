@@ -290,6 +290,7 @@ fn traffic_and_state_figures_follow_the_counters() {
                 node,
                 routing_state_bytes,
                 known_channel_count,
+                resolve_wait_frame_count: Some(node),
                 channel_state_bytes,
                 memory_bytes,
             },
@@ -306,6 +307,7 @@ fn traffic_and_state_figures_follow_the_counters() {
         (Some(9), Some(700.0))
     );
     assert_eq!(state.series[0].mean_routing_state_bytes, 800.0);
+    assert_eq!(state.max_resolve_wait_frame_count, Some(1));
 }
 
 #[test]

@@ -386,6 +386,7 @@ impl<'a> Town<'a> {
                 node,
                 routing_state_bytes: routing_state_bytes as u64,
                 known_channel_count: statistics.known_channel_count as u64,
+                resolve_wait_frame_count: Some(statistics.resolve_wait_frame_count),
                 channel_state_bytes: Some(statistics.max_channel_bytes as u64),
                 memory_bytes: None,
             });

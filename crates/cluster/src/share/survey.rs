@@ -149,6 +149,7 @@ impl Run {
             routing_state_bytes: (statistics.mesh_state_bytes + statistics.routing_state_bytes)
                 as u64,
             known_channel_count: statistics.known_channel_count as u64,
+            resolve_wait_frame_count: None,
             channel_state_bytes: None,
             memory_bytes,
         });

@@ -25,6 +25,8 @@ pub struct StatePoint {
     pub max_routing_state_bytes: u64,
     /// The most foreign channels that a node knew.
     pub max_known_channel_count: u64,
+    /// The most discovery and upkeep frames that a lock-ending message waited for on one link.
+    pub max_resolve_wait_frame_count: Option<u32>,
     /// The largest stored channel.
     pub max_channel_state_bytes: Option<u64>,
     /// The largest private memory of a phone.
@@ -42,6 +44,8 @@ pub struct StateFigures {
     pub phone_memory_bytes: Distribution,
     /// The most foreign channels that a node knew.
     pub max_known_channel_count: Option<u64>,
+    /// The most discovery and upkeep frames that a lock-ending message waited for on one link.
+    pub max_resolve_wait_frame_count: Option<u32>,
     /// The most that the scenario format allows.
     pub known_channel_limit: u64,
     /// The periods that have samples.
@@ -68,6 +72,7 @@ impl StateSamples {
             node,
             routing_state_bytes,
             known_channel_count,
+            resolve_wait_frame_count,
             channel_state_bytes,
             memory_bytes,
         } = record.entry
@@ -86,6 +91,8 @@ impl StateSamples {
             / point.sample_count as f64;
         point.max_routing_state_bytes = point.max_routing_state_bytes.max(routing_state_bytes);
         point.max_known_channel_count = point.max_known_channel_count.max(known_channel_count);
+        point.max_resolve_wait_frame_count =
+            point.max_resolve_wait_frame_count.max(resolve_wait_frame_count);
         point.max_channel_state_bytes = point.max_channel_state_bytes.max(channel_state_bytes);
         if scenario.nodes[node as usize].kind == NodeKind::Phone {
             point.max_phone_memory_bytes = point.max_phone_memory_bytes.max(memory_bytes);
@@ -103,6 +110,11 @@ impl StateSamples {
             kiosk_routing_state_bytes: collect_maxima(NodeKind::Kiosk, 0),
             phone_memory_bytes: collect_maxima(NodeKind::Phone, 1),
             max_known_channel_count: self.points.values().map(|p| p.max_known_channel_count).max(),
+            max_resolve_wait_frame_count: self
+                .points
+                .values()
+                .filter_map(|point| point.max_resolve_wait_frame_count)
+                .max(),
             known_channel_limit: (scenario.channels.len() as u64 / 10)
                 .max(SMALL_TOWN_CHANNEL_LIMIT),
             series: self.points.into_values().collect(),
