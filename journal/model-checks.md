@@ -14,7 +14,9 @@ directly, but one real transition signs and verifies, and a state is several kil
 | Check liveness by healing: from every state, lose all messages, end the faults and run to the end | stateright's `eventually` | `eventually` is unsound where paths join. Healing also gives a settled state in which balances can be checked exactly. Its verdict is memoized without the network. |
 | A dishonest node is the real engine plus forged, validly signed lists and ledger actions | a scripted attacker | It can behave honestly up to any point, and then deviate. |
 
-One more fault multiplies the states by 25 to 300, so the tests stop at one or two faults.
+One more fault multiplies the states by 25 to 300, so the tests stop at one or two faults. Seeded
+random executions of the same steps cover what is beyond a search: five nodes, seven payments, closes,
+four months and eight faults at once.
 
 ## What was found
 
@@ -40,5 +42,8 @@ seen to fail before the fix, except for the address collision and the free propo
   arrived before the resume. A boot now also comes in a variant that loses the node's unsent output.
 - `old-channel-list` reported diverged ends for a channel with no lock on it. That was the oracle's
   error: a node learns of an idle channel that its list lacks only from the ledger.
+- The oracle demanded that every `committed` payment be paid. Random execution 2369 refunded one on
+  every hop, after a wipe and a late dispute had kept the secret from its lock for 87 days. That
+  follows from the fix above, and the description of `committed` now names the 60-day limit.
 - Since every resume carries a fence, two different states of *equal* version (the second half of C3)
   no longer arise in the X15 test. A second test reaches that code with the fence turned off.

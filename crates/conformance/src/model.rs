@@ -3,11 +3,12 @@
 
 mod catalog;
 mod steps;
+mod walk;
 
 use meshpay_protocol::Experiments;
 use stateright::{Checker, HasDiscoveries, Model as _, Property};
 
-pub use self::catalog::list_models;
+pub use self::catalog::{list_models, list_walk_models};
 use self::steps::{Fault, Forged, Request, Step};
 use crate::{NodeIndex, Setup, Violation, World};
 
@@ -38,13 +39,22 @@ pub struct Report {
     pub counterexample: Option<Counterexample>,
 }
 
-/// A shortest execution that breaks a promise.
+/// An execution that breaks a promise.
 #[derive(Debug)]
 pub struct Counterexample {
     pub violation: Violation,
     pub steps: Vec<String>,
     /// The world after the steps, and after healing as far as it got.
     pub healed_world: World,
+}
+
+impl Counterexample {
+    /// Heals `world`, which `steps` led to, with every message in flight lost.
+    fn find(world: &World, steps: Vec<String>) -> Option<Self> {
+        let mut healed_world = world.clone();
+        healed_world.drop_packets();
+        Some(Self { violation: healed_world.heal().err()?, steps, healed_world })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -73,24 +83,23 @@ impl Model {
         self
     }
 
-    /// Visits every state, or stops at the first broken promise.
-    pub fn check(&self, thread_count: usize) -> Report {
+    fn build_search(&self) -> Search {
         let mut initial = World::new(&self.setup);
         (self.prepare)(&mut initial);
         let forged = Forged::new(&initial, &self.faults);
-        let builder = Search { model: self.clone(), initial, forged }.checker();
-        let builder = builder.threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_bfs().join();
+        Search { model: self.clone(), initial, forged }
+    }
+
+    /// Visits every state, or stops at the first broken promise.
+    pub fn check(&self, thread_count: usize) -> Report {
+        let builder = self.build_search().checker().threads(thread_count);
+        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         let counterexample = checker.discovery(PROMISES).map(|path| {
-            let mut healed_world = path.last_state().world.clone();
-            healed_world.drop_packets();
+            let world = path.last_state().world.clone();
             let describe =
                 |(state, step): (State, Option<Step>)| Some(step?.describe(&state.world));
-            Counterexample {
-                violation: healed_world.heal().expect_err("the search found a violation here"),
-                steps: path.into_vec().into_iter().filter_map(describe).collect(),
-                healed_world,
-            }
+            let steps = path.into_vec().into_iter().filter_map(describe).collect();
+            Counterexample::find(&world, steps).expect("the search found a violation here")
         });
         Report {
             state_count: checker.unique_state_count(),

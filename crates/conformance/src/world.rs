@@ -315,7 +315,16 @@ impl World {
 
 impl std::fmt::Debug for World {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        writeln!(formatter, "in flight: {:?}\n{:?}", self.network, *self.observations)?;
+        writeln!(formatter, "in flight: {:?}", self.network)?;
+        for (index, payment) in self.observations.payments.iter().enumerate() {
+            let payments::ObservedPayment { payer, payee, order, shown, causes, .. } = payment;
+            let (status, sale_count) = (self.get_status(index), self.count_sales(index));
+            writeln!(
+                formatter,
+                "{payer} pays {payee} {}: {status:?}, shown {shown:?}, {sale_count} sold, {causes:?}",
+                order.amount
+            )?;
+        }
         for node in self.iter_nodes() {
             for channel in self.get_engine(node).iter_channels() {
                 let ChannelView { phase, version, own_balance, locks, .. } = &channel;

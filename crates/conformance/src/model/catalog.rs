@@ -183,3 +183,41 @@ fn list_dishonest_models() -> Vec<Model> {
             .with_script(&[Visit(2)]),
     ]
 }
+
+/// Models that combine everything, and are too large for anything but random executions.
+pub fn list_walk_models() -> Vec<Model> {
+    /// Payers 0 and 4 compete for an invoice of node 3, which also pays node 0.
+    fn start_payment(world: &mut World) {
+        world.create_invoice(3, 10);
+        world.start_payment([0, 3], 10, world.get_newest_invoice(3));
+    }
+    let combine = |name, faults: &[Fault]| {
+        Model::new(name, 5, 8, faults)
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [1, 3], [4, 2]])
+            .with_script(&[Attempt(&[0, 1, 2, 3]), Attempt(&[0, 1, 3]), Attempt(&[0, 1, 2, 3])])
+            .with_script(&[Pay(&[4, 2, 3], 10), Pay(&[4, 2, 1], 600), Pay(&[4, 2, 1], 600)])
+            .with_script(&[Pay(&[3, 2, 1, 0], 30), Pay(&[1, 2], 40), Pay(&[2, 1, 0], 50)])
+            .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2)])
+            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1)])
+            .with_script(&[Close { ends: [3, 2], force: true }, Visit(3), Visit(2)])
+            .with_script(&[&[PassDeadline][..], &[const { PassVisitInterval }; 4]].concat())
+    };
+    let dishonest = |name| combine(name, &[Network, Reboot, Stall, Forgery, Forgery]);
+    vec![
+        combine(
+            "mixed-honest",
+            &[Network, Reboot, Stall, DiskLoss(&[0, 1, 2, 3, 4]), DiskLoss(&[0, 1, 2, 3, 4])],
+        )
+        .with_preparation(start_payment)
+        .with_script(&[0, 1, 2, 3, 4, 3, 2, 1, 0].map(BackUp)),
+        dishonest("mixed-dishonest-relay").with_preparation(|world| {
+            world.make_dishonest(2);
+            start_payment(world);
+        }),
+        dishonest("mixed-dishonest-ends").with_preparation(|world| {
+            world.make_dishonest(0);
+            world.make_dishonest(3);
+            start_payment(world);
+        }),
+    ]
+}

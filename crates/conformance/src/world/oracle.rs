@@ -2,11 +2,11 @@
 //! shown and where the money is.
 
 use meshpay_protocol::ledger::LedgerStatus;
-use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+use meshpay_protocol::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
 use meshpay_protocol::{ChannelPhase, ChannelView};
 
 use super::payments::ObservedPayment;
-use super::{DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
+use super::{DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, VISIT_INTERVAL, World};
 
 /// Visit intervals after which every dispute has ended and every claim has expired.
 const HEALING_INTERVAL_COUNT: usize = 6;
@@ -56,11 +56,12 @@ impl World {
 
     /// Ends all faults and checks every promise. The honest nodes exchange messages, deadlines pass
     /// and clients repeat their requests; dishonest nodes stay silent. Only if a node is dishonest
-    /// or a channel is closing does the ledger take part, until every claim is decided.
+    /// or a channel is closing, or due to close by L4, does the ledger take part.
     pub fn heal(&mut self) -> Result<(), Violation> {
         self.check_invariants()?;
-        // A payee refuses a secret that comes within the margin of the claim expiry.
-        let are_secrets_in_time = self.elapsed < OFF_LEDGER_MARGIN;
+        // A payee ignores a secret within the margin of the claim expiry (L5). A dispute that starts
+        // one visit interval after the payment can delay the secret that long.
+        let are_secrets_in_time = self.elapsed < VISIT_INTERVAL;
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
@@ -124,6 +125,10 @@ impl World {
         let is_closing = |channel: ChannelView| {
             !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
                 || self.ledger.get_status(channel.id) != Some(LedgerStatus::Open)
+                || channel
+                    .locks
+                    .iter()
+                    .any(|lock| lock.deadline + CLAIM_PERIOD <= self.get_time() + OFF_LEDGER_MARGIN)
         };
         !self.are_all_honest() || self.iter_honest_ends().any(|(_, channel)| is_closing(channel))
     }

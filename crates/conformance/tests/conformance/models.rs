@@ -1,7 +1,7 @@
 //! The model checks with their small bounds, and the proof that they can fail.
 
 use meshpay_conformance::Violation;
-use meshpay_conformance::model::{Model, list_models};
+use meshpay_conformance::model::{Model, list_models, list_walk_models};
 use meshpay_protocol::Experiments;
 
 const THREAD_COUNT: usize = 2;
@@ -12,6 +12,14 @@ fn every_model_keeps_the_promises() {
         let report = model.check(THREAD_COUNT);
         assert!(report.counterexample.is_none(), "{}: {report:#?}", model.name);
         assert!(report.has_paid_execution, "no execution of {} pays", model.name);
+    }
+}
+
+#[test]
+fn random_executions_keep_the_promises() {
+    for model in list_walk_models() {
+        let failure = model.run_walks(0..30);
+        assert!(failure.is_none(), "{}: {failure:#?}", model.name);
     }
 }
 
@@ -45,6 +53,14 @@ mod defects {
             counterexample.violation, counterexample.steps
         );
         counterexample.violation
+    }
+
+    #[test]
+    fn random_executions_find_a_defect() {
+        let experiments =
+            Experiments { defect: Some(Defect::RefundOnClock), ..Experiments::default() };
+        let model = list_walk_models().remove(0).with_experiments(experiments);
+        assert!(model.run_walks(0..100).is_some());
     }
 
     macro_rules! test_defects {
