@@ -49,7 +49,7 @@ enum Delivery {
     /// Most of the town has live paths, so a relay without one is best avoided.
     Connected { is_reachable: bool },
     /// By walkers.
-    Carried { delay: Duration },
+    Carried { delay: Duration, onward_delay: Duration },
 }
 
 impl Admission for Policy<'_> {
@@ -63,7 +63,11 @@ impl Admission for Policy<'_> {
         } else {
             let learned = self.mesh.estimate_carry_delay(self.now, offer.peer, None);
             let default = if is_reachable { Duration::ZERO } else { DEFAULT_CARRY_DELAY };
-            Delivery::Carried { delay: learned.unwrap_or(default.min(offer.time_left / 2)) }
+            let delay = learned.unwrap_or(default.min(offer.time_left / 2));
+            // The way on from the peer is at least the difference of the two distances.
+            let payee_delay = self.mesh.estimate_carry_delay(self.now, offer.payee, None);
+            let onward_delay = payee_delay.map_or(Duration::ZERO, |other| other.abs_diff(delay));
+            Delivery::Carried { delay, onward_delay }
         };
         judge_offer(offer, delivery)
     }
@@ -85,10 +89,71 @@ fn judge_offer(offer: &LockOffer, delivery: Delivery) -> Result<Duration, Releas
             let is_avoidable = !is_reachable || is_silent_for(CONNECTED_QUEUE_TIMEOUT);
             (is_end || !is_avoidable).then_some(CONNECTED_QUEUE_TIMEOUT)
         }
-        Delivery::Carried { delay } => {
+        Delivery::Carried { delay, onward_delay } => {
             let is_down = is_silent_for(4 * delay + SILENCE_MARGIN);
-            offer.time_left.checked_sub(delay).filter(|_| !is_down)
+            offer.time_left.checked_sub(delay + onward_delay).filter(|_| !is_down)
         }
     };
     wait.ok_or(ReleaseCause::Unreachable)
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::Address;
+    use meshpay_protocol::Amount;
+
+    use super::*;
+
+    const REFUSED: Result<Duration, ReleaseCause> = Err(ReleaseCause::Unreachable);
+    const RELAYED: LockOffer = LockOffer {
+        peer: Address([1; 6]),
+        payee: Address([2; 6]),
+        amount: Amount(100),
+        is_own: false,
+        remaining_hop_count: 1,
+        time_left: Duration::from_secs(1000),
+        is_resumed: true,
+        pending_duration: Duration::ZERO,
+        open_lock_count: 0,
+        overdue_lock_count: 0,
+    };
+
+    fn create_carried(delay_s: u64, onward_delay_s: u64) -> Delivery {
+        let [delay, onward_delay] = [delay_s, onward_delay_s].map(Duration::from_secs);
+        Delivery::Carried { delay, onward_delay }
+    }
+
+    #[test]
+    fn urgent_lock_needs_a_live_path_and_a_responsive_peer() {
+        let reachable = Delivery::Live { is_reachable: true };
+        assert_eq!(judge_offer(&RELAYED, reachable), Ok(LIVE_QUEUE_TIMEOUT));
+        assert_eq!(judge_offer(&RELAYED, Delivery::Live { is_reachable: false }), REFUSED);
+        let stalled = LockOffer { pending_duration: 2 * LIVE_QUEUE_TIMEOUT, ..RELAYED };
+        assert_eq!(judge_offer(&stalled, reachable), REFUSED);
+    }
+
+    #[test]
+    fn connected_town_carries_a_lock_only_at_the_ends_of_its_route() {
+        let unreachable = Delivery::Connected { is_reachable: false };
+        assert_eq!(judge_offer(&RELAYED, unreachable), REFUSED);
+        for offer in
+            [LockOffer { is_own: true, ..RELAYED }, LockOffer { remaining_hop_count: 0, ..RELAYED }]
+        {
+            assert_eq!(judge_offer(&offer, unreachable), Ok(CONNECTED_QUEUE_TIMEOUT));
+        }
+    }
+
+    #[test]
+    fn carried_lock_waits_only_while_it_can_reach_the_payee() {
+        assert_eq!(judge_offer(&RELAYED, create_carried(400, 350)), Ok(Duration::from_secs(250)));
+        assert_eq!(judge_offer(&RELAYED, create_carried(400, 700)), REFUSED);
+    }
+
+    #[test]
+    fn silent_peer_and_overdue_locks_close_a_channel_to_new_locks() {
+        let silent = LockOffer { pending_duration: 2 * SILENCE_MARGIN, ..RELAYED };
+        assert_eq!(judge_offer(&silent, create_carried(20, 0)), REFUSED);
+        let overdue = LockOffer { overdue_lock_count: MAX_OVERDUE_LOCK_COUNT, ..RELAYED };
+        assert_eq!(judge_offer(&overdue, create_carried(20, 0)), Err(ReleaseCause::TooManyLocks));
+    }
 }

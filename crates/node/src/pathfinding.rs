@@ -104,6 +104,7 @@ impl Pathfinder {
             return self.router.remove_channel(now, peer);
         }
         let info = ChannelInfo {
+            is_pending: channel.is_pending,
             peer,
             peer_kind: channel.peer_kind,
             outbound_cents: channel.own_balance.0,

@@ -21,6 +21,8 @@ pub struct ChannelInfo {
     pub inbound_cents: u64,
     /// Whether a new lock can be signed: the channel is open, resumed and not closing.
     pub is_usable: bool,
+    /// Whether this node waits for a countersignature, which a new lock must wait for too.
+    pub is_pending: bool,
 }
 
 /// What the mesh knows about the way to one node.

@@ -129,7 +129,11 @@ impl CostModel {
             };
             if !is_current {
                 let [first, second] = edge.get_ends().map(|end| distances_ms[end]);
-                let delay = Delay::from_ms(first.max(second));
+                let delay = Delay::from_ms(if graph.is_backbone(edge) {
+                    first.max(second) * 3 / 2
+                } else {
+                    first.max(second)
+                });
                 graph.update_edge(index, self.now, |state| state.delay = delay);
             }
         }

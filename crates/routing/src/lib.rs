@@ -12,6 +12,7 @@ mod context;
 mod cost;
 mod graph;
 mod neighbours;
+mod pacing;
 mod path;
 mod probe;
 mod query;

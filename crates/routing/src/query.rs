@@ -69,6 +69,7 @@ pub fn answer_query(
     now: Instant,
     payer: Address,
     query: &Query,
+    is_burst: bool,
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
@@ -109,6 +110,6 @@ pub fn answer_query(
         edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
     }
     let graph = shared.encode_graph(&graph.select_edges(edges), now);
-    shared.send_message(payer, &Message::Answer { search: query.search, graph });
+    shared.send_message(payer, &Message::Answer { search: query.search, graph, is_burst });
     Ok(())
 }

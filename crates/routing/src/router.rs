@@ -11,10 +11,11 @@ use crate::cache::Cache;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::neighbours::Neighbours;
+use crate::pacing::Pacer;
 use crate::probe::{FloodFilter, forward_probe};
 use crate::query::{answer_query, encode_hints};
 use crate::rate_limit::RateLimit;
-use crate::search::Search;
+use crate::search::{Schedule, Search};
 use crate::table::Table;
 use crate::units::Tick;
 use crate::upkeep::Upkeep;
@@ -37,6 +38,7 @@ pub struct Router {
     neighbours: Neighbours,
     searches: BTreeMap<SearchId, Search>,
     flood_filter: FloodFilter,
+    pacer: Pacer,
     query_limit: RateLimit,
     export_limit: RateLimit,
 }
@@ -58,6 +60,7 @@ impl Router {
             shared,
             searches: BTreeMap::new(),
             flood_filter: FloodFilter::default(),
+            pacer: Pacer::default(),
             query_limit: RateLimit::new(QUERIES_PER_SECOND, QUERY_BURST_COUNT),
             export_limit: RateLimit::new(EXPORTED_EDGES_PER_SECOND, EXPORTED_EDGE_BURST_COUNT),
         }
@@ -112,12 +115,13 @@ impl Router {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
             Message::Query(query) if self.query_limit.take_tokens(now, 1) => {
-                answer_query(&mut self.shared, now, source, &query, radio)?;
+                let is_burst = query.is_deferrable && self.pacer.add_payer(now, source);
+                answer_query(&mut self.shared, now, source, &query, is_burst, radio)?;
             }
-            Message::Answer { search, graph } => {
+            Message::Answer { search, graph, is_burst } => {
                 let graph = graph.to_graph(tick)?;
-                self.update_search(now, SearchId(search), radio, |search, _| {
-                    search.handle_answer(&graph)
+                self.update_search(now, SearchId(search), radio, |search, shared| {
+                    search.handle_answer(shared, now, &graph, is_burst)
                 });
             }
             Message::Probe(probe) if is_peer && self.query_limit.take_tokens(now, 1) => {
@@ -244,8 +248,13 @@ impl Router {
         let hints: Graph = decode_value(hints)
             .and_then(|graph: WireGraph| graph.to_graph(tick))
             .unwrap_or_default();
+        let schedule = Schedule::from_timeout(
+            deadline - now,
+            radio.is_partitioned(),
+            &self.shared.config.options.k,
+        );
         self.searches
-            .insert(search, Search::new(search, payee, hints, amount_cents, now, deadline));
+            .insert(search, Search::new(search, payee, hints, amount_cents, now, schedule));
         self.update_search(now, search, radio, |_, _| {});
     }
 

@@ -12,7 +12,7 @@ use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
 use crate::units::{Delay, Liquidity, Tick};
 use crate::wire::Scope;
-use crate::{ChannelInfo, Radio, RouterConfig};
+use crate::{ChannelInfo, PathEstimate, Radio, RouterConfig};
 
 /// The number of other nodes' channels that a node may hold in a town of any size.
 const MIN_CHANNEL_LIMIT: usize = 200;
@@ -23,6 +23,8 @@ const MAX_OWN_CHANNEL_COUNT: usize = 16_384;
 /// The shortest time between two reports about one backbone channel.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
+/// Added to a pending channel's carry delay: its peer is often not where it was last heard.
+const PENDING_DELAY: Duration = Duration::from_secs(60);
 /// The size of a [`Scope::Vicinity`] reply.
 const VICINITY_EDGE_COUNT: usize = 8;
 
@@ -155,7 +157,7 @@ impl Table {
             let state = self.own_channels.get(&peer).map(|channel| EdgeState {
                 liquidity: [channel.outbound_cents, channel.inbound_cents]
                     .map(Liquidity::from_cents),
-                delay: Delay::from_estimate(radio.estimate_path(peer)),
+                delay: estimate_lock_delay(channel, radio),
             });
             (Vertex::new(peer, kind), state.unwrap_or_default())
         };
@@ -285,6 +287,7 @@ impl Table {
     pub fn create_report(&self, now: Tick, radio: &dyn Radio) -> Option<Graph> {
         let mut channels: Vec<_> = (self.own_channels.values())
             .filter(|channel| channel.is_usable && channel.peer_kind == NodeKind::Kiosk)
+            .filter(|channel| !channel.is_pending || !radio.is_partitioned())
             .collect();
         channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound_cents));
         let peers =
@@ -336,6 +339,17 @@ impl Table {
     }
 }
 
+/// The time until a new lock arrives. Where walkers carry a channel's messages, the wait for a
+/// pending list takes as long again on average.
+fn estimate_lock_delay(channel: &ChannelInfo, radio: &dyn Radio) -> Delay {
+    match radio.estimate_path(channel.peer) {
+        PathEstimate::Carried { delay } if channel.is_pending => {
+            Delay::from_estimate(PathEstimate::Carried { delay: 2 * delay + PENDING_DELAY })
+        }
+        estimate => Delay::from_estimate(estimate),
+    }
+}
+
 /// Replaces a phone's guesses about the live paths to its peers by a kiosk's recent estimates.
 fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
     for index in 0..own.get_edge_count() {
@@ -343,7 +357,8 @@ fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
         let [first, second] = own.get_edge_vertices(&edge).map(|vertex| vertex.address);
         let Some((answered, _)) = answers.find_edge(first, second) else { continue };
         let answered = answers.get_edges()[answered];
-        if edge.state.delay != Delay::UNREACHABLE
+        if edge.state.delay.get_ms().is_none_or(|delay_ms| delay_ms < Delay::MAX_LIVE_MS)
+            && edge.state.delay != Delay::UNREACHABLE
             && answered.state.delay != Delay::UNKNOWN
             && answered.observed_at.get_age(now) < REPORT_INTERVAL
         {

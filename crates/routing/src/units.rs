@@ -53,7 +53,7 @@ impl Delay {
     const LINEAR_CLASS_COUNT: u32 = Self::LINEAR_LIMIT_MS / Self::STEP_MS;
     const MAX_MS: u32 = 2 * 3600 * 1000;
     /// A longer delay means that walkers carry the messages.
-    const MAX_LIVE_MS: u32 = 5000;
+    pub const MAX_LIVE_MS: u32 = 5000;
 
     pub fn from_ms(delay_ms: u32) -> Self {
         let delay_ms = delay_ms.clamp(1, Self::MAX_MS);

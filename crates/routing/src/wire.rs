@@ -51,6 +51,8 @@ pub struct Query {
     pub search: u64,
     pub payee: Address,
     pub amount_cents: u64,
+    /// Whether the payment has time to wait for a burst to pass.
+    pub is_deferrable: bool,
     /// The payer's ways out and the payee's ways in.
     pub graph: WireGraph,
     /// Hops that have failed.
@@ -86,6 +88,7 @@ pub enum Message {
     Answer {
         search: u64,
         graph: WireGraph,
+        is_burst: bool,
     },
     Probe(Probe),
     Flood(Probe),

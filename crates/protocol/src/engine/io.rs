@@ -33,6 +33,7 @@ pub trait Admission {
 #[derive(Clone, Copy, Debug)]
 pub struct LockOffer {
     pub peer: Address,
+    pub payee: Address,
     pub amount: Amount,
     /// Whether this node is the payer.
     pub is_own: bool,

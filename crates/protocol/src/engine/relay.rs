@@ -74,6 +74,7 @@ impl Engine {
         let unresolved = || channel.iter_unresolved_locks();
         let wait = context.admission.admit(&LockOffer {
             peer,
+            payee: lock.route.last().map_or(peer, |hop| hop.node),
             amount: lock.amount,
             is_own: lock.reference.is_none(),
             remaining_hop_count: lock.route.len(),

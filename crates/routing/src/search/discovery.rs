@@ -19,7 +19,7 @@ const QUERY_EDGE_COUNT: usize = 8;
 
 /// How long an interactive payment waits for the answer of a nearby kiosk.
 const KIOSK_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
-const KIOSK_ANSWER_LIFETIME: Duration = Duration::from_secs(60);
+const KIOSK_ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 const QUERY_BRIDGE_COUNT: usize = 24;
 
 #[derive(Default)]
@@ -148,6 +148,7 @@ impl Search {
             search: self.id.0,
             payee: self.payee,
             amount_cents: self.amount_cents,
+            is_deferrable: self.is_deferrable(),
             graph: shared.encode_graph(&known, now),
             excluded_hops: self.failures.get_recent_hops(),
         };

@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 
+use rand::RngExt;
+
 use self::discovery::Discovery;
 use self::failures::Failures;
 use self::plan::Plan;
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
-use self::schedule::Schedule;
+pub use self::schedule::Schedule;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::units::{Delay, Liquidity};
@@ -23,6 +25,10 @@ use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId};
 const MAX_ATTEMPT_COUNT: u32 = 24;
 /// The payee may refuse one attempt because of what a relay did to it.
 const MAX_REFUSAL_COUNT: u32 = 2;
+/// A faster route is not worth the round trip to a kiosk.
+const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
+/// How often a search with a distant deadline looks for a new route, since nodes move.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(90);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 40;
 
@@ -49,6 +55,8 @@ pub struct Search {
     hedge_at: Instant,
     /// Since when no attempt has been open.
     idle_since: Instant,
+    /// No attempt starts before this time, which spreads a burst.
+    deferred_until: Instant,
     wake_at: Instant,
 }
 
@@ -59,9 +67,8 @@ impl Search {
         hints: Graph,
         amount_cents: u64,
         now: Instant,
-        deadline: Instant,
+        schedule: Schedule,
     ) -> Self {
-        let schedule = Schedule::from_timeout(deadline - now);
         Self {
             id,
             payee,
@@ -77,6 +84,7 @@ impl Search {
             hedge_at: now,
             idle_since: now,
 
+            deferred_until: now,
             wake_at: now,
         }
     }
@@ -109,7 +117,24 @@ impl Search {
         self.wake_at = now;
     }
 
-    pub fn handle_answer(&mut self, answer: &Graph) {
+    /// Whether this is the first word from another node about a payment that is not urgent.
+    fn is_deferrable(&self) -> bool {
+        !self.schedule.is_interactive && self.attempt_count == 0 && !self.discovery.has_answer
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        answer: &Graph,
+        is_burst: bool,
+    ) {
+        if is_burst && self.is_deferrable() {
+            let spread = Duration::from_secs(shared.config.options.burst_spread_seconds)
+                .min((self.give_up_at - now) / 4);
+            self.deferred_until = now + spread.mul_f64(shared.random.random());
+            self.idle_since = self.deferred_until;
+        }
         self.overlay.merge(answer);
         self.discovery.handle_answer();
     }
@@ -233,7 +258,9 @@ impl Search {
             return Err(self.diagnose_failure(shared, &plan));
         }
         self.wake_at = self.give_up_at;
-        if self.is_attempt_allowed(shared, now) {
+        if now < self.deferred_until {
+            self.wake_at = self.deferred_until;
+        } else if self.is_attempt_allowed(shared, now) {
             self.try_next_route(shared, now, &plan, radio);
         }
         if self.open_attempts.is_empty() {
@@ -274,9 +301,9 @@ impl Search {
             return self.send_flood(shared, now);
         }
         let path = plan.find_path(&plan.costs).unwrap_or_default();
-        if path.len() != 1
-            && let Some(time) = self.wait_for_kiosk(shared, now, &plan.graph, radio)
-        {
+        let delay = plan.get_delay(&path);
+        let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
+        if can_improve && let Some(time) = self.wait_for_kiosk(shared, now, &plan.graph, radio) {
             self.wake_at = self.wake_at.min(time);
             return;
         }
@@ -287,16 +314,16 @@ impl Search {
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
             self.send_queries(shared, now, &plan.graph, radio);
         }
-        let delay = plan.get_delay(&path);
         let is_in_time = self.schedule.is_interactive
-            || self.open_attempts.is_empty()
-            || now + delay < self.give_up_at;
+            || now + delay.mul_f32(shared.config.options.k[7]) < self.give_up_at;
         if is_new && is_in_time {
             self.start_attempt(shared, now, route, delay.mul_f32(shared.config.options.k[4]));
         } else {
             let times = [self.discovery.get_next_round(), self.failures.get_next_expiry(now)];
+            let review_at = (!self.schedule.is_interactive).then(|| now + REVIEW_INTERVAL);
             self.wake_at = times
                 .into_iter()
+                .chain([review_at])
                 .flatten()
                 .filter(|&time| time > now)
                 .fold(self.wake_at, Instant::min);
@@ -344,11 +371,14 @@ impl Search {
         }
         self.open_attempts.push(Attempt { route, is_probing });
         self.attempt_count += 1;
-        let hedge_delay = if self.schedule.is_interactive {
-            self.schedule.hedge_delay
-        } else {
-            self.schedule.hedge_delay.mul_f32(16.0 / shared.config.options.k[5])
-        };
-        self.hedge_at = now + delay + hedge_delay * self.open_attempts.len() as u32;
+        let hedge_delay = self.schedule.hedge_delay;
+        self.hedge_at = now
+            + delay
+            + hedge_delay
+                * (self.open_attempts.len() as u32).pow(if self.schedule.is_interactive {
+                    1
+                } else {
+                    2
+                });
     }
 }

@@ -24,7 +24,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn from_timeout(timeout: Duration) -> Self {
+    pub fn from_timeout(timeout: Duration, is_partitioned: bool, k: &[f32]) -> Self {
         if timeout <= MAX_INTERACTIVE_TIMEOUT {
             return Self {
                 is_interactive: true,
@@ -39,8 +39,16 @@ impl Schedule {
         Self {
             is_interactive: false,
             give_up_delay: timeout,
-            hedge_delay: timeout / 16,
-            retry_delay: (timeout / 100).min(Duration::from_secs(10)),
+            hedge_delay: if is_partitioned {
+                timeout.div_f32(k[5])
+            } else {
+                Duration::from_secs_f32(k[8])
+            },
+            retry_delay: if is_partitioned {
+                timeout / 50
+            } else {
+                (timeout / 100).min(Duration::from_secs(10))
+            },
             query_delay: (timeout / 100).min(Duration::from_secs(5)),
             idle_timeout: timeout / 2,
             max_parallel_count: 4,

@@ -162,6 +162,7 @@ impl Network {
             outbound_cents: self.balances[node][&peer],
             inbound_cents: self.balances[peer][&node],
             is_usable: true,
+            is_pending: false,
         };
         self.routers[node].update_channel(self.now, channel);
         self.drain_outputs(node);

@@ -42,6 +42,7 @@ fn create_router(node: usize, options: RouterOptions) -> Router {
             outbound_cents: 500,
             inbound_cents: 500,
             is_usable: true,
+            is_pending: false,
         };
         router.update_channel(Instant(0), channel);
     }
