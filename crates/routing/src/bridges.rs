@@ -9,7 +9,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 
 use crate::Radio;
-use crate::graph::{Edge, Graph};
+use crate::graph::{Edge, EdgeState, Graph};
 use crate::units::{Delay, Tick};
 
 /// How long a report about a phone's position is believed.
@@ -97,7 +97,12 @@ pub fn estimate_phone_delays(
         let Some(side) = edge.find_side(source) else { continue };
         let peer = *graph.get_edge_vertices(edge)[1 - side];
         let delay = estimate_delay(own, peer.address, radio);
-        if peer.is_kiosk() && delay != Delay::UNKNOWN {
+        // Only the phone knows that a carried channel is waiting for its countersignature.
+        let own_ms = edge.state.delay.get_ms().filter(|&own_ms| own_ms > Delay::MAX_LIVE_MS);
+        if peer.is_kiosk()
+            && delay != Delay::UNKNOWN
+            && (own_ms.is_none() || own_ms < delay.get_ms())
+        {
             graph.update_edge(index, now, |state| state.delay = delay.add_delay(access));
         }
     }
@@ -109,21 +114,36 @@ pub struct Anchor {
     /// A kiosk that the phone has heard at every check since some time.
     kiosk: Option<(Address, Instant)>,
     reported_at: Option<Instant>,
+    reported_states: Vec<EdgeState>,
 }
 
 impl Anchor {
-    /// Returns the kiosk to report to, if a report is due.
-    pub fn poll_report(&mut self, now: Instant, kiosks: &[Address]) -> Option<Address> {
+    /// Returns the kiosk to send `report` to, if it is due or differs much from the last one.
+    pub fn poll_report(
+        &mut self,
+        now: Instant,
+        kiosks: &[Address],
+        report: &Graph,
+    ) -> Option<Address> {
         let first = *kiosks.first()?;
         let Some((kiosk, since)) = self.kiosk.filter(|(anchor, _)| kiosks.contains(anchor)) else {
             self.kiosk = Some((first, now));
             return None;
         };
         let is_due = self.reported_at.is_none_or(|at| at < since || now - at >= REPORT_INTERVAL);
-        if now - since < SETTLE_DURATION || !is_due {
+        let states = report.get_edges().iter().map(|edge| edge.state);
+        let has_changed = states.clone().zip(&self.reported_states).any(|(state, reported)| {
+            let is_carried = [state, *reported]
+                .iter()
+                .any(|state| state.delay.get_ms() > Some(Delay::MAX_LIVE_MS));
+            state.is_liquidity_far_from(*reported)
+                || (is_carried && state.delay.is_far_from(reported.delay))
+        });
+        if now - since < SETTLE_DURATION || !(is_due || has_changed) {
             return None;
         }
         self.reported_at = Some(now);
+        self.reported_states = states.collect();
         Some(kiosk)
     }
 }

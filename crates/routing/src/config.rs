@@ -28,8 +28,6 @@ pub struct RouterOptions {
     pub bridge_percent: usize,
     /// The time over which payments with a distant deadline start when a kiosk sees a burst.
     pub burst_spread_seconds: u64,
-    /// Tuning.
-    pub k: Vec<f32>,
     /// Sends a probe along each route and locks only after it has returned.
     pub probe_first: bool,
     /// Replaces tables and queries by one flood per search.
@@ -46,12 +44,10 @@ impl Default for RouterOptions {
             hedge: true,
             burst_spread_seconds: 90,
             bridge_percent: 30,
-            k: vec![400.0, 30.0, 0.2, 1.3, 1.5, 16.0, 3.0, 1.0, 6.0],
             ask_kiosk_first: true,
             probe_first: false,
             flood_search: false,
             refresh_from_neighbours: true,
-
             max_channel_count: 1024,
         }
     }

@@ -8,7 +8,6 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cache::Cache;
-use crate::cost::CostModel;
 use crate::graph::Graph;
 use crate::table::Table;
 use crate::units::Tick;
@@ -63,9 +62,7 @@ impl Shared {
     pub fn create_snapshot(&self, overlay: &Graph, now: Instant, radio: &dyn Radio) -> Graph {
         let tick = self.get_tick(now);
         let cached = self.cache.get_graph(self.table.get_graph(), tick);
-        let mut graph = self.table.create_snapshot(&[&cached, overlay], tick, radio);
-        CostModel::new(tick, radio).estimate_carry_delays(&mut graph, self.config.address, radio);
-        graph
+        self.table.create_snapshot(&[&cached, overlay], tick, radio)
     }
 
     /// The kiosks in radio range or, if those are too few, the ones that phones lead to.

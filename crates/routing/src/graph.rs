@@ -48,6 +48,10 @@ pub struct EdgeState {
 }
 
 impl EdgeState {
+    pub fn is_liquidity_far_from(self, other: Self) -> bool {
+        (0..2).any(|side| self.liquidity[side].is_far_from(other.liquidity[side]))
+    }
+
     pub fn is_closed(&self) -> bool {
         self.liquidity == [Liquidity::default(); 2]
     }

@@ -109,9 +109,10 @@ impl Neighbours {
         radio: &dyn Radio,
     ) {
         let tick = shared.get_tick(now);
-        if let Some(kiosk) = self.anchor.poll_report(now, kiosks) {
+        let report = shared.table.create_report(tick, radio).unwrap_or_default();
+        if let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report) {
             shared.outputs.push_back(Output::AnnounceLocation);
-            if let Some(report) = shared.table.create_report(tick, radio) {
+            if report.get_edge_count() > 0 {
                 shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
             }
         }

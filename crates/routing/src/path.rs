@@ -111,7 +111,7 @@ pub fn add_penalty(cost: &mut u32, penalty: u32) {
 pub fn find_diverse_edges(
     graph: &Graph,
     mut costs: Costs,
-    model: CostModel,
+    model: &CostModel,
     ends: [usize; 2],
     max_hop_count: usize,
     path_count: usize,

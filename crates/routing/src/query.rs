@@ -73,17 +73,12 @@ pub fn answer_query(
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
-    let model = CostModel::new(tick, radio);
     let mut graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
     if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
         estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
-    let mut costs = model.compute_payment_costs(
-        &graph,
-        query.payee,
-        query.amount_cents,
-        &shared.config.options.k,
-    );
+    let model = CostModel::new(&graph, shared.config.address, tick, radio);
+    let mut costs = model.compute_payment_costs(&graph, query.payee, query.amount_cents);
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
             costs[edge][side] = BLOCKED;
@@ -95,7 +90,7 @@ pub fn answer_query(
             find_diverse_edges(
                 &graph,
                 costs,
-                model,
+                &model,
                 [source, target],
                 max_hop_count,
                 ANSWER_PATH_COUNT,

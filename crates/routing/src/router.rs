@@ -248,11 +248,7 @@ impl Router {
         let hints: Graph = decode_value(hints)
             .and_then(|graph: WireGraph| graph.to_graph(tick))
             .unwrap_or_default();
-        let schedule = Schedule::from_timeout(
-            deadline - now,
-            radio.is_partitioned(),
-            &self.shared.config.options.k,
-        );
+        let schedule = Schedule::from_timeout(deadline - now, radio.is_partitioned());
         self.searches
             .insert(search, Search::new(search, payee, hints, amount_cents, now, schedule));
         self.update_search(now, search, radio, |_, _| {});

@@ -88,7 +88,7 @@ pub fn select_table(
     root: usize,
     foreign_edge_count: usize,
     max_hop_count: usize,
-    model: CostModel,
+    model: &CostModel,
 ) -> Graph {
     let tree = PathTree::compute(graph, &model.compute_radio_costs(graph), root, max_hop_count);
     let mut is_held: Vec<bool> =

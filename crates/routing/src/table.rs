@@ -263,7 +263,7 @@ impl Table {
                 root,
                 edge_count,
                 self.max_hop_count,
-                CostModel::new(now, radio),
+                &CostModel::new(&self.graph, self.address, now, radio),
             ),
             None => Graph::default(),
         };
@@ -287,7 +287,6 @@ impl Table {
     pub fn create_report(&self, now: Tick, radio: &dyn Radio) -> Option<Graph> {
         let mut channels: Vec<_> = (self.own_channels.values())
             .filter(|channel| channel.is_usable && channel.peer_kind == NodeKind::Kiosk)
-            .filter(|channel| !channel.is_pending || !radio.is_partitioned())
             .collect();
         channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound_cents));
         let peers =
@@ -372,8 +371,7 @@ fn is_report_due(reported: &Edge, current: EdgeState, now: Tick) -> bool {
     let is_first_measurement = reported.state.delay == Delay::UNKNOWN;
     let has_delay_changed =
         current.delay != Delay::UNKNOWN && current.delay.is_far_from(reported.state.delay);
-    let has_liquidity_changed =
-        (0..2).any(|side| current.liquidity[side].is_far_from(reported.state.liquidity[side]));
+    let has_liquidity_changed = current.is_liquidity_far_from(reported.state);
     (has_delay_changed || has_liquidity_changed)
         && (is_first_measurement || reported.observed_at.get_age(now) >= REPORT_INTERVAL)
 }

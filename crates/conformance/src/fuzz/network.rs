@@ -120,7 +120,7 @@ fn create_router(node: u8) -> Router {
     let mut router = Router::new(config, [node; 32], Instant(0));
     for peer in [node - 1, node + 1].map(get_address) {
         let channel = ChannelInfo {
- is_pending: false,
+            is_pending: false,
             peer,
             peer_kind: kind,
             outbound_cents: 500,

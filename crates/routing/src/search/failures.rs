@@ -52,7 +52,7 @@ impl Failures {
         &self,
         graph: &Graph,
         costs: &mut Costs,
-        model: CostModel,
+        model: &CostModel,
         now: Instant,
     ) {
         for failure in &self.entries {
@@ -97,7 +97,7 @@ impl Failures {
 pub fn penalize_vertex(
     graph: &Graph,
     costs: &mut Costs,
-    model: CostModel,
+    model: &CostModel,
     address: Address,
     penalty: u32,
 ) {

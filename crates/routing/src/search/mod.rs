@@ -14,8 +14,7 @@ use rand::RngExt;
 use self::discovery::Discovery;
 use self::failures::Failures;
 use self::plan::Plan;
-pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
-pub use self::schedule::Schedule;
+pub use self::schedule::{MAX_INTERACTIVE_TIMEOUT, Schedule};
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::units::{Delay, Liquidity};
@@ -31,6 +30,10 @@ const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(90);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 40;
+/// An attempt starts only if this share of its route's expected delay remains until the deadline.
+const MIN_DELAY_FACTOR: f32 = 0.6;
+/// The hedge delay starts after this multiple of the route's expected delay.
+const HEDGE_DELAY_FACTOR: f32 = 1.5;
 
 struct Attempt {
     route: Vec<Address>,
@@ -83,7 +86,6 @@ impl Search {
             discovery: Discovery::default(),
             hedge_at: now,
             idle_since: now,
-
             deferred_until: now,
             wake_at: now,
         }
@@ -280,11 +282,6 @@ impl Search {
         let lock_count = self.open_attempts.iter().filter(|open| !open.is_probing).count();
         let max_lock_count =
             if shared.config.options.hedge { self.schedule.max_parallel_count } else { 1 };
-        let max_lock_count = if self.schedule.is_interactive {
-            max_lock_count
-        } else {
-            max_lock_count.min(shared.config.options.k[6] as usize)
-        };
         self.attempt_count < MAX_ATTEMPT_COUNT
             && lock_count < max_lock_count
             && (self.open_attempts.is_empty() || now >= self.hedge_at)
@@ -314,10 +311,10 @@ impl Search {
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
             self.send_queries(shared, now, &plan.graph, radio);
         }
-        let is_in_time = self.schedule.is_interactive
-            || now + delay.mul_f32(shared.config.options.k[7]) < self.give_up_at;
+        let is_in_time =
+            self.schedule.is_interactive || now + delay.mul_f32(MIN_DELAY_FACTOR) < self.give_up_at;
         if is_new && is_in_time {
-            self.start_attempt(shared, now, route, delay.mul_f32(shared.config.options.k[4]));
+            self.start_attempt(shared, now, route, delay.mul_f32(HEDGE_DELAY_FACTOR));
         } else {
             let times = [self.discovery.get_next_round(), self.failures.get_next_expiry(now)];
             let review_at = (!self.schedule.is_interactive).then(|| now + REVIEW_INTERVAL);
@@ -371,14 +368,6 @@ impl Search {
         }
         self.open_attempts.push(Attempt { route, is_probing });
         self.attempt_count += 1;
-        let hedge_delay = self.schedule.hedge_delay;
-        self.hedge_at = now
-            + delay
-            + hedge_delay
-                * (self.open_attempts.len() as u32).pow(if self.schedule.is_interactive {
-                    1
-                } else {
-                    2
-                });
+        self.hedge_at = now + delay + self.schedule.get_hedge_delay(self.open_attempts.len());
     }
 }

@@ -42,8 +42,9 @@ impl Plan {
 
     /// The time that a lock is expected to take along `path`.
     pub fn get_delay(&self, path: &[Hop]) -> Duration {
-        let delays_ms =
-            path.iter().map(|hop| self.model.get_delay_ms(&self.graph.get_edges()[hop.edge]));
+        let delays_ms = path
+            .iter()
+            .map(|hop| self.model.get_delay_ms(&self.graph, &self.graph.get_edges()[hop.edge]));
         Duration::from_millis(delays_ms.map(u64::from).sum())
     }
 }
@@ -52,13 +53,8 @@ impl Search {
     pub(super) fn create_plan(&self, shared: &Shared, now: Instant, radio: &dyn Radio) -> Plan {
         let address = shared.config.address;
         let graph = shared.create_snapshot(&self.overlay, now, radio);
-        let model = CostModel::new(shared.get_tick(now), radio);
-        let mut costs = model.compute_payment_costs(
-            &graph,
-            self.payee,
-            self.amount_cents,
-            &shared.config.options.k,
-        );
+        let model = CostModel::new(&graph, address, shared.get_tick(now), radio);
+        let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
         for channel in shared.table.get_own_channels().values() {
             if (!channel.is_usable || channel.outbound_cents < self.amount_cents)
                 && let Some((edge, side)) = graph.find_edge(address, channel.peer)
@@ -67,23 +63,23 @@ impl Search {
             }
         }
         if self.discovery.has_answer {
-            self.prefer_overlay(&graph, &mut costs, model);
+            self.prefer_overlay(&graph, &mut costs, &model);
         }
-        self.failures.apply_penalties(&graph, &mut costs, model, now);
+        self.failures.apply_penalties(&graph, &mut costs, &model, now);
         for attempt in &self.open_attempts {
             for (&from, &to) in std::iter::once(&address).chain(&attempt.route).zip(&attempt.route)
             {
                 if let Some((edge, side)) = graph.find_edge(from, to) {
                     model.add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
                 }
-                penalize_vertex(&graph, &mut costs, model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+                penalize_vertex(&graph, &mut costs, &model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
             }
         }
         let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
         Plan { graph, model, costs, ends, max_hop_count: shared.config.max_hop_count.into() }
     }
 
-    fn prefer_overlay(&self, graph: &Graph, costs: &mut Costs, model: CostModel) {
+    fn prefer_overlay(&self, graph: &Graph, costs: &mut Costs, model: &CostModel) {
         let mut is_confirmed = vec![false; costs.len()];
         for edge in self.overlay.get_edges() {
             let [first, second] = self.overlay.get_edge_vertices(edge);
@@ -108,7 +104,7 @@ impl Search {
             find_diverse_edges(
                 graph,
                 plan.costs.clone(),
-                plan.model,
+                &plan.model,
                 ends,
                 plan.max_hop_count,
                 KEPT_PATH_COUNT,

@@ -24,7 +24,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn from_timeout(timeout: Duration, is_partitioned: bool, k: &[f32]) -> Self {
+    pub fn from_timeout(timeout: Duration, is_partitioned: bool) -> Self {
         if timeout <= MAX_INTERACTIVE_TIMEOUT {
             return Self {
                 is_interactive: true,
@@ -39,11 +39,7 @@ impl Schedule {
         Self {
             is_interactive: false,
             give_up_delay: timeout,
-            hedge_delay: if is_partitioned {
-                timeout.div_f32(k[5])
-            } else {
-                Duration::from_secs_f32(k[8])
-            },
+            hedge_delay: if is_partitioned { timeout / 16 } else { Duration::from_secs(6) },
             retry_delay: if is_partitioned {
                 timeout / 50
             } else {
@@ -51,7 +47,13 @@ impl Schedule {
             },
             query_delay: (timeout / 100).min(Duration::from_secs(5)),
             idle_timeout: timeout / 2,
-            max_parallel_count: 4,
+            max_parallel_count: 3,
         }
+    }
+
+    /// The delay before an attempt starts beside `open_attempt_count` others.
+    pub fn get_hedge_delay(&self, open_attempt_count: usize) -> Duration {
+        let exponent = if self.is_interactive { 1 } else { 2 };
+        self.hedge_delay * (open_attempt_count as u32).pow(exponent)
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use meshpay_routing::{GiveUpReason, RouterOptions};
+use meshpay_routing::GiveUpReason;
 
 use crate::network::{MAX_HOP_COUNT, Network};
-use crate::towns::{BALANCE_CENTS, create_line, create_network, create_town};
+use crate::towns::{BALANCE_CENTS, create_line, create_town};
 
 /// Pays between up to 200 pairs that have a path. Returns the share that succeeded, and the share
 /// that did so without a discovery message.
@@ -132,22 +132,6 @@ fn opened_and_closed_channels_spread() {
     network.run_before_storm();
     let payment = network.pay_invoice(0, 5, 100);
     assert_eq!((payment.result, payment.attempt_count), (Some(Ok(vec![1, 2, 3, 4, 5])), 1));
-}
-
-#[test]
-fn radio_delays_from_neighbours_change_the_route() {
-    let pairs = [[5, 0], [0, 1], [1, 3], [0, 2], [2, 3], [3, 4], [4, 6]];
-    for (slow_relay, expected_relay) in [(1, 2), (2, 1)] {
-        let mut network = create_network(5, &pairs, RouterOptions::default());
-        network.run_before_storm();
-        network.mesh.neighbours.insert(5, vec![0]);
-        network.mesh.delays.insert([0, slow_relay], Duration::from_millis(600));
-        network.run_for(Duration::from_secs(400));
-        assert_eq!(
-            network.pay_invoice(5, 6, 100).result,
-            Some(Ok(vec![0, expected_relay, 3, 4, 6]))
-        );
-    }
 }
 
 #[test]

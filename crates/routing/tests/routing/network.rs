@@ -10,6 +10,7 @@ use meshpay_routing::{
 };
 
 pub const MAX_HOP_COUNT: u8 = 6;
+const LINK_DELAY: Duration = Duration::from_millis(20);
 const MESSAGE_DELAY: Duration = Duration::from_millis(100);
 
 pub fn get_address(node: usize) -> Address {
@@ -38,6 +39,14 @@ pub struct Mesh {
     pub delays: BTreeMap<[usize; 2], Duration>,
 }
 
+impl Mesh {
+    fn are_neighbours(&self, first: usize, second: usize) -> bool {
+        let hears =
+            |node, other| self.neighbours.get(&node).is_some_and(|nodes| nodes.contains(&other));
+        hears(first, second) || hears(second, first)
+    }
+}
+
 struct NodeRadio<'a>(&'a Mesh, usize);
 
 impl Radio for NodeRadio<'_> {
@@ -45,8 +54,15 @@ impl Radio for NodeRadio<'_> {
         let (mesh, source, target) = (self.0, self.1, get_node(destination));
         let latency = mesh.delays.get(&[source.min(target), source.max(target)]);
         match mesh.has_internet {
-            _ if mesh.is_fragmented || mesh.flat_nodes.contains(&target) => {
-                PathEstimate::Unreachable
+            _ if mesh.flat_nodes.contains(&target) => PathEstimate::Unreachable,
+            _ if mesh.is_fragmented => {
+                latency.map_or(PathEstimate::Unreachable, |&delay| PathEstimate::Carried { delay })
+            }
+            false if mesh.are_neighbours(source, target) => {
+                PathEstimate::Live { latency: LINK_DELAY, hop_count: 1 }
+            }
+            false if latency.is_none() && mesh.kinds[target] == NodeKind::Phone => {
+                PathEstimate::Unknown
             }
             true => PathEstimate::Internet,
             false => {
@@ -246,6 +262,7 @@ impl Network {
             deadline,
             &radio,
         );
+        self.search.0 += 1;
         self.drain_outputs(payer);
     }
 
@@ -314,23 +331,20 @@ impl Network {
                 Output::Send { destination, is_upkeep, payload, .. } => {
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
                     let target = get_node(destination);
-                    let hears = |first, second| {
-                        self.mesh
-                            .neighbours
-                            .get(&first)
-                            .is_some_and(|nodes| nodes.contains(&second))
-                    };
-                    let is_adjacent = hears(node, target) || hears(target, node);
+                    let is_adjacent = self.mesh.are_neighbours(node, target);
                     self.payment.discovery_message_count += usize::from(!is_upkeep && !is_adjacent);
                     if !self.mesh.is_fragmented && !self.is_deaf(node) && !self.is_deaf(target) {
                         self.schedule_event(
-                            self.now + MESSAGE_DELAY,
+                            self.now + if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY },
                             target,
                             Event::Message(node, payload),
                         );
                     }
                 }
-                Output::Attempt { search, route } => self.send_lock(node, search, route),
+                Output::Attempt { search, route } if search == self.search => {
+                    self.send_lock(node, search, route)
+                }
+                Output::Attempt { .. } => {}
                 Output::AnnounceLocation => {}
                 Output::GiveUp { reason, .. } => self.payment.result = Some(Err(reason)),
             }

@@ -1,0 +1,92 @@
+//! The choice of a route follows the radio, and the start of a payment follows the load.
+
+use std::time::Duration;
+
+use meshpay_routing::RouterOptions;
+
+use crate::network::Network;
+use crate::towns::{create_network, create_town};
+
+/// Phone 5 pays phone 6 through kiosk 1 or through kiosk 2.
+fn create_diamond() -> Network {
+    let pairs = [[5, 0], [0, 1], [1, 3], [0, 2], [2, 3], [3, 4], [4, 6]];
+    let mut network = create_network(5, &pairs, RouterOptions::default());
+    network.run_before_storm();
+    network
+}
+
+#[test]
+fn delays_from_a_neighbour_change_the_route() {
+    for (slow_relay, expected_relay) in [(1, 2), (2, 1)] {
+        let mut network = create_diamond();
+        network.mesh.neighbours.insert(5, vec![0]);
+        network.mesh.delays.insert([0, slow_relay], Duration::from_millis(600));
+        network.run_for(Duration::from_secs(60));
+        assert_eq!(
+            network.pay_invoice(5, 6, 100).result,
+            Some(Ok(vec![0, expected_relay, 3, 4, 6]))
+        );
+    }
+}
+
+#[test]
+fn partitioned_town_routes_by_the_payers_own_carry_delays() {
+    for (far_relay, expected_relay) in [(1, 2), (2, 1)] {
+        let mut network = create_diamond();
+        network.mesh.is_fragmented = true;
+        for kiosk in 0..5 {
+            let delay_s = if kiosk == far_relay { 400 } else { 20 };
+            network.mesh.delays.insert([kiosk, 5], Duration::from_secs(delay_s));
+        }
+        let hints = network.get_hints(6, None);
+        let payment = network.run_payment([5, 6], &hints, 100, Duration::from_secs(3600));
+        assert_eq!(payment.result, Some(Ok(vec![0, expected_relay, 3, 4, 6])));
+    }
+}
+
+#[test]
+fn lock_that_cannot_arrive_by_its_deadline_is_not_offered() {
+    let mut network = create_diamond();
+    network.mesh.is_fragmented = true;
+    network.mesh.delays.extend((0..5).map(|kiosk| ([kiosk, 5], Duration::from_secs(900))));
+    let hints = network.get_hints(6, None);
+    let payment = network.run_payment([5, 6], &hints, 100, Duration::from_secs(600));
+    assert!(matches!(payment.result, Some(Err(_))));
+    assert_eq!(payment.attempt_count, 0);
+}
+
+#[test]
+fn settled_phone_becomes_a_relay() {
+    // Phone 3 pays kiosk 2 through the distant kiosk 1, or through phone 4.
+    let pairs = [[3, 0], [0, 1], [1, 2], [0, 4], [4, 2]];
+    for (has_settled, expected_relay) in [(false, 1), (true, 4)] {
+        let mut network = create_network(3, &pairs, RouterOptions::default());
+        network.run_before_storm();
+        network.mesh.delays.extend([[0, 1], [1, 2]].map(|pair| (pair, Duration::from_millis(200))));
+        network.mesh.neighbours.extend([(3, vec![2]), (2, vec![0])]);
+        if has_settled {
+            network.mesh.neighbours.insert(4, vec![0]);
+            network.mesh.delays.insert([2, 4], Duration::from_millis(40));
+        }
+        network.run_for(Duration::from_secs(150));
+        assert_eq!(network.pay_invoice(3, 2, 100).result, Some(Ok(vec![0, expected_relay, 2])));
+    }
+}
+
+#[test]
+fn burst_defers_only_payments_with_a_distant_deadline() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    let hints = network.get_hints(555, None);
+    let mut measure_duration = |other_payer_count: usize, timeout_s| {
+        // Phones whose numbers differ by 30 hear the same kiosk.
+        (1..=other_payer_count).for_each(|index| network.start_idle_search(100 + 30 * index, 556));
+        let payment = network.run_payment([100, 555], &hints, 10, Duration::from_secs(timeout_s));
+        assert!(matches!(payment.result, Some(Ok(_))));
+        payment.duration
+    };
+    let limit = Duration::from_secs(2);
+    assert!(measure_duration(0, 600) < limit);
+    assert!(measure_duration(5, 30) < limit);
+    assert!((limit..Duration::from_secs(100)).contains(&measure_duration(5, 600)));
+}
