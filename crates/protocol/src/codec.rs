@@ -30,7 +30,11 @@ pub enum DecodeError {
 
 /// Encodes `value` with postcard.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("protocol types have a known length and encode infallibly")
+    const INFALLIBLE: &str = "protocol types have a known length and encode infallibly";
+    // Measuring first is cheaper than growing the buffer byte by byte.
+    let mut bytes = vec![0; postcard::serialized_size(value).expect(INFALLIBLE)];
+    postcard::to_slice(value, &mut bytes).expect(INFALLIBLE);
+    bytes
 }
 
 /// Decodes exactly one value from `bytes`.
