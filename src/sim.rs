@@ -1,5 +1,8 @@
 //! `meshpay sim`: runs a scenario, or the fault search, on a virtual clock.
 
+#[cfg(target_os = "linux")]
+mod huge_pages;
+
 use std::collections::BTreeMap;
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
@@ -39,6 +42,12 @@ pub struct Args {
     /// End the storm after this many seconds, dropping later payments and faults
     #[arg(long = "until", value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "fuzz")]
     until_us: Option<u64>,
+    /// Stop at the end of the storm. The on-time shares are the same, but no promise is checked
+    /// and no final_channels.csv is written
+    // It halves the time of a five-minute storm. It is off because the promises can be judged only
+    // after the drain; turn it on for parameter sweeps (`journal/simulator-speed.md`).
+    #[arg(long, conflicts_with = "fuzz")]
+    skip_drain: bool,
     /// Change a setting of every node, such as max_hop_count=4. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
@@ -85,6 +94,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Result<bool> {
+    #[cfg(target_os = "linux")]
+    huge_pages::restart_with_huge_pages();
+    let thread_count = args.thread_count.unwrap_or(0).into();
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let mut scenario = Scenario::load(path)?;
     if let Some(until_us) = args.until_us {
         truncate_scenario(&mut scenario, until_us);
@@ -92,10 +105,11 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
     let options = TownOptions {
         engine: EngineOptions {
             seed: args.seed.unwrap_or(scenario.settings.seed),
-            thread_count: args.thread_count.unwrap_or(0).into(),
+            thread_count,
             ..EngineOptions::default()
         },
         config: build_node_config(&scenario, &args.settings)?,
+        skips_drain: args.skip_drain,
         ..TownOptions::default()
     };
     let (_, report) = record_run(args, Arc::new(scenario), &options, directory)?;
@@ -127,8 +141,12 @@ fn record_run(
         History::Gzip => HistoryFormat::Compressed,
         History::None => HistoryFormat::Omitted,
     };
-    let run_options =
-        RunOptions { seed: options.engine.seed, history_format, ..RunOptions::default() };
+    let run_options = RunOptions {
+        seed: options.engine.seed,
+        history_format,
+        is_checked: !options.skips_drain,
+        ..RunOptions::default()
+    };
     let mut observer = RecordingObserver {
         recorder: Recorder::start(Arc::clone(&scenario), run_options, directory)?,
         progress: Progress::new(scenario.settings.duration_us / SECOND_US, "s"),

@@ -62,6 +62,8 @@ pub struct TownOptions {
     pub repeats_finished_payments: bool,
     /// Whether every channel is closed unilaterally instead of cooperatively.
     pub forces_closes: bool,
+    /// Whether the run ends with the storm, so that its history cannot be judged.
+    pub skips_drain: bool,
 }
 
 /// The stage of a run.
@@ -108,7 +110,7 @@ pub struct TownResult {
 #[derive(Debug, thiserror::Error)]
 pub enum TownError {
     /// The ledger refused the scenario's channels.
-    #[error("the ledger cannot open the scenario's channels: {0}")]
+    #[error("the ledger cannot open the scenario's channels")]
     Provision(#[from] RequestError),
     /// A node cannot use what it stored.
     #[error("node {node} cannot use its store at {time}: {cause}")]
@@ -128,14 +130,18 @@ pub fn run_town(
     options: &TownOptions,
     observer: &mut dyn Observer,
 ) -> Result<TownResult, TownError> {
+    observer.handle_progress(Phase::PreStorm, i64::MIN);
     let mut town = Town::new(scenario, options, observer)?;
     town.run_pre_storm()?;
     let traffic = town.run_storm()?;
-    let busy_nodes = town.run_drain()?;
-    if options.repeats_finished_payments {
-        town.repeat_finished_payments()?;
+    let (mut busy_nodes, mut forced_close_count) = (Vec::new(), 0);
+    if !options.skips_drain {
+        busy_nodes = town.run_drain()?;
+        if options.repeats_finished_payments {
+            town.repeat_finished_payments()?;
+        }
+        forced_close_count = town.close_channels(options.forces_closes)?;
     }
-    let forced_close_count = town.close_channels(options.forces_closes)?;
     let mut crash_counts = CrashCounts::default();
     for node in town.iter_nodes() {
         crash_counts += town.engine.visit_device(node, |machine| machine.get_crash_counts());
@@ -232,6 +238,11 @@ impl<'a> Town<'a> {
         })
     }
 
+    fn start_phase(&mut self, phase: Phase) {
+        self.phase = phase;
+        self.observer.handle_progress(phase, self.engine.get_now_us());
+    }
+
     fn run_pre_storm(&mut self) -> Result<(), TownError> {
         for node in self.iter_nodes() {
             let key = self.keys[node as usize];
@@ -243,7 +254,7 @@ impl<'a> Town<'a> {
     }
 
     fn run_storm(&mut self) -> Result<Traffic, TownError> {
-        self.phase = Phase::Storm;
+        self.start_phase(Phase::Storm);
         let duration_us = self.scenario.settings.duration_us;
         let pre_storm_bytes = self.list_originated_bytes();
         let sample_times = (SAMPLE_INTERVAL_US..duration_us).step_by(SAMPLE_INTERVAL_US as usize);
@@ -262,7 +273,7 @@ impl<'a> Town<'a> {
 
     /// Returns the nodes that are busy at its end.
     fn run_drain(&mut self) -> Result<Vec<NodeId>, TownError> {
-        self.phase = Phase::Drain;
+        self.start_phase(Phase::Drain);
         self.push_record(Entry::Drain);
         let now_us = self.engine.get_now_us();
         let setup_us = self.scenario.settings.link.setup_us.cast_signed();

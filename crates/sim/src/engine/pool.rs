@@ -59,7 +59,7 @@ impl<D: Device> Pool<D> {
     /// If one of its devices panicked on a worker.
     pub fn lock_shard(&self, index: usize) -> MutexGuard<'_, Shard<D>> {
         let shard = &self.shared.slots[index].shard;
-        spin_until(|| shard.try_lock().ok())
+        spin_until(|| shard.try_lock().ok(), std::hint::spin_loop)
             .unwrap_or_else(|| shard.lock().expect("a simulated device panicked"))
     }
 
@@ -100,7 +100,8 @@ impl<D: Device> Shared<D> {
         while !self.is_stopped.load(Ordering::Acquire) {
             let load_new_index =
                 || Some(self.window_index.load(Ordering::Acquire)).filter(|i| *i != seen_index);
-            match spin_until(load_new_index) {
+            // A worker that waits gives its core to any other process that needs it.
+            match spin_until(load_new_index, std::thread::yield_now) {
                 Some(index) => {
                     seen_index = index;
                     self.claim_shards(first_index);
@@ -124,8 +125,8 @@ impl<D: Device> Shared<D> {
     }
 }
 
-/// Polls `get_value` for up to [`SPIN_DURATION`].
-fn spin_until<T>(mut get_value: impl FnMut() -> Option<T>) -> Option<T> {
+/// Polls `get_value` for up to [`SPIN_DURATION`], and calls `relax` after each burst of polls.
+fn spin_until<T>(mut get_value: impl FnMut() -> Option<T>, relax: fn()) -> Option<T> {
     let mut start = None;
     loop {
         for _ in 0..32 {
@@ -137,5 +138,6 @@ fn spin_until<T>(mut get_value: impl FnMut() -> Option<T>) -> Option<T> {
         if start.get_or_insert_with(Instant::now).elapsed() > SPIN_DURATION {
             return None;
         }
+        relax();
     }
 }

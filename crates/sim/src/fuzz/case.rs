@@ -64,6 +64,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         repeats_finished_payments: true,
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.2, 0.6]),
+        skips_drain: false,
     };
     Ok(Case { scenario, options, partition_count, may_exceed_guarantee })
 }

@@ -25,7 +25,7 @@ impl Town<'_> {
             self.send_request(node, Request::ListChannels, Purpose::FinalView);
         }
         self.run_for(ROUND_US.max(4 * self.scenario.settings.disk.fsync_us))?;
-        self.phase = Phase::Close;
+        self.start_phase(Phase::Close);
         let mut open_indices: Vec<usize> = (0..self.openings.len()).collect();
         if !is_forced {
             self.request_closes(&open_indices, false);
