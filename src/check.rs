@@ -1,13 +1,14 @@
 //! `meshpay check`: judges a stored history.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use meshpay_report::{check_directory, format_timeline};
 
-/// Judges a run's history against each promise, and exits with 1 on a violation.
+use crate::console::print_line;
+
+/// Judge a run's history against each promise; exits with 1 on a violation
 #[derive(clap::Args)]
 pub struct Args {
     /// A result directory of `sim` or `cluster run`.
@@ -23,16 +24,15 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (verdict, run) = check_directory(&args.directory)?;
-    let mut stdout = std::io::stdout().lock();
     for &index in &args.payment_indices {
         let timeline = format_timeline(&run, index)
             .with_context(|| format!("the history has no payment with index {index}"))?;
-        writeln!(stdout, "{timeline}")?;
+        print_line(timeline)?;
     }
     if args.json {
-        writeln!(stdout, "{}", serde_json::to_string_pretty(&verdict)?)?;
+        print_line(serde_json::to_string_pretty(&verdict)?)?;
     } else if args.payment_indices.is_empty() {
-        writeln!(stdout, "{verdict}")?;
+        print_line(&verdict)?;
     }
     Ok(if verdict.has_violation() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

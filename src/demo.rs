@@ -16,6 +16,7 @@ use meshpay_scenario::Scenario;
 
 use self::narrator::Narrator;
 use crate::cluster::{drive_cluster, print_process_figures};
+use crate::console::print_line;
 
 const POLL_INTERVAL_US: u64 = 20_000;
 const RELAY_DOWNTIME: Duration = Duration::from_secs(2);
@@ -46,14 +47,14 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
     let identities = derive_identities(scenario.settings.seed, scenario.nodes.len() as u32);
     let mut narrator = Narrator::new(scenario, identities.iter().map(|it| it.address()).collect());
     cluster.start_nodes().await?;
-    println!(
-        "A ledger, a link emulator and {} nodes run, each as its own process.",
+    print_line(format!(
+        "A ledger, a link emulator and {} nodes run, each as its own process.\n\
+         Channels: Amina - harbour kiosk - market kiosk - Jonas - water vendor.\n\
+         The fisher has a channel to the harbour kiosk, but is at sea.\n",
         identities.len()
-    );
-    println!("Channels: Amina - harbour kiosk - market kiosk - Jonas - water vendor.");
-    println!("The fisher has a channel to the harbour kiosk, but is at sea.\n");
+    ))?;
     cluster.start_storm().await?;
-    println!("   0.0 s  The storm cuts off the internet and the ledger; only the radio is left");
+    print_line("   0.0 s  The storm cuts off the internet and the ledger; only the radio is left")?;
     let mut has_crashed = false;
     while cluster.wait_in_storm(cluster.get_time().add_us(POLL_INTERVAL_US)).await? {
         let history = cluster.read_history().await?;
@@ -61,16 +62,16 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
             has_crashed = true;
             cluster.crash_node(town::MARKET_KIOSK, RELAY_DOWNTIME).await?;
         }
-        narrator.print_news(cluster.get_time(), &history);
+        narrator.print_news(cluster.get_time(), &history)?;
     }
     cluster.start_drain().await?;
     cluster.finish_drain(|_, _, _| {}).await?;
     cluster.close_channels().await?;
     let history = cluster.read_history().await?;
-    narrator.print_news(cluster.get_time(), &history);
-    narrator.print_channels(&history);
+    narrator.print_news(cluster.get_time(), &history)?;
+    narrator.print_channels(&history)?;
     let outcome = cluster.write_results().await?;
-    println!("{}", outcome.report.verdict);
+    print_line(&outcome.report.verdict)?;
     let exit_code = print_process_figures(&outcome);
     ensure!(has_crashed, "the second payment never reached the relay");
     check_status(scenario, &history, town::PLAIN_PAYMENT, PaymentStatus::Saved)?;

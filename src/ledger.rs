@@ -5,11 +5,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow};
+use meshpay_daemon::model::format_amount;
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_ledger::{Client, Server, ServerConfig, key_file};
 use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use serde_json::json;
+
+use crate::console::print_line;
 
 const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
 
@@ -103,7 +106,7 @@ async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
         accepts_clock_jump: args.accept_clock_jump,
     };
     let server = Server::bind(config).await?;
-    println!("{}", json!({ "address": server.get_address(), "key": server.get_key() }));
+    print_line(json!({ "address": server.get_address(), "key": server.get_key() }))?;
     server.run().await?;
     Ok(ExitCode::SUCCESS)
 }
@@ -116,13 +119,14 @@ async fn fund_account(args: FundArgs) -> anyhow::Result<ExitCode> {
         .deposit(&operator, deposit)
         .await
         .with_context(|| format!("the deposit is not confirmed (retry with --id {id})"))?;
-    println!("Account {} holds {balance}.", args.account.to_address());
+    let (account, balance) = (args.account.to_address(), format_amount(balance.0));
+    print_line(format!("Account {account} holds {balance}.")).context("the deposit was made")?;
     Ok(ExitCode::SUCCESS)
 }
 
 async fn print_audit(args: OperatorArgs) -> anyhow::Result<ExitCode> {
     let (client, operator) = args.load_client()?;
     let audit = client.audit(&operator).await?;
-    println!("{}", serde_json::to_string(&audit)?);
+    print_line(serde_json::to_string(&audit)?)?;
     Ok(if audit.is_balanced() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod cluster;
+mod console;
 mod demo;
 mod emulator;
 mod ledger;
@@ -19,9 +20,16 @@ use clap::{Parser, Subcommand};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const FIRST_STEPS: &str = "\
+First steps:
+  meshpay demo                  Watch a small town pay
+  meshpay init && meshpay node  Run a wallet of your own
+  meshpay scenario generate village --out town && meshpay sim town --out run
+                                Simulate a town; then open run/report.html";
+
 /// Payments over a radio mesh, with or without the internet.
 #[derive(Parser)]
-#[command(name = "meshpay", version)]
+#[command(name = "meshpay", version, after_help = FIRST_STEPS)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -59,7 +67,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     run_command(Cli::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        console::print_diagnostic(format!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }

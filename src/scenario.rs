@@ -1,6 +1,5 @@
 //! `meshpay scenario`: generates, imports and measures scenarios.
 
-use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -12,6 +11,8 @@ use meshpay_scenario::{
     convert_seconds, format_seconds, generate_scenario, import_trace,
 };
 use serde_json::{Value, json};
+
+use crate::console::print_line;
 
 /// The arguments of `meshpay scenario`.
 #[derive(clap::Args)]
@@ -119,7 +120,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             format!("{:#}", json!({"summary": summary, "contacts": contacts, "payments": payments}))
         }
     };
-    writeln!(stdout(), "{output}")?;
+    print_line(output)?;
     Ok(ExitCode::SUCCESS)
 }
 

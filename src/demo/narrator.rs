@@ -8,6 +8,7 @@ use meshpay_history::{Entry, LockChange, NodeEvent, PaymentStatus, Record, Time}
 use meshpay_scenario::{NodeId, Scenario};
 
 use crate::cluster::format_time;
+use crate::console::print_line;
 
 pub struct Narrator<'a> {
     scenario: &'a Scenario,
@@ -22,7 +23,7 @@ impl<'a> Narrator<'a> {
     }
 
     /// Prints what `history` and the contacts up to `now` hold, unless it was printed before.
-    pub fn print_news(&mut self, now: Time, history: &[Record]) {
+    pub fn print_news(&mut self, now: Time, history: &[Record]) -> anyhow::Result<()> {
         let mut lines = self.describe_contacts();
         lines.extend(
             history.iter().filter_map(|it| Some((it.time, self.describe_entry(&it.entry)?))),
@@ -30,9 +31,10 @@ impl<'a> Narrator<'a> {
         lines.sort_by_key(|(time, _)| *time);
         for line in lines.into_iter().filter(|(time, _)| *time <= now) {
             if self.printed_lines.insert(line.clone()) {
-                println!("{:>8}  {}", format_time(line.0), line.1);
+                print_line(format!("{:>8}  {}", format_time(line.0), line.1))?;
             }
         }
+        Ok(())
     }
 
     fn get_name(&self, node: NodeId) -> &str {
@@ -104,7 +106,7 @@ impl<'a> Narrator<'a> {
     }
 
     /// Prints each channel's balances as both ends see them, and what the ledger paid.
-    pub fn print_channels(&self, history: &[Record]) {
+    pub fn print_channels(&self, history: &[Record]) -> anyhow::Result<()> {
         let format_pair = |pair: Option<[u64; 2]>| {
             pair.map_or("none".into(), |pair| pair.map(format_amount).join(" / "))
         };
@@ -118,7 +120,11 @@ impl<'a> Narrator<'a> {
                 _ => None,
             })
         };
-        println!("\n{:<30}{:>16}{:>16}{:>16}", "channel", "first end", "second end", "ledger paid");
+        let format_row = |name: &str, [first, second, payouts]: [String; 3]| {
+            format!("{name:<30}{first:>16}{second:>16}{payouts:>16}\n")
+        };
+        let mut table =
+            format_row("channel", ["first end", "second end", "ledger paid"].map(String::from));
         for channel in &self.scenario.channels {
             let ends = (channel.node_a, channel.node_b);
             let payouts = history.iter().find_map(|record| match record.entry {
@@ -129,14 +135,14 @@ impl<'a> Narrator<'a> {
                 }
                 _ => None,
             });
-            println!(
-                "{:<30}{:>16}{:>16}{:>16}",
-                format!("{} / {}", self.get_name(ends.0), self.get_name(ends.1)),
-                format_pair(find_view(ends.0, ends.1)),
-                format_pair(find_view(ends.1, ends.0).map(|[own, peer]| [peer, own])),
-                format_pair(payouts)
-            );
+            let pairs = [
+                find_view(ends.0, ends.1),
+                find_view(ends.1, ends.0).map(|[own, peer]| [peer, own]),
+                payouts,
+            ];
+            let name = format!("{} / {}", self.get_name(ends.0), self.get_name(ends.1));
+            table += &format_row(&name, pairs.map(format_pair));
         }
-        println!();
+        print_line(format!("\n{table}"))
     }
 }

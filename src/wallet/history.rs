@@ -8,10 +8,9 @@ use meshpay_daemon::model::{HistoryEntry, HistoryQuery, Info, format_amount, get
 use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
 
-use super::output::{
-    escape_text, format_local_time, format_table, format_utc_time, ignore_broken_pipe,
-};
+use super::output::{escape_text, format_local_time, format_table, format_utc_time};
 use super::{Context, Outcome};
+use crate::console::ignore_broken_pipe;
 
 const PAGE_SIZE: usize = HistoryQuery::MAX_LIMIT;
 /// How often the export tries to read the balance between two equal ends of the history.

@@ -1,11 +1,10 @@
 //! Prints results for people or for programs.
 
-use std::io::{self, Write};
-
-use anyhow::Context as _;
 use comfy_table::{CellAlignment, Table, presets};
 use meshpay_daemon::model::ErrorBody;
 use serde::Serialize;
+
+use crate::console::{print_diagnostic, print_line};
 
 pub struct Printer {
     pub is_json: bool,
@@ -19,13 +18,13 @@ impl Printer {
         describe: impl FnOnce() -> Vec<String>,
     ) -> anyhow::Result<()> {
         let text = if self.is_json { serde_json::to_string(value)? } else { describe().join("\n") };
-        ignore_broken_pipe(writeln!(io::stdout(), "{text}"))
+        print_line(text)
     }
 
     /// Prints a remark for people on standard error.
     pub fn print_note(&self, note: &str) {
         if !self.is_json {
-            writeln!(io::stderr(), "{note}").ok();
+            print_diagnostic(note);
         }
     }
 
@@ -34,15 +33,7 @@ impl Printer {
             self.print_result(&serde_json::json!({ "error": error }), Vec::new).ok();
         }
         let lines: Vec<String> = error.message.lines().map(escape_text).collect();
-        writeln!(io::stderr(), "error: {}", lines.join("\n")).ok();
-    }
-}
-
-/// A reader such as `head` may close the pipe, which is not a failure of the command.
-pub fn ignore_broken_pipe(result: io::Result<()>) -> anyhow::Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
+        print_diagnostic(format!("error: {}", lines.join("\n")));
     }
 }
 
