@@ -2,8 +2,10 @@
 
 mod csv;
 mod lines;
+mod names;
 mod ns2;
 mod proximity;
+mod sociopatterns;
 mod trace;
 mod workload;
 
@@ -14,7 +16,7 @@ use clap::{Args, ValueEnum};
 use self::trace::Trace;
 pub use self::workload::WorkloadOptions;
 use crate::generator::check_range;
-use crate::table::read_text;
+use crate::text::read_text;
 use crate::{Error, MAX_TIME_US, SECOND_US, Scenario};
 
 const MAX_RANGE_M: f64 = 1e6;
@@ -58,6 +60,9 @@ pub struct ImportOptions {
     /// The proximity samples of one day; step numbers skip the rest of the day
     #[arg(long, default_value_t = DEFAULT_STEPS_PER_DAY)]
     pub steps_per_day: u32,
+    /// Treat ids that differ only in letter case as different nodes
+    #[arg(long = "case-sensitive-ids")]
+    pub has_case_sensitive_ids: bool,
     /// The channels and payments to add.
     #[command(flatten)]
     pub workload: WorkloadOptions,
@@ -73,6 +78,7 @@ impl ImportOptions {
             duration_s: None,
             step_s: None,
             steps_per_day: DEFAULT_STEPS_PER_DAY,
+            has_case_sensitive_ids: false,
             workload: WorkloadOptions::default(),
         }
     }
@@ -92,13 +98,15 @@ impl ImportOptions {
 pub fn import_trace(path: &Path, options: &ImportOptions) -> Result<Scenario, Error> {
     options.validate()?;
     let text = &read_text(path)?;
-    let mut trace = Trace::default();
+    let mut trace = Trace::new(options);
     match options.format {
         TraceFormat::OneConn => lines::parse_one_connections(path, text, &mut trace),
         TraceFormat::OneMovement => lines::parse_one_movement(path, text, &mut trace),
         TraceFormat::Bonnmotion => lines::parse_bonnmotion(path, text, &mut trace),
         TraceFormat::Ns2 => ns2::parse_ns2(path, text, &mut trace),
-        TraceFormat::Sociopatterns => lines::parse_sociopatterns(path, text, options, &mut trace),
+        TraceFormat::Sociopatterns => {
+            sociopatterns::parse_sociopatterns(path, text, options, &mut trace)
+        }
         TraceFormat::Csv => csv::parse_csv(path, text, options, &mut trace),
     }?;
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();

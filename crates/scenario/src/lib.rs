@@ -4,6 +4,7 @@
 //! `docs/scenarios.md` describes the files.
 
 mod bound;
+mod cell;
 mod contacts;
 mod economy;
 mod error;
@@ -13,9 +14,11 @@ mod graph;
 mod import;
 mod load;
 mod model;
+mod notation;
 mod settings;
 mod statistics;
 mod table;
+mod text;
 mod time;
 mod write;
 

@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
+use crate::cell::Cell;
 use crate::generator::GENERATOR_VERSION;
 use crate::settings::GeneratorSection;
-use crate::table::{Cell, Row, read_table, read_text};
+use crate::table::{Row, read_table};
+use crate::text::read_text;
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
     MAX_TIME_US, Method, Node, NodeId, NodeKind, Payment, Position, SECOND_US, Scenario, Settings,
@@ -24,18 +26,26 @@ pub(crate) const PAYMENT_COLUMNS: [&str; 6] =
 pub(crate) const FAULT_COLUMNS: [&str; 5] = ["time_s", "node", "kind", "duration_s", "value"];
 pub(crate) const WAYPOINT_COLUMNS: [&str; 4] = ["time_s", "node", "x_m", "y_m"];
 
+/// How far after `duration_s` a payment may start. A later one suggests a wrong unit.
+const MAX_PAYMENT_OVERSHOOT_US: u64 = 600 * SECOND_US;
+
 impl Scenario {
     /// Reads the scenario in `directory`. Contacts are merged and clipped to the duration.
+    /// A payment shortly after the duration extends it, without contacts.
     pub fn load(directory: &Path) -> Result<Self, Error> {
-        let settings = load_settings(&directory.join(SETTINGS_FILE_NAME))?;
+        let mut settings = load_settings(&directory.join(SETTINGS_FILE_NAME))?;
         let mut nodes = load_nodes(&require_table(directory, "nodes")?)?;
         let loader = Loader { node_count: nodes.len(), duration_us: settings.duration_us };
         if let Some(path) = find_table(directory, "waypoints")? {
             loader.load_waypoints(&path, &mut nodes)?;
         }
+        let channels = loader.load_channels(&require_table(directory, "channels")?)?;
+        let payments = loader.load_payments(&require_table(directory, "payments")?)?;
+        let times_us = payments.iter().map(|payment| payment.time_us);
+        settings.duration_us = times_us.fold(settings.duration_us, u64::max);
         Ok(Self {
-            channels: loader.load_channels(&require_table(directory, "channels")?)?,
-            payments: loader.load_payments(&require_table(directory, "payments")?)?,
+            channels,
+            payments,
             faults: match find_table(directory, "faults")? {
                 Some(path) => loader.load_faults(&path)?,
                 None => Vec::new(),
@@ -224,8 +234,10 @@ impl Loader {
             if payment.amount_cents == 0 {
                 return Err(row.get_cell("amount").describe_error("at least 1 cent"));
             }
-            if payment.time_us > self.duration_us {
-                let expected = format!("at most duration_s ({})", format_seconds(self.duration_us));
+            if payment.time_us > self.duration_us + MAX_PAYMENT_OVERSHOOT_US {
+                let [overshoot_s, duration_s] =
+                    [MAX_PAYMENT_OVERSHOOT_US, self.duration_us].map(format_seconds);
+                let expected = format!("at most {overshoot_s} s after duration_s ({duration_s})");
                 return Err(row.get_cell("time_s").describe_error(expected));
             }
             payments.push(payment);

@@ -1,6 +1,7 @@
 //! The contents of `scenario.toml`.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::GeneratorOptions;
 use crate::time::{SECOND_US, serde_milliseconds, serde_seconds};
@@ -17,13 +18,14 @@ pub struct Settings {
     #[serde(rename = "duration_s", with = "serde_seconds")]
     pub duration_us: u64,
     /// The format version.
-    #[serde(default = "get_default_version")]
+    #[serde(default = "get_default_version", deserialize_with = "deserialize_integer")]
     pub version: u32,
     /// Seeds frame loss and node randomness.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_integer")]
     pub seed: u64,
     /// The most channel hops in one route.
     #[serde(rename = "max_hops", default = "get_default_max_hop_count")]
+    #[serde(deserialize_with = "deserialize_integer")]
     pub max_hop_count: u8,
     /// How long channel peers can exchange messages before time 0.
     #[serde(rename = "pre_storm_s", with = "serde_seconds", default = "get_default_pre_storm_us")]
@@ -49,6 +51,32 @@ fn get_default_max_hop_count() -> u8 {
 
 fn get_default_pre_storm_us() -> u64 {
     60 * SECOND_US
+}
+
+/// Reads an unsigned integer, also from a float without a fraction, such as `2.5e5`.
+fn deserialize_integer<'de, D: Deserializer<'de>, T: TryFrom<u64>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a number")]
+    enum Number {
+        Integer(u64),
+        Float(f64),
+    }
+    let integer = match Number::deserialize(deserializer)? {
+        Number::Integer(integer) => integer,
+        Number::Float(float) if float as u64 as f64 == float => float as u64,
+        Number::Float(float) => {
+            return Err(D::Error::custom(format_args!("{float} is not an unsigned integer")));
+        }
+    };
+    integer.try_into().map_err(|_| D::Error::custom(format_args!("{integer} is too large")))
+}
+
+fn deserialize_present_integer<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<u64>, D::Error> {
+    deserialize_integer(deserializer).map(Some)
 }
 
 impl Settings {
@@ -108,13 +136,19 @@ pub(crate) struct GeneratorTable {
 #[serde(default)]
 pub struct LinkSettings {
     /// The bit rate of one link, shared by both directions.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub rate_bps: u64,
     /// The cap on the sum of one device's links.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_present_integer"
+    )]
     pub device_rate_bps: Option<u64>,
     /// Bytes that each frame occupies on the link in addition to its payload.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub frame_overhead_bytes: u32,
     /// The largest frame payload.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub mtu_bytes: u32,
     /// One-way delay after serialization.
     #[serde(rename = "latency_ms", with = "serde_milliseconds")]
@@ -164,7 +198,9 @@ impl Default for DiskSettings {
 #[serde(default)]
 pub struct FeeSettings {
     /// The fixed part.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub base_cents: u64,
     /// The proportional part, in parts per million.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub rate_ppm: u32,
 }

@@ -1,41 +1,18 @@
-//! Reads text and CSV files, plain or gzip-compressed, and parses their cells.
+//! Reads CSV files as programs and spreadsheets save them.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
-use flate2::read::MultiGzDecoder;
+use csv::StringRecord;
 
-use crate::{Error, MAX_TIME_US, SECOND_US, convert_seconds};
+use crate::Error;
+use crate::cell::Cell;
+use crate::notation::{Notation, Reading};
+use crate::text::{count_lines, quote_text, read_text};
 
-/// The largest input file after decompression.
-const MAX_FILE_BYTES: u64 = 2 << 30;
+const DELIMITERS: [u8; 3] = *b",;\t";
 
-/// The most characters of a cell that an error message repeats.
-const MAX_QUOTED_CHARACTER_COUNT: usize = 60;
-
-/// Reads the UTF-8 file at `path` without its byte order mark; decompresses it if the name ends
-/// in `.gz`.
-pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
-    let file = File::open(path).map_err(|cause| Error::from_io(path, cause))?;
-    let is_compressed = path.extension().is_some_and(|end| end.eq_ignore_ascii_case("gz"));
-    let reader: Box<dyn Read> =
-        if is_compressed { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
-    let mut bytes = Vec::new();
-    let result = reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes);
-    result.map_err(|cause| Error::from_io(path, cause))?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::from_file(path, format!("larger than {MAX_FILE_BYTES} bytes")));
-    }
-    let mut text = String::from_utf8(bytes).map_err(|error| {
-        let valid_bytes = &error.as_bytes()[..error.utf8_error().valid_up_to()];
-        Error::from_line(path, count_lines(valid_bytes), "invalid UTF-8; save the file as UTF-8")
-    })?;
-    if text.starts_with('\u{feff}') {
-        text.remove(0);
-    }
-    Ok(text)
-}
+/// How many non-blank rows are searched for the header.
+const MAX_HEADER_ROW_COUNT: usize = 100;
 
 /// Calls `handle_row` for each non-blank row of the CSV file at `path`. The header must have the
 /// `required` columns; absent `optional` columns read as empty.
@@ -45,68 +22,169 @@ pub(crate) fn read_table(
     optional: &[&str],
     handle_row: impl FnMut(&Row) -> Result<(), String>,
 ) -> Result<(), Error> {
-    Table::new(path, &read_text(path)?)?.read_rows(required, optional, handle_row)
+    let count_matches = |header: &Header| {
+        required.iter().filter(|name| header.find_column(&[name]).is_some()).count()
+    };
+    Table::new(path, &read_text(path)?, count_matches)?.read_rows(required, optional, handle_row)
 }
 
-/// A CSV text whose header has been read.
-pub(crate) struct Table<'a> {
+/// Returns whether `cells` hold at least two numbers, which a title or a header does not.
+pub(crate) fn is_data_row<'a>(cells: impl IntoIterator<Item = &'a str>) -> bool {
+    let is_number = |cell: &&str| Notation::Plain.parse_number(cell.trim()) != Reading::Invalid;
+    cells.into_iter().filter(is_number).nth(1).is_some()
+}
+
+/// The non-blank records of a CSV text.
+pub(crate) struct Records<'a> {
     path: &'a Path,
     text: &'a str,
     reader: csv::Reader<&'a [u8]>,
-    header: Vec<String>,
 }
 
-impl<'a> Table<'a> {
-    /// Reads the header.
-    pub fn new(path: &'a Path, text: &'a str) -> Result<Self, Error> {
-        let reader = csv::ReaderBuilder::new()
-            .delimiter(find_delimiter(text))
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(text.as_bytes());
-        let mut table = Self { path, text, reader, header: Vec::new() };
-        let mut record = csv::StringRecord::new();
-        if !table.read_record(&mut record)? {
-            return Err(Error::from_file(path, "empty; expected a header row"));
-        }
-        table.header = record.iter().map(|name| name.trim().to_lowercase()).collect();
-        Ok(table)
+impl<'a> Records<'a> {
+    pub fn new(path: &'a Path, text: &'a str, delimiter: u8) -> Self {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true);
+        Self { path, text, reader: builder.from_reader(text.as_bytes()) }
     }
 
-    /// Returns the first of `names` that the header has.
-    pub fn find_column<'n>(&self, names: &[&'n str]) -> Option<&'n str> {
-        names.iter().copied().find(|name| self.header.iter().any(|column| column == name))
-    }
-
-    /// Calls `handle_row` for each non-blank row; see [`read_table`].
-    pub fn read_rows(
+    /// Calls `handle_record` for each remaining record, and adds the line to its error.
+    pub fn read_remaining(
         mut self,
-        required: &[&str],
-        optional: &[&str],
-        mut handle_row: impl FnMut(&Row) -> Result<(), String>,
+        mut handle_record: impl FnMut(&StringRecord) -> Result<(), String>,
     ) -> Result<(), Error> {
-        let columns = self.find_columns(required, optional)?;
-        let mut record = csv::StringRecord::new();
+        let mut record = StringRecord::new();
         while self.read_record(&mut record)? {
-            let result = if record.iter().skip(self.header.len()).any(|cell| !is_blank(cell)) {
-                Err(format!("{} cells, but the header has {}", record.len(), self.header.len()))
-            } else {
-                handle_row(&Row { record: &record, columns: &columns })
-            };
-            result.map_err(|message| {
-                Error::from_line(self.path, self.find_line_number(&record), message)
-            })?;
+            handle_record(&record).map_err(|message| self.create_error(&record, message))?;
         }
         Ok(())
     }
 
-    /// Returns the line of `record`. Its reported position lies before any line ends that the
-    /// reader skipped, such as the second half of a CRLF.
-    fn find_line_number(&self, record: &csv::StringRecord) -> u64 {
+    /// Returns false at the end of the text.
+    fn read_record(&mut self, record: &mut StringRecord) -> Result<bool, Error> {
+        while self.reader.read_record(record).map_err(|cause| Error::from_io(self.path, cause))? {
+            if !record.iter().all(is_blank) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The reported position of `record` lies before any line ends that the reader skipped, such
+    /// as the second half of a CRLF.
+    fn create_error(&self, record: &StringRecord, message: impl Into<String>) -> Error {
         let bytes = self.text.as_bytes();
         let start = record.position().map_or(0, |position| position.byte() as usize);
         let skipped_count = bytes[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
-        count_lines(&bytes[..start + skipped_count])
+        Error::from_line(self.path, count_lines(&bytes[..start + skipped_count]), message)
+    }
+}
+
+/// A row that may name the columns.
+pub(crate) struct Header {
+    delimiter: u8,
+    /// The number of non-blank rows above it.
+    row_index: usize,
+    /// In lower case, with underscores between words.
+    names: Vec<String>,
+}
+
+impl Header {
+    /// Returns the first of `names` that the header has.
+    pub fn find_column<'n>(&self, names: &[&'n str]) -> Option<&'n str> {
+        names.iter().copied().find(|name| self.names.iter().any(|column| column == name))
+    }
+}
+
+/// Turns `Start (s)` and `start s` into `start_s`.
+fn normalize_name(name: &str) -> String {
+    let words = name.split(|it: char| it.is_whitespace() || "-()[]".contains(it));
+    words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_").to_lowercase()
+}
+
+/// A CSV text whose header has been found.
+pub(crate) struct Table<'a> {
+    path: &'a Path,
+    text: &'a str,
+    pub header: Header,
+}
+
+impl<'a> Table<'a> {
+    /// Takes as the header the row and the delimiter for which `count_matches` is highest, and the
+    /// first such row. Rows above it are titles.
+    pub fn new(
+        path: &'a Path,
+        text: &'a str,
+        count_matches: impl Fn(&Header) -> usize,
+    ) -> Result<Self, Error> {
+        let (mut candidates, mut record) = (Vec::new(), StringRecord::new());
+        for delimiter in DELIMITERS {
+            let mut records = Records::new(path, text, delimiter);
+            for row_index in 0..MAX_HEADER_ROW_COUNT {
+                if !records.read_record(&mut record)? {
+                    break;
+                }
+                let names = record.iter().map(normalize_name).collect();
+                candidates.push(Header { delimiter, row_index, names });
+            }
+        }
+        let header = candidates.into_iter().rev().max_by_key(count_matches);
+        let header =
+            header.ok_or_else(|| Error::from_file(path, "empty; expected a header row"))?;
+        Ok(Self { path, text, header })
+    }
+
+    /// Calls `handle_row` for each non-blank row; see [`read_table`].
+    pub fn read_rows(
+        &self,
+        required: &[&str],
+        optional: &[&str],
+        mut handle_row: impl FnMut(&Row) -> Result<(), String>,
+    ) -> Result<(), Error> {
+        let columns = &self.find_columns(required, optional)?;
+        let (notation, column_count) = (self.detect_notation(columns)?, self.header.names.len());
+        self.skip_header()?.read_remaining(|record| {
+            if record.iter().skip(column_count).any(|cell| !is_blank(cell)) {
+                return Err(format!("{} cells, but the header has {column_count}", record.len()));
+            }
+            handle_row(&Row { record, columns, notation })
+        })
+    }
+
+    /// Returns the records below the header.
+    fn skip_header(&self) -> Result<Records<'a>, Error> {
+        let mut records = Records::new(self.path, self.text, self.header.delimiter);
+        let mut record = StringRecord::new();
+        for row_index in 0..=self.header.row_index {
+            records.read_record(&mut record)?;
+            if row_index < self.header.row_index && is_data_row(&record) {
+                let message = "a data row above the header row; move the header to the top";
+                return Err(records.create_error(&record, message));
+            }
+        }
+        Ok(records)
+    }
+
+    /// Returns the notation on which the numbers in `columns` agree.
+    fn detect_notation(&self, columns: &[(&str, usize)]) -> Result<Notation, Error> {
+        // Without quotes, no cell of a comma-separated file holds a comma.
+        if self.header.delimiter == b',' && !self.text.contains('"') {
+            return Ok(Notation::Plain);
+        }
+        let mut notations = Vec::new();
+        self.skip_header()?.read_remaining(|record| {
+            let cells = columns.iter().filter_map(|(_, index)| record.get(*index));
+            for notation in cells.filter_map(|cell| Notation::from_example(cell.trim())) {
+                if !notations.contains(&notation) {
+                    notations.push(notation);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(match notations[..] {
+            [notation] => notation,
+            _ => Notation::from_delimiter(self.header.delimiter),
+        })
     }
 
     fn find_columns<'n>(
@@ -116,7 +194,8 @@ impl<'a> Table<'a> {
     ) -> Result<Vec<(&'n str, usize)>, Error> {
         let mut columns = Vec::new();
         for name in required.iter().chain(optional) {
-            let mut indices = (0..self.header.len()).filter(|index| self.header[*index] == *name);
+            let mut indices =
+                (0..self.header.names.len()).filter(|index| self.header.names[*index] == *name);
             let problem = match (indices.next(), indices.next()) {
                 (Some(index), None) => {
                     columns.push((*name, index));
@@ -126,110 +205,29 @@ impl<'a> Table<'a> {
                 (None, _) => "has no column",
                 (Some(_), Some(_)) => "repeats the column",
             };
-            let (header, expected) = (quote_text(&self.header.join(",")), required.join(","));
+            let (header, expected) = (quote_text(&self.header.names.join(",")), required.join(","));
             let message = format!("the header row {header} {problem} {name}; expected {expected}");
             return Err(Error::from_file(self.path, message));
         }
         Ok(columns)
     }
-
-    /// Reads the next record that is not blank. Returns false at the end of the text.
-    fn read_record(&mut self, record: &mut csv::StringRecord) -> Result<bool, Error> {
-        while self.reader.read_record(record).map_err(|cause| Error::from_io(self.path, cause))? {
-            if !record.iter().all(is_blank) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
-/// Returns the first comma, semicolon or tab in `text`.
-pub(crate) fn find_delimiter(text: &str) -> u8 {
-    text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
-}
-
-/// Returns the number of lines that start in or right after `bytes`. LF, CRLF and CR end a line.
-fn count_lines(bytes: &[u8]) -> u64 {
-    let end_count = bytes.iter().filter(|byte| b"\r\n".contains(byte)).count();
-    (1 + end_count - bytes.windows(2).filter(|pair| pair == b"\r\n").count()) as u64
 }
 
 fn is_blank(text: &str) -> bool {
     text.trim().is_empty()
 }
 
-fn quote_text(text: &str) -> String {
-    match text.char_indices().nth(MAX_QUOTED_CHARACTER_COUNT) {
-        Some((end, _)) => format!("{:?}...", &text[..end]),
-        None => format!("{text:?}"),
-    }
-}
-
 /// One data row of a [`Table`].
 pub(crate) struct Row<'a> {
-    record: &'a csv::StringRecord,
+    record: &'a StringRecord,
     columns: &'a [(&'a str, usize)],
+    notation: Notation,
 }
 
 impl Row<'_> {
     pub fn get_cell<'a>(&'a self, name: &'a str) -> Cell<'a> {
         let column = self.columns.iter().find(|(column_name, _)| *column_name == name);
         let text = column.and_then(|(_, index)| self.record.get(*index)).unwrap_or("");
-        Cell { name, text: text.trim() }
-    }
-}
-
-/// The text of one field, with the field's name for error messages.
-#[derive(Clone, Copy)]
-pub(crate) struct Cell<'a> {
-    pub name: &'a str,
-    pub text: &'a str,
-}
-
-impl Cell<'_> {
-    pub fn describe_error(self, expected: impl std::fmt::Display) -> String {
-        format!("{} is {}; expected {expected}", self.name, quote_text(self.text))
-    }
-
-    pub fn parse_number(self) -> Result<f64, String> {
-        let number = self.text.parse().ok().filter(|number: &f64| number.is_finite());
-        number.ok_or_else(|| {
-            self.describe_error("a number with a decimal point and no thousands separator or unit")
-        })
-    }
-
-    /// Parses a number in `-max..=max`.
-    pub fn parse_magnitude(self, max: f64) -> Result<f64, String> {
-        let number = Some(self.parse_number()?).filter(|number| number.abs() <= max);
-        number.ok_or_else(|| self.describe_error(format!("-{max} to {max}")))
-    }
-
-    /// Parses an integer in `0..=max`. A fraction such as `1.000` is rejected, since it is a
-    /// thousand in many locales; `1.0`, `1.00` and `1e+05` are accepted.
-    pub fn parse_integer(self, max: u64) -> Result<u64, String> {
-        let digits = self.text.strip_suffix(".0").or(self.text.strip_suffix(".00"));
-        let scientific = self.parse_number().ok().filter(|number| {
-            self.text.contains(['e', 'E']) && *number >= 0.0 && number.fract() == 0.0
-        });
-        let integer =
-            digits.unwrap_or(self.text).parse().ok().or(scientific.map(|number| number as u64));
-        let integer = integer.filter(|integer| *integer <= max);
-        integer.ok_or_else(|| self.describe_error(format!("an integer in 0..={max}, digits only")))
-    }
-
-    /// Parses seconds as microseconds.
-    pub fn parse_seconds(self) -> Result<u64, String> {
-        convert_seconds(self.parse_number()?)
-            .ok_or_else(|| self.describe_error(format!("0 to {} s", MAX_TIME_US / SECOND_US)))
-    }
-
-    /// Returns the value whose name matches, ignoring case.
-    pub fn parse_choice<T: Copy>(self, choices: &[(&str, T)]) -> Result<T, String> {
-        let choice = choices.iter().find(|(name, _)| name.eq_ignore_ascii_case(self.text));
-        choice.map(|(_, value)| *value).ok_or_else(|| {
-            let names: Vec<_> = choices.iter().map(|(name, _)| *name).collect();
-            self.describe_error(format!("one of {}", names.join(", ")))
-        })
+        Cell { name, text: text.trim(), notation: self.notation }
     }
 }

@@ -74,6 +74,18 @@ fn loader_merges_clips_and_applies_defaults() {
 }
 
 #[test]
+fn whole_floats_and_late_payments_of_other_tools_load() {
+    let edit = |text: &str| {
+        let keys = "rate_bps = 2.5e5\ndevice_rate_bps = 1000.0";
+        text.replace("latency_ms = 2.5", keys).replace("9,0,1", "100.5,0,1")
+    };
+    let scenario = load_files(|_, text| edit(text).into()).unwrap();
+    let expected = LinkSettings { device_rate_bps: Some(1000), ..LinkSettings::default() };
+    assert_eq!((scenario.settings.link, scenario.settings.duration_us), (expected, 100_500_000));
+    assert_eq!(scenario.iter_contacts().map(|it| it.end_us).max(), Some(100 * SECOND_US));
+}
+
+#[test]
 fn timeline_joins_faults_and_restarts_links() {
     let scenario = load_example();
     let timeline = scenario.build_fault_timeline();
@@ -126,7 +138,19 @@ fn compressed_table_loads_unless_truncated_or_duplicated() {
 
 #[test]
 fn spreadsheet_and_windows_files_load_like_clean_ones() {
-    let edits: [fn(&str) -> String; 7] = [
+    let edits: [fn(&str) -> String; 12] = [
+        |text| format!("Town plan; draft 2, March\n# exported: 2024-01-31\nYear,2024\n\n{text}"),
+        |text| {
+            format!("sep=;\n{}", text.replace(',', ";").replace('.', ",").replace("Ana;", "Ana,"))
+        },
+        |text| text.replace("10.5", "\"10,50\"").replace("-2.5", "\u{2212}2.5"),
+        |text| {
+            text.replace(',', ";")
+                .replace("Ana;", "Ana,")
+                .replace("10.5;20", "10,500;20,0")
+                .replace("10.5", "10,5")
+        },
+        |text| text.replace("_s,", " (s),").replace("node_", "Node "),
         |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
         |text| text.replace(',', ";").replace("Ana;", "Ana,"),
         |text| text.replace(',', "\t").replace("Ana\t", "Ana,"),
@@ -154,6 +178,9 @@ fn errors_name_the_file_line_and_value() {
         ("scenario.toml", "= 100", "= -1", "line 2"),
         ("scenario.toml", "unknown = 1", "version = 2", "version is 2"),
         ("scenario.toml", "latency_ms = 2.5", "loss_rate = 1.5", "link.loss_rate is 1.5"),
+        ("scenario.toml", "latency_ms", "mtu_bytes", "2.5 is not an unsigned integer"),
+        ("scenario.toml", "unknown = 1", "max_hops = 300", "300 is too large"),
+        ("payments.csv", "9,0,1", "9000,0,1", "line 2: time_s is \"9000\""),
         ("nodes.csv", "2,phone", "3,phone", "id 2 is missing"),
         ("nodes.csv", "2,phone", "0,phone", "line 4: id 0 appears twice"),
         ("nodes.csv", "kiosk", "tower", "line 3: kind is \"tower\""),
@@ -161,7 +188,14 @@ fn errors_name_the_file_line_and_value() {
         ("channels.csv", "500", "1.000", "line 2: balance_a is \"1.000\""),
         ("channels.csv", "500", "1,000", "line 2: 5 cells"),
         ("contacts.csv", "5,200", "5,4", "line 2: end_s is \"4\""),
-        ("contacts.csv", "10.5,20", "\"10,5\",20", "line 3: start_s is \"10,5\""),
+        ("channels.csv", "500", "42.475", "line 2: balance_a is \"42.475\"; expected an integer"),
+        ("channels.csv", "node_a,", "0,2,1,1\nnode_a,", "line 1: a data row above the header"),
+        (
+            "waypoints.csv",
+            "20",
+            "\"1,250\"",
+            "line 2: x_m is \"1,250\", which could be 1.25 or 1250",
+        ),
         ("contacts.csv", "end_s", "stop", "has no column end_s"),
         ("payments.csv", "9,0,1", "9,0,3", "line 2: payee is \"3\""),
         ("payments.csv", "9,0,1", "9,1,1", "line 2: payer and payee are both 1"),

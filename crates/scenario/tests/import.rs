@@ -12,7 +12,7 @@ use proptest::prelude::*;
 /// A node walks 200 m in 100 s past one that stands still; the range is 20 m.
 const PASSING: &[&str] = &["0-1 40..60"];
 
-const EXAMPLES: [(TraceFormat, &str, &[&str]); 11] = [
+const EXAMPLES: [(TraceFormat, &str, &[&str]); 16] = [
     (
         OneConn,
         "# comment\n\n1 CONN p12 c3 up\n2\tCONN 3 12 UP\n3 C M1 p12 c3 100\n5 CONN p12 c3 Down\n\
@@ -42,6 +42,11 @@ const EXAMPLES: [(TraceFormat, &str, &[&str]); 11] = [
     ),
     (Sociopatterns, "t,i,j\r\n40,1,2\r\n", &["1-2 0..20"]),
     (Csv, "node_a,node_b,start_s,end_s\nann,bob,5,8\nbob,ann,8,9.5\n", &["ann-bob 5..9.5"]),
+    (Sociopatterns, "Badges, day 1\nJ;I;T\n2;1;40,5\n# pause\n1.0;02;60,5\n", &["1-2 0..40"]),
+    (Sociopatterns, "Badges, by hall, day 1\n\ni j t\n1 2 40\n", &["1-2 0..20"]),
+    (OneConn, "0,5 CONN 1 2 up\n2,25 CONN 1 2 down\n", &["1-2 0.5..2.25"]),
+    (Csv, "Contacts;;;\nStart;End;A;B\n5,5;1.200;Zo\u{eb};Bo\n", &["Bo-Zo\u{eb} 5.5..1200"]),
+    (Csv, "start,end,a,b\n5,8,Zo\u{eb},Bo\n8,9,BO,zoe\u{308}\n", &["Bo-Zo\u{eb} 5..9"]),
     (Csv, "Time;ID;X;Y\n100;0;200;0\n0;0;0;0\n0;1;100;0\n", PASSING),
     (
         Csv,
@@ -91,6 +96,15 @@ fn every_format_gives_its_contacts_and_a_loadable_scenario() {
 }
 
 #[test]
+fn ids_differ_in_letter_case_only_on_request() {
+    let text = "start,end,a,b\n0,9,x,0e1\n0,9,X,0e2\n";
+    for (has_case_sensitive_ids, node_count) in [(false, 3), (true, 4)] {
+        let options = ImportOptions { has_case_sensitive_ids, ..create_options(Csv) };
+        assert_eq!(import_text(text, &options).unwrap().nodes.len(), node_count);
+    }
+}
+
+#[test]
 fn options_select_the_window_and_the_workload() {
     let workload = WorkloadOptions {
         kiosk_count: Some(0),
@@ -127,6 +141,9 @@ fn errors_name_the_line_and_the_cause() {
         (Bonnmotion, "0 0 0 9 0 0\n0 1 1", "--range-m is required"),
         (Ns2, "$node_(0) setdest 1 1 -1", "line 1: speed is \"-1\""),
         (Sociopatterns, "20 1 2\n4O 1 2", "line 2: t is \"4O\""),
+        (Sociopatterns, "#DIV/0!,1,2\n20,1,2", "line 1: t is \"#DIV/0!\""),
+        (Sociopatterns, "20,,2,A,B", "line 1: i is \"\""),
+        (Sociopatterns, "32.520;1;2", "could be 32.52 or 32520"),
         (Sociopatterns, "", "has 0 nodes"),
         (Csv, "from,to\n1,2", "must name the columns start_s,end_s,node_a,node_b or"),
         (Csv, "start,end,a,b\n1700000000,1700000005,1,2", "pass --start-s"),

@@ -6,7 +6,8 @@ use super::ImportOptions;
 use super::proximity::Point;
 use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
 use crate::Error;
-use crate::table::{Cell, Table};
+use crate::cell::Cell;
+use crate::table::{Header, Table};
 
 pub(super) const DAY_S: f64 = 86_400.0;
 const SAMPLE_STEP_S: f64 = 300.0;
@@ -14,12 +15,13 @@ const SAMPLE_STEP_S: f64 = 300.0;
 /// The accepted names of four columns.
 type Layout = [&'static [&'static str]; 4];
 
-const FIRST_NODE_NAMES: &[&str] = &["node_a", "a", "i", "node1", "id1", "user1_id"];
-const SECOND_NODE_NAMES: &[&str] = &["node_b", "b", "j", "node2", "id2", "user2_id"];
+pub(super) const TIME_NAMES: &[&str] = &["time_s", "time", "t"];
+pub(super) const FIRST_NODE_NAMES: &[&str] = &["node_a", "a", "i", "node1", "id1", "user1_id"];
+pub(super) const SECOND_NODE_NAMES: &[&str] = &["node_b", "b", "j", "node2", "id2", "user2_id"];
 const INTERVAL_LAYOUT: Layout =
     [&["start_s", "start"], &["end_s", "end"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
 const WAYPOINT_LAYOUT: Layout =
-    [&["time_s", "time", "t"], &["node", "id", "node_id"], &["x_m", "x"], &["y_m", "y"]];
+    [TIME_NAMES, &["node", "id", "node_id"], &["x_m", "x"], &["y_m", "y"]];
 const SAMPLE_LAYOUT: Layout =
     [&["time_step"], &["distance_m"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
 
@@ -31,15 +33,21 @@ pub(super) fn parse_csv(
     options: &ImportOptions,
     trace: &mut Trace,
 ) -> Result<(), Error> {
-    let table = Table::new(path, text)?;
     let parsers: [(Layout, RowParser); 3] = [
         (INTERVAL_LAYOUT, parse_interval),
         (WAYPOINT_LAYOUT, parse_waypoint),
         (SAMPLE_LAYOUT, parse_sample),
     ];
+    let count_matches = |header: &Header| {
+        let counts = parsers
+            .iter()
+            .map(|(layout, _)| layout.iter().filter_map(|names| header.find_column(names)).count());
+        counts.max().unwrap_or(0)
+    };
+    let table = Table::new(path, text, count_matches)?;
     for (layout, parse_row) in parsers {
         if let [Some(first), Some(second), Some(third), Some(fourth)] =
-            layout.map(|names| table.find_column(names))
+            layout.map(|names| table.header.find_column(names))
         {
             let columns = [first, second, third, fourth];
             return table.read_rows(&columns, &[], |row| {
@@ -50,7 +58,7 @@ pub(super) fn parse_csv(
     let headers = parsers.map(|(layout, _)| layout.map(|names| names[0]).join(","));
     Err(Error::from_file(
         path,
-        format!("the first row must name the columns {}", headers.join(" or ")),
+        format!("a header row must name the columns {}", headers.join(" or ")),
     ))
 }
 

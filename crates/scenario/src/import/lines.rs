@@ -1,15 +1,12 @@
-//! The line formats: The ONE, BonnMotion and SocioPatterns.
+//! The line formats of The ONE and BonnMotion.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use super::ImportOptions;
 use super::proximity::Point;
-use super::trace::{Trace, parse_coordinate_m, parse_time_us, round_time_us};
+use super::trace::{Trace, parse_coordinate_m, parse_time_us};
 use crate::Error;
-use crate::table::{Cell, find_delimiter};
-
-const SOCIOPATTERNS_STEP_S: f64 = 20.0;
+use crate::cell::Cell;
 
 /// Calls `handle_line` with the fields of each line that is neither blank nor a `#` comment.
 /// Whitespace and `separators` separate fields.
@@ -42,16 +39,16 @@ fn name_fields<'a, const N: usize>(
     if !(N..=max_count).contains(&fields.len()) {
         return Err(format!("{} fields; expected `{}`", fields.len(), names.join(" ")));
     }
-    Ok(std::array::from_fn(|index| Cell { name: names[index], text: fields[index] }))
+    Ok(std::array::from_fn(|index| Cell::new(names[index], fields[index])))
 }
 
 /// Parses a time and two or three coordinates.
 fn parse_point(time: &str, coordinates: &[&str]) -> Result<Point, String> {
     let mut position_m = [0.0; 3];
     for ((value_m, name), text) in position_m.iter_mut().zip(["x", "y", "z"]).zip(coordinates) {
-        *value_m = parse_coordinate_m(Cell { name, text })?;
+        *value_m = parse_coordinate_m(Cell::new(name, text))?;
     }
-    Ok(Point { time_us: parse_time_us(Cell { name: "time", text: time })?, position_m })
+    Ok(Point { time_us: parse_time_us(Cell::new("time", time))?, position_m })
 }
 
 /// Drops the group prefix of an id such as `p12`.
@@ -123,38 +120,16 @@ pub(super) fn parse_bonnmotion(path: &Path, text: &str, trace: &mut Trace) -> Re
         if !fields.len().is_multiple_of(group_size) {
             return Err(format!("{} numbers; expected a multiple of {group_size}", fields.len()));
         }
-        let node = trace.add_node(Cell { name: "node", text: &node_count.to_string() })?;
+        let node = trace.add_node(Cell::new("node", &node_count.to_string()))?;
         node_count += 1;
         let mut previous_us = i64::MIN;
         for group in fields.chunks(group_size) {
             let point = parse_point(group[0], &group[1..])?;
             if point.time_us < std::mem::replace(&mut previous_us, point.time_us) {
-                return Err(Cell { name: "time", text: group[0] }.describe_error("ascending times"));
+                return Err(Cell::new("time", group[0]).describe_error("ascending times"));
             }
             trace.add_point(node, point);
         }
-        Ok(())
-    })
-}
-
-/// Parses `t i j` and ignores further columns. A first line without any number is a header.
-pub(super) fn parse_sociopatterns(
-    path: &Path,
-    text: &str,
-    options: &ImportOptions,
-    trace: &mut Trace,
-) -> Result<(), Error> {
-    let step_us = round_time_us(options.step_s.unwrap_or(SOCIOPATTERNS_STEP_S));
-    let separators = [char::from(find_delimiter(text)), '"'];
-    let mut is_first = true;
-    read_lines(path, text, &separators, |fields| {
-        if std::mem::take(&mut is_first) && fields.iter().all(|field| field.parse::<f64>().is_err())
-        {
-            return Ok(());
-        }
-        let [time, first, second] = name_fields(fields, ["t", "i", "j"], usize::MAX)?;
-        let (end_us, nodes) = (parse_time_us(time)?, trace.add_pair([first, second])?);
-        trace.add_interval([end_us - step_us, end_us], nodes);
         Ok(())
     })
 }

@@ -7,7 +7,7 @@ use super::lines::read_lines;
 use super::proximity::{Point, find_leg, multiply_vectors, subtract_vectors};
 use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
 use crate::Error;
-use crate::table::Cell;
+use crate::cell::Cell;
 
 enum Command {
     /// Sets the coordinate on one axis, and stops the node.
@@ -22,7 +22,7 @@ pub(super) fn parse_ns2(path: &Path, text: &str, trace: &mut Trace) -> Result<()
     read_lines(path, text, &['"', ';'], |fields| {
         let (time_us, fields) = match fields {
             ["$ns_" | "$ns", "at", text, rest @ ..] => {
-                (Some(parse_time_us(Cell { name: "time", text })?), rest)
+                (Some(parse_time_us(Cell::new("time", text))?), rest)
             }
             _ => (None, fields),
         };
@@ -35,10 +35,8 @@ pub(super) fn parse_ns2(path: &Path, text: &str, trace: &mut Trace) -> Result<()
             .trim_start_matches('\\')
             .strip_prefix("$node_(")
             .and_then(|rest| rest.strip_suffix(')'));
-        let id = id.ok_or_else(|| {
-            Cell { name: "the target", text: target }.describe_error("$node_(ID)")
-        })?;
-        let node = trace.add_node(Cell { name: "the node id", text: id })?;
+        let id = id.ok_or_else(|| Cell::new("the target", target).describe_error("$node_(ID)"))?;
+        let node = trace.add_node(Cell::new("the node id", id))?;
         commands.entry(node).or_default().push((time_us, parse_command(arguments)?));
         Ok(())
     })?;
@@ -54,20 +52,16 @@ pub(super) fn parse_ns2(path: &Path, text: &str, trace: &mut Trace) -> Result<()
 }
 
 fn parse_command(arguments: &[&str]) -> Result<Command, String> {
-    let parse_value = |name, text| parse_coordinate_m(Cell { name, text });
+    let parse_value = |name, text| parse_coordinate_m(Cell::new(name, text));
     match *arguments {
         ["set", text, value] => Ok(Command::Set {
-            axis: Cell { name: "the axis", text }.parse_choice(&[
-                ("X_", 0),
-                ("Y_", 1),
-                ("Z_", 2),
-            ])?,
+            axis: Cell::new("the axis", text).parse_choice(&[("X_", 0), ("Y_", 1), ("Z_", 2)])?,
             value_m: parse_value(text, value)?,
         }),
         ["setdest", x, y, speed] => {
             let speed_m_per_s = parse_value("speed", speed)?;
             if speed_m_per_s < 0.0 {
-                return Err(Cell { name: "speed", text: speed }.describe_error("0 or more"));
+                return Err(Cell::new("speed", speed).describe_error("0 or more"));
             }
             Ok(Command::Move {
                 x_m: parse_value("x", x)?,
@@ -75,7 +69,7 @@ fn parse_command(arguments: &[&str]) -> Result<Command, String> {
                 speed_m_per_s,
             })
         }
-        _ => Err(Cell { name: "the command", text: &arguments.join(" ") }
+        _ => Err(Cell::new("the command", &arguments.join(" "))
             .describe_error("`set X_|Y_|Z_ value` or `setdest x y speed`")),
     }
 }

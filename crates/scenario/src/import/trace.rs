@@ -1,13 +1,12 @@
 //! What the parsers collect, in the trace's own node names and times.
 
-use std::collections::HashMap;
-
+use super::names::NodeNames;
 use super::proximity::{self, Point};
 use super::{ImportOptions, TraceFormat};
-use crate::table::Cell;
+use crate::cell::Cell;
 use crate::{
-    Contact, Contacts, MAX_NODE_COUNT, MAX_TIME_US, Node, NodeId, NodeKind, Position, SECOND_US,
-    Scenario, Settings, Waypoint, merge_contacts,
+    Contact, Contacts, MAX_TIME_US, Node, NodeId, NodeKind, Position, SECOND_US, Scenario,
+    Settings, Waypoint, merge_contacts,
 };
 
 /// The largest trace time either way. It admits Unix times, and is exact to a microsecond.
@@ -31,8 +30,7 @@ pub(super) fn parse_coordinate_m(cell: Cell) -> Result<f64, String> {
 /// Either contact intervals or movement.
 #[derive(Default)]
 pub(super) struct Trace {
-    /// Node names, and their indices in order of appearance.
-    indices: HashMap<String, NodeId>,
+    names: NodeNames,
     intervals: Vec<([i64; 2], [NodeId; 2])>,
     points: Vec<Vec<Point>>,
     /// The earliest and the latest time seen.
@@ -40,20 +38,13 @@ pub(super) struct Trace {
 }
 
 impl Trace {
-    /// Returns the index of the node that `cell` names. Equal integers name one node.
+    pub fn new(options: &ImportOptions) -> Self {
+        Self { names: NodeNames::new(options.has_case_sensitive_ids), ..Self::default() }
+    }
+
+    /// Returns the index of the node that `cell` names.
     pub fn add_node(&mut self, cell: Cell) -> Result<NodeId, String> {
-        if cell.text.is_empty() {
-            return Err(cell.describe_error("a node id"));
-        }
-        if let Some(index) = self.indices.get(cell.text) {
-            return Ok(*index);
-        }
-        if self.indices.len() == MAX_NODE_COUNT {
-            return Err(format!("more than {MAX_NODE_COUNT} nodes"));
-        }
-        let name = cell.text.parse::<u64>().map_or(cell.text.to_owned(), |id| id.to_string());
-        let next_index = self.indices.len() as NodeId;
-        Ok(*self.indices.entry(name).or_insert(next_index))
+        self.names.add_node(cell)
     }
 
     /// Returns the indices of two different nodes.
@@ -81,7 +72,7 @@ impl Trace {
     /// Adds a waypoint. Two of one node at the same time are a jump, in the order added.
     pub fn add_point(&mut self, node: NodeId, point: Point) {
         self.extend_span(point.time_us);
-        self.points.resize(self.indices.len(), Vec::new());
+        self.points.resize(self.names.count_nodes(), Vec::new());
         self.points[node as usize].push(point);
     }
 
@@ -92,14 +83,13 @@ impl Trace {
         options: &ImportOptions,
     ) -> Result<Scenario, String> {
         let (origin_us, duration_us) = self.select_window(options)?;
-        let mut names: Vec<_> = self.indices.drain().collect();
-        names.sort_by_cached_key(|(name, _)| (name.len(), name.clone()));
+        let names = self.names.sort_names();
         let mut ids = vec![0; names.len()];
         let mut nodes = Vec::new();
-        for (id, (name, index)) in (0..).zip(names) {
-            ids[index as usize] = id;
-            let mut node = Node { name, ..Node::new(NodeKind::Phone) };
-            if let Some(points) = self.points.get_mut(index as usize) {
+        for (id, (index, name)) in (0..).zip(names) {
+            ids[index] = id;
+            let mut node = Node { name: name.clone(), ..Node::new(NodeKind::Phone) };
+            if let Some(points) = self.points.get_mut(index) {
                 points.sort_by_key(|point| point.time_us);
                 points.iter_mut().for_each(|point| point.time_us -= origin_us);
                 node.waypoints = clip_points(points, duration_us);
@@ -118,10 +108,11 @@ impl Trace {
 
     /// Returns the trace time of time 0, and the scenario's duration.
     fn select_window(&self, options: &ImportOptions) -> Result<(i64, i64), String> {
-        let Some([first_us, last_us]) = self.span_us.filter(|_| self.indices.len() >= 2) else {
+        let Some([first_us, last_us]) = self.span_us.filter(|_| self.names.count_nodes() >= 2)
+        else {
             return Err(format!(
                 "has {} nodes; expected 2 or more. Check --format",
-                self.indices.len()
+                self.names.count_nodes()
             ));
         };
         let has_own_origin =
