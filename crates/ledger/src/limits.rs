@@ -12,7 +12,7 @@ pub const MAX_LISTED_PROPOSAL_COUNT: usize = 1024;
 pub const MAX_AGREEMENT_COUNT: usize = 4096;
 /// Bytes of one request.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
-/// Bytes of one response. It covers an account with every channel and every lock slot in use.
+/// Bytes of one response. It covers an account with 1,024 channels whose lock slots are all in use.
 pub const MAX_RESPONSE_BYTES: usize = 512 << 20;
 /// Connections that the server handles at once. Further ones wait in the listen queue.
 pub const MAX_CONNECTION_COUNT: usize = 512;

@@ -9,7 +9,7 @@ use crate::WireError;
 use crate::id::KioskId;
 
 /// The largest payload of one message.
-pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
+pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
 
 /// The scheduling class of a message, from the most to the least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -17,8 +17,6 @@ const CONNECTED_QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(120);
 /// A peer that has not answered for this long beyond four carry delays is taken to be down.
 const SILENCE_MARGIN: Duration = Duration::from_secs(900);
-/// The overdue locks at which a channel takes no more.
-const MAX_OVERDUE_LOCK_COUNT: usize = 32;
 
 /// Design alternatives. The defaults are the measured best.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,9 +73,6 @@ impl Admission for Policy<'_> {
 
 /// Returns how long the lock may wait unsigned for its turn on the channel.
 fn judge_offer(offer: &LockOffer, delivery: Delivery) -> Result<Duration, ReleaseCause> {
-    if offer.overdue_lock_count >= MAX_OVERDUE_LOCK_COUNT {
-        return Err(ReleaseCause::TooManyLocks);
-    }
     let is_silent_for = |limit| offer.is_resumed && offer.pending_duration > limit;
     let wait = match delivery {
         Delivery::Live { is_reachable } => {
@@ -114,8 +109,6 @@ mod tests {
         time_left: Duration::from_secs(1000),
         is_resumed: true,
         pending_duration: Duration::ZERO,
-        open_lock_count: 0,
-        overdue_lock_count: 0,
     };
 
     fn create_carried(delay_s: u64, onward_delay_s: u64) -> Delivery {
@@ -150,10 +143,8 @@ mod tests {
     }
 
     #[test]
-    fn silent_peer_and_overdue_locks_close_a_channel_to_new_locks() {
+    fn silent_peer_gets_no_new_locks() {
         let silent = LockOffer { pending_duration: 2 * SILENCE_MARGIN, ..RELAYED };
         assert_eq!(judge_offer(&silent, create_carried(20, 0)), REFUSED);
-        let overdue = LockOffer { overdue_lock_count: MAX_OVERDUE_LOCK_COUNT, ..RELAYED };
-        assert_eq!(judge_offer(&overdue, create_carried(20, 0)), Err(ReleaseCause::TooManyLocks));
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 const DAY_S: u64 = 24 * 60 * 60;
 
 /// Locks per direction of a channel, open or settled and not yet dropped.
-pub const MAX_LOCK_COUNT: usize = 64;
+pub const MAX_LOCK_COUNT: usize = 256;
+/// Locks that wait unsigned on one channel, for a slot or for the pending list's countersignature.
+pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
 /// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a fence and
 /// a close.
 pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2;

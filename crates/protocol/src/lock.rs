@@ -56,6 +56,11 @@ struct Offer {
 }
 
 impl Lock {
+    /// The channel on which the offerer received this lock; `None` if the offerer is the payer.
+    pub(crate) fn get_source(&self) -> Option<ChannelId> {
+        self.reference.map(|reference| reference.channel)
+    }
+
     /// Builds the payer's lock for `terms`. Returns `None` if the payee's key is invalid or the
     /// amount with the fees of `route` exceeds [`Amount::MAX`].
     pub fn new(payer: &Identity, terms: &Terms, route: Vec<Hop>, locator: &[u8]) -> Option<Self> {

@@ -233,7 +233,8 @@ fn unresolved_locks_on_two_routes_do_not_take_all_slots() {
 #[test]
 fn settlements_without_a_countersignature_do_not_take_all_slots() {
     let mut world = create_kiosk();
-    for seeds in [0..48, 48..MAX_LOCK_COUNT] {
+    let share_count = MAX_LOCK_COUNT * 3 / 4;
+    for seeds in [0..share_count, share_count..MAX_LOCK_COUNT] {
         let locks = offer_locks(&mut world, &ATTACK_PATH, 1, seeds);
         world.set_stalled(VENDOR, true);
         for (terms, proof) in locks {

@@ -255,9 +255,7 @@ impl Channel {
                 });
             }
         }
-        let free_slot_count = MAX_LOCK_COUNT - (self.own_state().locks.len() - droppable.len());
-        let add_count = free_slot_count.min(self.queued_locks.len());
-        list.extend(self.queued_locks.drain(..add_count).map(|queued| Operation::Add(queued.lock)));
+        list.extend(self.take_addable_locks(droppable).into_iter().map(Operation::Add));
         if self.needs_fence && self.own_state().fence != Some(nonce) {
             list.push(Operation::Fence(nonce));
         }
@@ -268,6 +266,31 @@ impl Channel {
             list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
         }
         list
+    }
+
+    /// Removes the queued locks that get a slot. A settled lock keeps its slot until it is in
+    /// `droppable` (C4), and the locks from one incoming channel get only a share of the slots.
+    fn take_addable_locks(&mut self, droppable: &BTreeSet<u64>) -> Vec<Arc<Lock>> {
+        if self.queued_locks.is_empty() {
+            return Vec::new();
+        }
+        let locks = &self.own_state().locks;
+        let mut free_count = (MAX_LOCK_COUNT - (locks.len() - droppable.len())) as u64;
+        let mut held_counts = BTreeMap::<Option<ChannelId>, u64>::new();
+        for (_, entry) in locks.iter().filter(|(index, _)| !droppable.contains(index)) {
+            *held_counts.entry(entry.lock.get_source()).or_default() += 1;
+        }
+        let addable = self.queued_locks.extract_if(.., |queued| {
+            let source = queued.lock.get_source();
+            let held_count = held_counts.entry(source).or_default();
+            let has_slot =
+                free_count > 0 && (source.is_none() || !exceeds_share(*held_count, 1, free_count));
+            if has_slot {
+                (*held_count, free_count) = (*held_count + 1, free_count - 1);
+            }
+            has_slot
+        });
+        addable.map(|queued| queued.lock).collect()
     }
 
     /// Removes the queued locks that have expired or that the channel can no longer add.
@@ -318,4 +341,10 @@ impl Channel {
             }),
         })
     }
+}
+
+/// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets
+/// three quarters of what the others leave, and more only as a single lock.
+pub(crate) fn exceeds_share(held: u64, requested: u64, free: u64) -> bool {
+    held > 0 && 4 * (held + requested) > 3 * (held + free)
 }

@@ -44,10 +44,6 @@ pub struct LockOffer {
     pub is_resumed: bool,
     /// For how long the pending list has waited for its countersignature; zero without one.
     pub pending_duration: Duration,
-    /// The unresolved locks that this node offered on the channel.
-    pub open_lock_count: usize,
-    /// Those of them that are past their deadline.
-    pub overdue_lock_count: usize,
 }
 
 /// Names a message that is retransmitted until it is answered.

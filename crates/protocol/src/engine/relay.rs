@@ -5,8 +5,8 @@ use std::sync::Arc;
 use meshpay_base::Address;
 
 use super::{Context, Engine, LockOffer};
-use crate::channel::{Channel, QueuedLock, Resolution};
-use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_LOCK_COUNT};
+use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
+use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_QUEUED_LOCK_COUNT};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
 use crate::store::StoreError;
 use crate::terms::Proof;
@@ -68,10 +68,9 @@ impl Engine {
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest_channel(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        self.check_capacity(channel, &lock)?;
+        Self::check_capacity(channel, &lock)?;
         let now = context.now;
         let time_left = lock.deadline - now.wall;
-        let unresolved = || channel.iter_unresolved_locks();
         let wait = context.admission.admit(&LockOffer {
             peer,
             payee: lock.route.last().map_or(peer, |hop| hop.node),
@@ -81,34 +80,28 @@ impl Engine {
             time_left,
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
-            open_lock_count: unresolved().count(),
-            overdue_lock_count: unresolved().filter(|open| open.deadline <= now.wall).count(),
         })?;
         let expires_at = now.monotonic + wait.min(time_left);
         self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at });
         Ok(())
     }
 
-    /// Checks the funds and slots of `channel`, and the share of the incoming channel of `lock`.
-    fn check_capacity(&self, channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
+    /// Checks the funds and the queue of `channel`, and the share of each that the incoming channel
+    /// of `lock` holds. The lock then waits in the queue for a slot.
+    fn check_capacity(channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
         let spendable = channel.get_spendable();
         if spendable < lock.amount {
             return Err(ReleaseCause::NoLiquidity);
         }
-        let unresolved = || channel.iter_unresolved_locks();
-        if unresolved().count() >= MAX_LOCK_COUNT {
-            return Err(ReleaseCause::TooManyLocks);
-        }
-        let get_source = |lock: &Lock| lock.reference.map(|reference| reference.channel);
-        let is_from_source =
-            |other: &&Arc<Lock>| lock.reference.is_some() && get_source(other) == get_source(lock);
-        // A settled lock keeps its slot until its sender countersigns (C4).
-        let occupying =
-            || unresolved().chain(self.iter_needed_proofs(channel).map(|(paid, _)| paid));
-        let held_slot_count = occupying().filter(is_from_source).count() as u64;
-        let free_slot_count = MAX_LOCK_COUNT.saturating_sub(occupying().count()) as u64;
-        let held_cents = unresolved().filter(is_from_source).map(|open| open.amount.0).sum();
-        if exceeds_share(held_slot_count, 1, free_slot_count)
+        let is_from_source = |other: &&Arc<Lock>| {
+            lock.reference.is_some() && other.get_source() == lock.get_source()
+        };
+        let queued = channel.queued_locks.iter().map(|queued| &queued.lock);
+        let free_count = MAX_QUEUED_LOCK_COUNT.saturating_sub(queued.len()) as u64;
+        let unresolved = channel.iter_unresolved_locks();
+        let held_cents = unresolved.filter(is_from_source).map(|open| open.amount.0).sum();
+        if free_count == 0
+            || exceeds_share(queued.filter(is_from_source).count() as u64, 1, free_count)
             || exceeds_share(held_cents, lock.amount.0, spendable.0)
         {
             return Err(ReleaseCause::TooManyLocks);
@@ -262,10 +255,4 @@ fn make_reason(cause: ReleaseCause, remaining_hop_count: usize) -> ReleaseReason
         cause,
         remaining_hop_count: u8::try_from(remaining_hop_count).unwrap_or(u8::MAX),
     }
-}
-
-/// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets
-/// three quarters of what the others leave, and more only as a single lock.
-fn exceeds_share(held: u64, requested: u64, free: u64) -> bool {
-    held > 0 && 4 * (held + requested) > 3 * (held + free)
 }
