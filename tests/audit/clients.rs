@@ -1,0 +1,212 @@
+//! Payers, tills, event subscribers and channel observers. Each records what it receives.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use meshpay_daemon::model::{InvoiceRequest, PayRequest, Wait};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::faults::sleep_randomly;
+use crate::network::Network;
+use crate::process::{TIMEOUT, create_command};
+use crate::record::{Call, CallError, Order, Sample, Subscription, Till};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Sends `request` for the order at `index`, and disconnects after `timeout`. Returns whether the
+/// client should repeat it.
+async fn call_payer(
+    network: &Network,
+    index: usize,
+    request: PayRequest,
+    timeout: Duration,
+) -> bool {
+    let payer = network.lock_record().orders[index].payer;
+    let client = network.nodes[payer].client.clone().with_timeout(timeout);
+    let start = network.get_time();
+    let result = client.pay(&request).await.map_err(|error| CallError {
+        message: error.to_string(),
+        is_ambiguous: error.is_ambiguous(),
+    });
+    let is_ambiguous = result.as_ref().is_err_and(|error| error.is_ambiguous);
+    let mut record = network.lock_record();
+    let call = Call { start, end: network.get_time(), exit_code: None, result };
+    record.orders[index].calls.push(call);
+    is_ambiguous
+}
+
+/// Pays the order at `index` with `meshpay pay`. Returns whether the client should repeat it.
+async fn run_pay_command(network: &Network, index: usize) -> bool {
+    let Order { payer, amount_cents, request, .. } = network.lock_record().orders[index].clone();
+    let home = network.nodes[payer].get_home_text();
+    let mut command = create_command(&["pay", "--json", "--home", home, &request.target]);
+    command.arg(format!("{amount_cents}c")).arg(format!("--id={}", request.id));
+    command.arg(format!("--max-fee={}c", request.max_fee_cents.unwrap()));
+    command.arg(format!("--timeout={}", request.get_timeout().as_secs() + 1));
+    let start = network.get_time();
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    let exit_code = output.status.code().expect("`meshpay pay` is not killed");
+    let is_ambiguous = exit_code == 4;
+    let result = serde_json::from_slice(&output.stdout).map_err(|_| CallError {
+        message: String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
+        is_ambiguous,
+    });
+    let call = Call { start, end: network.get_time(), exit_code: Some(exit_code), result };
+    network.lock_record().orders[index].calls.push(call);
+    is_ambiguous
+}
+
+/// Repeats the request of the order at `index`, and waits up to `wait_ms` for a final status.
+pub async fn repeat_order(network: &Network, index: usize, wait_ms: u64) -> bool {
+    let request = network.lock_record().orders[index].request.clone();
+    let (timeout_ms, wait) = (Some(wait_ms), Some(Wait::Final));
+    let request = PayRequest { is_repeat: true, timeout_ms, wait, sent_at_ms: None, ..request };
+    call_payer(network, index, request, TIMEOUT).await
+}
+
+/// Reads the invoice at `index` from its payee.
+pub async fn read_invoice(network: &Network, index: usize) {
+    let Till { payee, views } = network.lock_record().invoices[index].clone();
+    let client = &network.nodes[payee].client;
+    if let Ok(view) = client.wait_for_invoice(views[0].id, Duration::ZERO).await {
+        network.lock_record().invoices[index].views.push(view);
+    }
+}
+
+pub struct Payer {
+    pub network: Arc<Network>,
+    pub index: usize,
+    pub payees: Vec<usize>,
+    pub may_lose_disk: bool,
+    pub rng: StdRng,
+    pub is_stopped: Arc<AtomicBool>,
+}
+
+impl Payer {
+    pub async fn make_payments(mut self) {
+        let mut order_indices = Vec::new();
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            sleep_randomly(&mut self.rng, 0..200).await;
+            // Asking about a recent payment again shows what a restored disk answers.
+            let recent_indices = &order_indices[order_indices.len().saturating_sub(20)..];
+            if let Some(&index) = recent_indices.choose(&mut self.rng)
+                && self.rng.random_bool(0.2)
+            {
+                self.resend_order(index).await;
+            } else if let Some(order) = self.create_order().await {
+                order_indices.push(self.pay_order(order).await);
+            }
+        }
+    }
+
+    /// A node that answered a request and keeps its disk must also recognize an unmarked copy.
+    async fn resend_order(&mut self, index: usize) {
+        let order = self.network.lock_record().orders[index].clone();
+        if !self.may_lose_disk && order.iter_answers().next().is_some() && self.rng.random() {
+            let request = PayRequest { sent_at_ms: None, ..order.request };
+            call_payer(&self.network, index, request, TIMEOUT).await;
+        } else {
+            repeat_order(&self.network, index, 1_000).await;
+        }
+    }
+
+    async fn create_order(&mut self) -> Option<Order> {
+        let payee = *self.payees.choose(&mut self.rng).unwrap();
+        let max_cents = if self.rng.random_bool(0.1) { 4_000 } else { 600 };
+        let amount_cents = self.rng.random_range(50..max_cents);
+        let invoice_index = match self.rng.random_range(0..10) {
+            0..4 => None,
+            4..8 => Some(self.create_invoice(payee, amount_cents).await?),
+            // Another client is paying the newest invoice, or has just paid it.
+            _ => Some(self.network.lock_record().invoices.len().checked_sub(1)?),
+        };
+        let till = invoice_index.map(|index| self.network.lock_record().invoices[index].clone());
+        let (payee, amount_cents, target) = match till {
+            Some(till) => (till.payee, till.views[0].amount_cents, till.views[0].text.clone()?),
+            None => (payee, amount_cents, self.network.nodes[payee].address.clone()),
+        };
+        let id = format!("{:032x}", self.rng.random::<u128>());
+        let request = PayRequest {
+            amount_cents: Some(amount_cents),
+            max_fee_cents: Some(self.rng.random_range(5..60)),
+            timeout_ms: Some(self.rng.random_range(1_500..5_000)),
+            wait: Some(if self.rng.random() { Wait::Final } else { Wait::Decided }),
+            ..PayRequest::new(id.parse().unwrap(), target)
+        };
+        let (payer, calls) = (self.index, Vec::new());
+        let order = Order { payer, payee, amount_cents, invoice_index, request, calls };
+        self.payees.contains(&payee).then_some(order)
+    }
+
+    async fn create_invoice(&mut self, payee: usize, amount_cents: u64) -> Option<usize> {
+        let lifetime_s = Some(if self.rng.random_bool(0.1) { 1 } else { 60 });
+        let request = InvoiceRequest { amount_cents, memo: String::new(), lifetime_s };
+        let client = self.network.nodes[payee].client.clone().with_timeout(Duration::from_secs(1));
+        let invoice = client.create_invoice(&request).await.ok()?;
+        let mut record = self.network.lock_record();
+        record.invoices.push(Till { payee, views: vec![invoice] });
+        Some(record.invoices.len() - 1)
+    }
+
+    /// Pays as `docs/api.md` prescribes, and returns the order's index.
+    async fn pay_order(&mut self, mut order: Order) -> usize {
+        let is_command = self.rng.random_bool(0.05);
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        order.request.sent_at_ms = (!is_command).then_some(now_ms);
+        let (request, invoice_index) = (order.request.clone(), order.invoice_index);
+        let index = {
+            let mut record = self.network.lock_record();
+            record.orders.push(order);
+            record.orders.len() - 1
+        };
+        let timeout = match self.rng.random_bool(0.15) {
+            true => Duration::from_millis(self.rng.random_range(0..30)),
+            false => TIMEOUT,
+        };
+        let mut is_ambiguous = match is_command {
+            true => run_pay_command(&self.network, index).await,
+            false => call_payer(&self.network, index, request, timeout).await,
+        };
+        while is_ambiguous {
+            is_ambiguous = repeat_order(&self.network, index, 2_000).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        if let Some(invoice_index) = invoice_index {
+            let network = self.network.clone();
+            tokio::spawn(async move { read_invoice(&network, invoice_index).await });
+        }
+        index
+    }
+}
+
+/// Records the events of `node`, forever.
+pub async fn follow_events(network: Arc<Network>, node: usize) {
+    loop {
+        if let Ok(mut stream) = network.nodes[node].client.subscribe_events().await {
+            let index = {
+                let mut record = network.lock_record();
+                record.subscriptions.push(Subscription { node, events: Vec::new() });
+                record.subscriptions.len() - 1
+            };
+            while let Ok(event) = stream.receive_event().await {
+                network.lock_record().subscriptions[index].events.push(event);
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Records the channels of `node`, forever.
+pub async fn sample_channels(network: Arc<Network>, node: usize) {
+    loop {
+        let start = network.get_time();
+        if let Ok(channels) = network.nodes[node].client.list_channels().await {
+            let mut record = network.lock_record();
+            record.samples.push(Sample { node, start, end: network.get_time(), channels });
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,145 @@
+//! The fault schedule of one node, and that of the ledger.
+
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
+
+use crate::network::{Network, Node};
+use crate::process::wait_until;
+use crate::record::{Fault, FaultKind};
+
+const EPOCH_OFFSET_S: i64 = -4_000_000_000;
+/// The mean time in one round during which a node has no fault.
+const ROUND_IDLE_MS: u64 = 36_000;
+/// From one second to more than two days, and back to 1970.
+const CLOCK_OFFSETS_S: [i64; 7] = [1, -2, 60, -60, 10_000, 300_000, EPOCH_OFFSET_S];
+
+pub async fn sleep_randomly(rng: &mut StdRng, range_ms: Range<u64>) {
+    tokio::time::sleep(Duration::from_millis(rng.random_range(range_ms))).await;
+}
+
+fn set_clock_offset(node: &Node, offset_s: i64) {
+    node.home.write_clock_offset(offset_s).unwrap();
+    node.service.send_signal(Signal::HUP);
+}
+
+pub struct Injector {
+    pub network: Arc<Network>,
+    pub index: usize,
+    pub rng: StdRng,
+    /// Copies of the store, one from each restart.
+    pub snapshots: Vec<PathBuf>,
+}
+
+impl Injector {
+    /// Injects each of `kinds` once per round, in a random order.
+    pub async fn inject_faults(mut self, mut kinds: Vec<FaultKind>, round_count: u64) {
+        for _ in 0..round_count {
+            kinds.shuffle(&mut self.rng);
+            for &kind in &kinds {
+                sleep_randomly(&mut self.rng, 0..ROUND_IDLE_MS / kinds.len() as u64 * 2).await;
+                let start = self.network.get_time();
+                self.inject_fault(kind).await;
+                let fault = Fault { node: self.index, kind, start, end: self.network.get_time() };
+                self.network.lock_record().faults.push(fault);
+            }
+        }
+    }
+
+    async fn inject_fault(&mut self, kind: FaultKind) {
+        let network = self.network.clone();
+        let node = &network.nodes[self.index];
+        match kind {
+            FaultKind::Pause => {
+                node.service.send_signal(Signal::STOP);
+                sleep_randomly(&mut self.rng, 10..5_000).await;
+                node.service.send_signal(Signal::CONT);
+            }
+            FaultKind::Partition => {
+                node.is_partitioned.store(true, Ordering::Relaxed);
+                sleep_randomly(&mut self.rng, 100..6_000).await;
+                node.is_partitioned.store(false, Ordering::Relaxed);
+            }
+            FaultKind::ClockStep => {
+                set_clock_offset(node, *CLOCK_OFFSETS_S.choose(&mut self.rng).unwrap());
+                sleep_randomly(&mut self.rng, 100..2_000).await;
+                set_clock_offset(node, 0);
+            }
+            FaultKind::ClockReset => {
+                node.home.write_clock_offset(EPOCH_OFFSET_S).unwrap();
+                self.restart_node(node, kind).await;
+                sleep_randomly(&mut self.rng, 100..2_000).await;
+                set_clock_offset(node, 0);
+            }
+            FaultKind::FullDisk => {
+                node.service.set_disk_full(true);
+                sleep_randomly(&mut self.rng, 10..1_500).await;
+                node.service.set_disk_full(false);
+                self.wait_for_boot(node, kind).await;
+            }
+            FaultKind::OldDisk => {
+                // A recent copy holds locks that have been resolved since.
+                self.restart_node(node, FaultKind::Kill).await;
+                sleep_randomly(&mut self.rng, 0..2_000).await;
+                self.restart_node(node, kind).await;
+            }
+            _ => self.restart_node(node, kind).await,
+        }
+    }
+
+    async fn restart_node(&mut self, node: &Node, kind: FaultKind) {
+        self.network.kill_service(&node.service);
+        tokio::task::block_in_place(|| self.replace_disk(node, kind)).unwrap();
+        sleep_randomly(&mut self.rng, 0..600).await;
+        node.service.start();
+        self.wait_for_boot(node, kind).await;
+    }
+
+    async fn wait_for_boot(&self, node: &Node, kind: FaultKind) {
+        if !wait_until(|| async { node.client.get_info().await.is_ok() }).await {
+            let stall = format!("node {} did not start after {kind:?}", self.index);
+            self.network.lock_record().stalls.push(stall);
+        }
+    }
+
+    fn replace_disk(&mut self, node: &Node, kind: FaultKind) -> std::io::Result<()> {
+        let (home, store_path) = (&node.home, node.home.get_store_path());
+        let is_newest_chosen = self.rng.random_bool(0.5);
+        let old_path = match is_newest_chosen {
+            true => self.snapshots.last().cloned(),
+            false => self.snapshots.choose(&mut self.rng).cloned(),
+        };
+        let new_path = node.get_backup_path(&format!("{}.redb", self.snapshots.len()));
+        fs::copy(&store_path, &new_path)?;
+        self.snapshots.push(new_path);
+        match kind {
+            FaultKind::OldDisk => fs::copy(old_path.unwrap(), store_path).map(drop),
+            FaultKind::EmptyDisk => fs::remove_dir_all(home.get_data_directory()),
+            FaultKind::Restore | FaultKind::RestoreWithoutList => {
+                node.restore_wallet(kind == FaultKind::Restore);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Kills and restarts the ledger twice per round.
+pub async fn inject_ledger_faults(network: Arc<Network>, mut rng: StdRng, round_count: u64) {
+    for _ in 0..2 * round_count {
+        sleep_randomly(&mut rng, 0..20_000).await;
+        network.kill_service(&network.ledger);
+        network.lock_record().ledger_kill_count += 1;
+        sleep_randomly(&mut rng, 0..10_000).await;
+        network.ledger.start();
+        network.wait_for_ledger().await;
+    }
+}

@@ -1,0 +1,181 @@
+//! The checks of amounts: fees, channel totals, ledger accounts and exported histories.
+
+use std::collections::HashMap;
+
+use meshpay_daemon::model::{Channel, ChannelPhase, Event, Payment};
+
+use crate::checks::{Check, Findings};
+use crate::network::{DEPOSIT_CENTS, FEE_RATE_PPM, NODE_COUNT, get_base_fee_cents, list_peers};
+use crate::record::{Order, PaymentId, Record};
+
+/// Counts the saved payments whose path no client saw, because the payer lost its disk first.
+pub fn count_unknown_paths(record: &Record) -> usize {
+    let has_path = |payment: &Payment| !payment.path.is_empty();
+    let orders =
+        record.orders.iter().filter(|it| it.is_saved() && !it.iter_answers().any(has_path));
+    let has_event = |order: &&Order| {
+        let subscriptions = record.subscriptions.iter().filter(|it| it.node == order.payer);
+        subscriptions.flat_map(|it| &it.events).any(|event| {
+            matches!(event, Event::Payment { payment } if payment.id == order.request.id && has_path(payment))
+        })
+    };
+    orders.filter(|order| !has_event(order)).count()
+}
+
+pub fn check_money(
+    record: &Record,
+    views: &HashMap<PaymentId, Vec<&Payment>>,
+    findings: &mut Findings,
+) {
+    check_conservation(record, views, findings);
+    check_totals(record, findings);
+    let healed_ends = record.accounts.iter().flat_map(|account| &account.healed_channels);
+    let closed_count = healed_ends.filter(|end| end.phase == ChannelPhase::Closed).count();
+    findings.require(Check::Progress, closed_count <= 2 * record.requested_close_count, || {
+        format!("{closed_count} channel ends are closed after healing")
+    });
+    for node in 0..NODE_COUNT {
+        check_agreement(record, node, findings);
+        check_statement(record, node, findings);
+    }
+}
+
+/// A payer offers each relay its own fee policy, unless the relay demands more.
+fn compute_fee_cents(payer: usize, relay: usize, outgoing_cents: u64) -> u64 {
+    let base_cents = get_base_fee_cents(payer).max(get_base_fee_cents(relay));
+    base_cents + outgoing_cents * FEE_RATE_PPM / 1_000_000
+}
+
+/// Returns each relay of `view` with its fee, from the payee backwards.
+fn list_relay_fees(record: &Record, payer: usize, view: &Payment) -> Vec<(usize, u64)> {
+    let mut outgoing_cents = view.amount_cents;
+    let relays = view.path.iter().rev().skip(1).map(|address| {
+        let relay =
+            record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
+        let fee_cents = compute_fee_cents(payer, relay, outgoing_cents);
+        outgoing_cents += fee_cents;
+        (relay, fee_cents)
+    });
+    relays.collect()
+}
+
+/// Computes each node's account from the saved payments alone. The result is exact, except for the
+/// fees of payments whose path is unknown.
+fn check_conservation(
+    record: &Record,
+    views: &HashMap<PaymentId, Vec<&Payment>>,
+    findings: &mut Findings,
+) {
+    let mut expected: Vec<i64> =
+        (0..NODE_COUNT).map(|node| list_peers(node).len() as i64 * DEPOSIT_CENTS as i64).collect();
+    let supply: i64 = expected.iter().sum();
+    let mut slacks = [[0; 2]; NODE_COUNT];
+    for order in record.orders.iter().filter(|order| order.is_saved()) {
+        expected[order.payer] -= order.amount_cents as i64;
+        expected[order.payee] += order.amount_cents as i64;
+        let max_fee_cents = order.request.max_fee_cents.unwrap();
+        let Some(view) = views[&order.request.id.0].iter().find(|view| !view.path.is_empty())
+        else {
+            findings.require(Check::Fee, record.has_lost_disk(order.payer), || {
+                format!("payment {} has no path", order.request.id)
+            });
+            slacks[order.payer][0] += max_fee_cents as i64;
+            for relay in (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1) {
+                let max_cents = order.amount_cents + max_fee_cents;
+                slacks[relay][1] += compute_fee_cents(order.payer, relay, max_cents) as i64;
+            }
+            continue;
+        };
+        let fees = list_relay_fees(record, order.payer, view);
+        let fee_cents = fees.iter().map(|&(_, cents)| cents).sum();
+        let is_met = view.fee_cents == Some(fee_cents) && fee_cents <= max_fee_cents;
+        findings.require(Check::Fee, is_met, || {
+            format!("{view:?}: expected fees {fees:?}, at most {max_fee_cents}")
+        });
+        expected[order.payer] -= fee_cents as i64;
+        fees.iter().for_each(|&(relay, cents)| expected[relay] += cents as i64);
+    }
+    let accounts = record.accounts.iter().map(|it| it.info.balance.account_cents as i64);
+    for (node, actual) in accounts.clone().enumerate() {
+        let range = expected[node] - slacks[node][0]..=expected[node] + slacks[node][1];
+        findings.require(Check::Conservation, range.contains(&actual), || {
+            format!("node {node} ends with {actual} cents; expected {range:?}")
+        });
+    }
+    let total: i64 = accounts.sum();
+    findings.require(Check::Conservation, total == supply, || {
+        format!("the accounts hold {total} cents; expected {supply}")
+    });
+}
+
+fn check_totals(record: &Record, findings: &mut Findings) {
+    for sample in &record.samples {
+        for channel in sample.channels.iter().filter(|it| it.phase != ChannelPhase::Closed) {
+            let locked_cents: u64 = channel.locks.iter().map(|lock| lock.amount_cents).sum();
+            let total_cents = channel.own_balance_cents + channel.peer_balance_cents + locked_cents;
+            findings.require(Check::Agreement, total_cents == 2 * DEPOSIT_CENTS, || {
+                format!("node {} shows a total of {total_cents}: {channel:?}", sample.node)
+            });
+        }
+    }
+}
+
+/// Returns the payouts of a closed channel, and the balances of any other.
+fn get_shares(channel: &Channel) -> [u64; 2] {
+    [
+        channel.own_payout_cents.unwrap_or(channel.own_balance_cents),
+        channel.peer_payout_cents.unwrap_or(channel.peer_balance_cents),
+    ]
+}
+
+fn check_agreement(record: &Record, node: usize, findings: &mut Findings) {
+    let account = &record.accounts[node];
+    for peer in list_peers(node).into_iter().map(|peer| &record.accounts[peer]) {
+        let lists = [
+            (&account.healed_channels, peer),
+            (&account.closed_channels, peer),
+            (&peer.healed_channels, account),
+        ];
+        let ends = lists.map(|(list, other)| list.iter().find(|it| it.peer_key == other.info.key));
+        let is_met = matches!(ends, [Some(healed), Some(closed), Some(other)] if
+            get_shares(healed) == get_shares(closed)
+                && get_shares(healed).iter().rev().eq(&get_shares(other))
+                && (healed.version == other.version || healed.phase == ChannelPhase::Closed));
+        findings.require(Check::Agreement, is_met, || format!("node {node}: {ends:?}"));
+    }
+}
+
+/// The history of a node that lost its disk may be incomplete, but not wrong.
+fn check_statement(record: &Record, node: usize, findings: &mut Findings) {
+    let (statement, is_complete) = (&record.accounts[node].statement, !record.has_lost_disk(node));
+    let mut unlisted = HashMap::new();
+    for order in record.orders.iter().filter(|order| order.is_saved()) {
+        for (party, kind) in [(order.payer, "sent"), (order.payee, "received")] {
+            if party == node {
+                unlisted.insert((kind, order.request.id.to_string()), order.amount_cents as i64);
+            }
+        }
+    }
+    for row in statement {
+        let mut take_amount = |kind| unlisted.remove(&(kind, row.id.clone()));
+        let is_met = match row.kind.as_str() {
+            "sent" => take_amount("sent").is_some_and(|cents| row.change_cents <= -cents),
+            "received" => take_amount("received") == Some(row.change_cents),
+            "relay_fee" => row.change_cents > 0,
+            "adjustment" => !is_complete,
+            kind => kind != "locked",
+        };
+        findings.require(Check::Statement, is_met, || format!("node {node} lists {row:?}"));
+    }
+    findings.require(Check::Statement, unlisted.is_empty() || !is_complete, || {
+        format!(
+            "node {node} omits {} payments, such as {:?}",
+            unlisted.len(),
+            unlisted.keys().next()
+        )
+    });
+    let sum: i64 = statement.iter().map(|row| row.change_cents).sum();
+    findings.require(Check::Statement, sum == 0, || {
+        format!("the history of node {node} adds up to {sum} after the last payout")
+    });
+}

@@ -1,0 +1,153 @@
+//! Shows that each check can fail: one change to a passing record must make it report.
+
+use meshpay_daemon::model::{ChannelPhase, Event, Payment, PaymentStatus};
+
+use crate::checks::{Check, LATE_SAMPLE_COUNT, check_record};
+use crate::record::{Account, CallError, Order, Record};
+
+/// Returns a relayed, saved payment of an invoice whose payer and payee kept their disks.
+fn find_order(record: &mut Record) -> &mut Order {
+    let index = record.orders.iter().position(|order| {
+        order.is_saved()
+            && order.invoice_index.is_some()
+            && order.calls[0].result.as_ref().is_ok_and(|answer| answer.path.len() > 1)
+            && order.calls[0].exit_code.is_none()
+            && !record.has_lost_disk(order.payer)
+            && !record.has_lost_disk(order.payee)
+    });
+    &mut record.orders[index.expect("the record has such a payment")]
+}
+
+fn find_answer(record: &mut Record, is_last: bool) -> &mut Payment {
+    let calls = &mut find_order(record).calls;
+    let index = if is_last { calls.len() - 1 } else { 0 };
+    calls[index].result.as_mut().unwrap()
+}
+
+fn find_account(record: &mut Record) -> &mut Account {
+    let payee = find_order(record).payee;
+    &mut record.accounts[payee]
+}
+
+fn reverse_status(record: &mut Record) {
+    let calls = &mut find_order(record).calls;
+    let mut call = calls.last().unwrap().clone();
+    call.result.as_mut().unwrap().status = PaymentStatus::Failed;
+    calls.push(call);
+}
+
+fn forget_result(record: &mut Record) {
+    reverse_status(record);
+    let call = find_order(record).calls.last_mut().unwrap();
+    (call.start, call.result.as_mut().unwrap().status) = (call.end, PaymentStatus::Recovering);
+}
+
+fn corrupt_signatures(record: &mut Record) {
+    record.subscriptions.clear();
+    let answers = find_order(record).calls.iter_mut().filter_map(|call| call.result.as_mut().ok());
+    for text in answers.filter_map(|answer| answer.receipt.as_mut()) {
+        let (prefix, mut bytes) = bech32::decode(text).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        *text = bech32::encode::<bech32::Bech32m>(prefix, &bytes).unwrap();
+    }
+}
+
+fn pay_invoice_twice(record: &mut Record) {
+    let order = find_order(record).clone();
+    record.orders.push(order);
+}
+
+fn hide_paid_invoice(record: &mut Record) {
+    let index = find_order(record).invoice_index.unwrap();
+    record.invoices[index].views.truncate(1);
+}
+
+fn skip_event(record: &mut Record) {
+    let is_received = |event: &Event| matches!(event, Event::Received { .. });
+    let index = record.subscriptions.iter().position(|it| {
+        !record.has_lost_disk(it.node) && it.events.iter().filter(|it| is_received(it)).count() > 2
+    });
+    let events = &mut record.subscriptions[index.unwrap()].events;
+    events.retain(is_received);
+    events.remove(1);
+}
+
+fn report_unpaid_payment(record: &mut Record) {
+    record.orders.iter_mut().for_each(|order| order.amount_cents += 1);
+}
+
+fn answer_late(record: &mut Record) {
+    let payer = find_order(record).payer;
+    let mut samples = record.samples.iter().filter(|sample| sample.node == payer);
+    let end = samples.nth(LATE_SAMPLE_COUNT - 1).unwrap().end;
+    let order = find_order(record);
+    (order.calls[0].start, order.request.timeout_ms, order.calls[0].end) = (0, Some(0), end);
+}
+
+fn pay_after_deadline(record: &mut Record) {
+    record.faults.retain(|fault| !fault.kind.is_wrong_clock());
+    *find_order(record).request.sent_at_ms.as_mut().unwrap() -= 5_000;
+}
+
+fn close_without_request(record: &mut Record) {
+    record.accounts[0].healed_channels.iter_mut().for_each(|end| end.phase = ChannelPhase::Closed);
+}
+
+fn roll_back_channel(record: &mut Record) {
+    let samples = record.samples.iter_mut().rev().flat_map(|sample| &mut sample.channels);
+    samples
+        .filter(|it| it.phase == ChannelPhase::Open)
+        .max_by_key(|it| it.version)
+        .unwrap()
+        .version = 0;
+}
+
+/// Phones 4 to 7 never relay, so the account of one that kept its disk is known exactly.
+fn move_one_cent(record: &mut Record) {
+    let phone = (4..8).find(|&node| !record.has_lost_disk(node)).unwrap();
+    record.accounts[phone].info.balance.account_cents += 1;
+    record.accounts[0].info.balance.account_cents -= 1;
+}
+
+type Mutation = fn(&mut Record);
+
+const MUTATIONS: [(Check, Mutation); 25] = [
+    (Check::Finality, reverse_status),
+    (Check::Finality, forget_result),
+    (Check::Receipt, |it| find_answer(it, true).receipt = None),
+    (Check::Receipt, corrupt_signatures),
+    (Check::Receipt, |it| find_order(it).amount_cents += 1),
+    (Check::Rejection, |it| {
+        let error = CallError { message: "expired".into(), is_ambiguous: false };
+        find_order(it).calls[0].result = Err(error);
+    }),
+    (Check::Deadline, |it| find_answer(it, false).status = PaymentStatus::Pending),
+    (Check::Deadline, answer_late),
+    (Check::Deadline, pay_after_deadline),
+    (Check::ExitCode, |it| find_order(it).calls[0].exit_code = Some(3)),
+    (Check::Progress, close_without_request),
+    (Check::Invoice, pay_invoice_twice),
+    (Check::Invoice, hide_paid_invoice),
+    (Check::Events, skip_event),
+    (Check::Events, report_unpaid_payment),
+    (Check::Progress, |it| find_answer(it, true).status = PaymentStatus::Committed),
+    (Check::Agreement, |it| it.samples[0].channels[0].own_balance_cents += 1),
+    (Check::Agreement, |it| it.accounts[4].healed_channels[0].version += 1),
+    (Check::Agreement, |it| it.accounts[4].closed_channels[0].own_payout_cents = Some(u64::MAX)),
+    (Check::Version, roll_back_channel),
+    (Check::Fee, |it| find_answer(it, false).fee_cents = Some(0)),
+    (Check::Fee, |it| find_order(it).request.max_fee_cents = Some(0)),
+    (Check::Conservation, move_one_cent),
+    (Check::Statement, |it| find_account(it).statement[0].change_cents += 1),
+    (Check::Statement, |it| find_account(it).statement.iter_mut().for_each(|row| row.id.clear())),
+];
+
+/// `record` must have no violation.
+pub fn assert_mutations_are_detected(record: &Record) {
+    for (index, (check, mutate)) in MUTATIONS.into_iter().enumerate() {
+        let mut record = record.clone();
+        mutate(&mut record);
+        let findings = check_record(&record);
+        assert!(findings.iter().any(|it| it.0 == check), "{check:?} missed mutation {index}");
+    }
+}

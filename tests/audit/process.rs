@@ -1,0 +1,93 @@
+//! Commands and long-running processes.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
+
+/// Bounds every wait, so that a defect fails the audit instead of hanging it.
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+
+pub fn create_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    command.args(arguments).stdin(Stdio::null());
+    command
+}
+
+/// Runs `meshpay`, and returns its standard output or its error message.
+pub fn run_command(arguments: &[&str]) -> Result<Vec<u8>, String> {
+    read_output(&mut create_command(arguments))
+}
+
+pub fn read_output(command: &mut Command) -> Result<Vec<u8>, String> {
+    let output = tokio::task::block_in_place(|| command.output()).unwrap();
+    let describe_error = || format!("{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    output.status.success().then(|| output.stdout.clone()).ok_or_else(describe_error)
+}
+
+/// Polls `is_met`, and returns false after [`TIMEOUT`].
+pub async fn wait_until<F: Future<Output = bool>>(is_met: impl Fn() -> F) -> bool {
+    let start = Instant::now();
+    while !is_met().await {
+        if start.elapsed() > TIMEOUT {
+            return false;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    true
+}
+
+/// A process that can be restarted. It is killed when it is dropped.
+pub struct Service {
+    arguments: Vec<String>,
+    log_path: PathBuf,
+    child: Mutex<Option<Child>>,
+}
+
+impl Service {
+    pub fn spawn(arguments: &[&str], log_path: PathBuf) -> Self {
+        let arguments = arguments.iter().map(|&it| it.into()).collect();
+        let service = Self { arguments, log_path, child: Mutex::default() };
+        service.start();
+        service
+    }
+
+    pub fn start(&self) {
+        let log = File::options().create(true).append(true).open(&self.log_path).unwrap();
+        let mut command = create_command(&[]);
+        command.args(&self.arguments).stdout(log.try_clone().unwrap()).stderr(log);
+        *self.child.lock().unwrap() = Some(command.spawn().unwrap());
+    }
+
+    /// Sends SIGKILL. Returns a description if the process had exited by itself.
+    pub fn kill(&self) -> Option<String> {
+        let mut child = self.child.lock().unwrap().take()?;
+        child.kill().ok();
+        let code = child.wait().ok()?.code()?;
+        Some(format!("exit code {code}; see {}", self.log_path.display()))
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        if let Some(child) = &*self.child.lock().unwrap() {
+            kill_process(Pid::from_child(child), signal).unwrap();
+        }
+    }
+
+    /// While `is_full`, every write of the process to a file fails.
+    pub fn set_disk_full(&self, is_full: bool) {
+        let inherited = getrlimit(Resource::Fsize);
+        let limit = if is_full { Rlimit { current: Some(0), ..inherited } } else { inherited };
+        if let Some(child) = &*self.child.lock().unwrap() {
+            prlimit(Some(Pid::from_child(child)), Resource::Fsize, limit).unwrap();
+        }
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,46 @@
+//! Reads and verifies a receipt byte by byte, with none of the project's code.
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use sha2::{Digest, Sha256};
+
+const VERSION: u8 = 1;
+
+/// What a payee signed.
+#[derive(Debug)]
+pub struct Terms {
+    pub payer: [u8; 32],
+    pub payee: [u8; 32],
+    pub payment_id: [u8; 16],
+    pub invoice_id: Option<[u8; 8]>,
+    pub amount_cents: u64,
+    pub deadline_s: u64,
+}
+
+fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+/// Takes an unsigned LEB128 number.
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let last_index = bytes.iter().position(|byte| byte & 0x80 == 0)?;
+    let digits = bytes.split_off(..=last_index)?.iter().rev();
+    Some(digits.fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)))
+}
+
+/// Returns the terms of the receipt `text`, if the payee that they name signed them.
+pub fn verify_receipt(text: &str) -> Option<Terms> {
+    let (prefix, bytes) = bech32::decode(text).ok()?;
+    let (encoded_terms, signature) = bytes.strip_prefix(&[VERSION])?.split_last_chunk()?;
+    let rest = &mut &*encoded_terms;
+    let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
+    let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
+    let secret_hash = take_array::<20>(rest)?;
+    let (amount_cents, deadline_s) = (take_number(rest)?, take_number(rest)?);
+
+    let terms_hash = Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat());
+    let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &terms_hash].concat());
+    let key = VerifyingKey::from_bytes(&payee).ok()?;
+    key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
+    let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents, deadline_s };
+    (prefix.as_str() == "mpr" && rest.is_empty()).then_some(terms)
+}

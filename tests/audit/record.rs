@@ -1,0 +1,207 @@
+//! What the clients sent and received, and the faults that were injected.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_daemon::model::{Channel, Event, Info, Invoice, PayRequest, Payment, PaymentStatus};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since the start of the run, on the audit's monotonic clock.
+pub type Time = u64;
+pub type PaymentId = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    ClockStep,
+    /// A restart with the clock at 1970.
+    ClockReset,
+    /// Every write fails.
+    FullDisk,
+    OldDisk,
+    EmptyDisk,
+    /// `meshpay restore` into an empty home, with the first channel list.
+    Restore,
+    RestoreWithoutList,
+}
+
+impl FaultKind {
+    pub fn is_disk_loss(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk | Self::Restore | Self::RestoreWithoutList)
+    }
+
+    pub fn is_wrong_clock(self) -> bool {
+        matches!(self, Self::ClockStep | Self::ClockReset)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Fault {
+    pub node: usize,
+    pub kind: FaultKind,
+    pub start: Time,
+    pub end: Time,
+}
+
+/// One request to pay, and its result.
+#[derive(Clone, Debug, Serialize)]
+pub struct Call {
+    pub start: Time,
+    pub end: Time,
+    /// Present if the call was `meshpay pay`, which repeats its request by itself.
+    pub exit_code: Option<i32>,
+    pub result: Result<Payment, CallError>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CallError {
+    pub message: String,
+    /// Whether the documentation says that the request may have taken effect.
+    pub is_ambiguous: bool,
+}
+
+/// One payment that a client asked for.
+#[derive(Clone, Debug, Serialize)]
+pub struct Order {
+    pub payer: usize,
+    pub payee: usize,
+    pub amount_cents: u64,
+    /// An index into [`Record::invoices`].
+    pub invoice_index: Option<usize>,
+    pub request: PayRequest,
+    /// The first call, and then its repeats. The last one was made after healing.
+    pub calls: Vec<Call>,
+}
+
+impl Order {
+    pub fn iter_answers(&self) -> impl DoubleEndedIterator<Item = &Payment> {
+        self.calls.iter().filter_map(|call| call.result.as_ref().ok())
+    }
+
+    pub fn has_status(&self, status: PaymentStatus) -> bool {
+        self.iter_answers().any(|answer| answer.status == status)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.has_status(PaymentStatus::Saved)
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.calls[0].start + self.request.get_timeout().as_micros() as u64
+    }
+}
+
+/// An invoice, as its payee's till saw it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Till {
+    pub payee: usize,
+    pub views: Vec<Invoice>,
+}
+
+/// The events of one subscription.
+#[derive(Clone, Debug, Serialize)]
+pub struct Subscription {
+    pub node: usize,
+    pub events: Vec<Event>,
+}
+
+/// One answer to `GET /v1/channels`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Sample {
+    pub node: usize,
+    pub start: Time,
+    pub end: Time,
+    pub channels: Vec<Channel>,
+}
+
+/// The columns of `history --csv` that the checks use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub kind: String,
+    pub change_cents: i64,
+    pub id: String,
+}
+
+/// A node's answers at the end of the run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Account {
+    pub healed_channels: Vec<Channel>,
+    pub closed_channels: Vec<Channel>,
+    /// After the last ledger visit.
+    pub info: Info,
+    pub statement: Vec<Row>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Record {
+    pub faults: Vec<Fault>,
+    pub ledger_kill_count: usize,
+    /// The channels whose close was requested before healing.
+    pub requested_close_count: usize,
+    pub orders: Vec<Order>,
+    pub invoices: Vec<Till>,
+    pub subscriptions: Vec<Subscription>,
+    /// In the order of their ends.
+    pub samples: Vec<Sample>,
+    /// By node index.
+    pub accounts: Vec<Account>,
+    /// Waits that timed out after healing, and processes that exited by themselves.
+    pub stalls: Vec<String>,
+    pub healing_duration: Duration,
+}
+
+impl Record {
+    /// Whether a fault for which `is_match` holds affected `node` between `start` and `end`.
+    pub fn has_fault(
+        &self,
+        node: usize,
+        [start, end]: [Time; 2],
+        is_match: impl Fn(FaultKind) -> bool,
+    ) -> bool {
+        let mut faults = self.faults.iter();
+        faults.any(|it| it.node == node && it.start <= end && start <= it.end && is_match(it.kind))
+    }
+
+    pub fn has_lost_disk(&self, node: usize) -> bool {
+        self.has_fault(node, [0, Time::MAX], FaultKind::is_disk_loss)
+    }
+
+    /// Returns how long after its deadline the first call of `order` ended, unless it was a
+    /// command or its payer was paused meanwhile.
+    fn get_lateness_us(&self, order: &Order) -> Option<u64> {
+        let call = &order.calls[0];
+        let is_pause = |kind| kind == FaultKind::Pause;
+        (call.exit_code.is_none() && !self.has_fault(order.payer, [call.start, call.end], is_pause))
+            .then(|| call.end.saturating_sub(order.get_deadline()))
+    }
+
+    /// Returns the run's figures as one line of JSON.
+    pub fn summarize(&self) -> serde_json::Value {
+        let (mut faults, mut results) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+        self.faults.iter().for_each(|it| *faults.entry(format!("{:?}", it.kind)).or_default() += 1);
+        for order in &self.orders {
+            let failure = order.iter_answers().find_map(|answer| answer.failure.as_ref());
+            let other = if order.is_saved() { "saved" } else { "not final" };
+            *results.entry(failure.map_or(other, |it| &it.reason)).or_default() += 1;
+        }
+        let calls = self.orders.iter().flat_map(|order| &order.calls);
+        let lateness = self.orders.iter().filter_map(|order| self.get_lateness_us(order));
+        let count_orders = |status| self.orders.iter().filter(|it| it.has_status(status)).count();
+        serde_json::json!({
+            "payments": self.orders.len(),
+            "results": results,
+            "pay_calls": calls.clone().count(),
+            "pay_commands": calls.filter(|call| call.exit_code.is_some()).count(),
+            "recovering": count_orders(PaymentStatus::Recovering),
+            "faults": faults,
+            "ledger_kills": self.ledger_kill_count,
+            "channel_samples": self.samples.len(),
+            "late_calls": lateness.clone().filter(|&it| it > 0).count(),
+            "max_lateness_ms": lateness.max().unwrap_or(0) / 1000,
+            "saved_without_path": crate::money::count_unknown_paths(self),
+            "healing_s": self.healing_duration.as_secs(),
+        })
+    }
+}
