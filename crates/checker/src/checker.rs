@@ -203,7 +203,7 @@ impl Checker {
 
     fn handle_fault(&mut self, node_id: NodeId, kind: FaultKind, duration_s: f64) -> Result {
         let time = self.time;
-        let end = time.add_us((duration_s * 1e6) as u64);
+        let end = time.add_us((duration_s * 1e6).round() as u64);
         let node = self.get_node_mut(node_id)?;
         match kind {
             FaultKind::ClockSkew => append_interval(&mut node.skews, time, end),

@@ -1,11 +1,29 @@
-//! Separates the findings that a fault outside the guarantee touched.
+//! Separates the findings that a fault outside the guarantee can explain.
 
 use std::collections::HashMap;
 
-use meshpay_history::NodeId;
+use meshpay_history::{NodeId, Time};
 
 use crate::verdict::Subject;
-use crate::{Finding, Lock, Run};
+use crate::{Channel, Finding, Lock, Rule, Run};
+
+/// The rules that hold whichever disks are lost.
+const UNCONDITIONAL_RULES: [Rule; 3] =
+    [Rule::ValidReceipt, Rule::ConstantTotal, Rule::AnswerByDeadline];
+
+/// The fault that put a channel outside the guarantee.
+pub(crate) struct Exclusion {
+    pub time: Time,
+    pub description: String,
+}
+
+impl Channel {
+    /// Returns the fault that had put the channel outside the guarantee by `time`.
+    fn find_fault(&self, time: Time) -> Option<String> {
+        let exclusion = self.exclusion.as_ref().filter(|exclusion| exclusion.time <= time);
+        exclusion.map(|exclusion| exclusion.description.clone())
+    }
+}
 
 /// Sets `payment_index` and `fault` of each finding.
 pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
@@ -14,13 +32,14 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
     for finding in findings.iter_mut() {
         (finding.payment_index, finding.fault) = match finding.subject {
             Subject::Run | Subject::Node(_) => continue,
-            Subject::Channel(index) => (None, run.channels[index].exclusion.clone()),
+            Subject::Channel(index) => (None, run.channels[index].find_fault(finding.time)),
             Subject::Payment(index) => (Some(index), find_payment_fault(run, index)),
             Subject::Lock(index) => {
                 let lock = &run.locks[index];
                 (run.find_attempt(lock).and_then(|a| a.payment_index), find_lock_fault(run, lock))
             }
         };
+        finding.fault.take_if(|_| UNCONDITIONAL_RULES.contains(&finding.rule));
         let request = finding.payment_index.and_then(|index| run.payments[&index].request);
         if let (Some(request), Some(fault)) = (request, &finding.fault) {
             for node in [request.payer, request.payee] {
@@ -31,18 +50,18 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
     for finding in findings {
         if let Subject::Node(node) = finding.subject {
             let mut channels = run.get_node(node).channel_indices.iter();
-            let channel_fault = channels.find_map(|&index| run.channels[index].exclusion.as_ref());
-            finding.fault = channel_fault.or(node_faults.get(&node)).cloned();
+            let channel_fault =
+                channels.find_map(|&index| run.channels[index].find_fault(Time::MAX));
+            finding.fault = channel_fault.or_else(|| node_faults.get(&node).cloned());
         }
     }
 }
 
-/// Returns the fault outside the guarantee that touched `lock`, its attempt or its payment.
+/// Returns the fault of a channel that has a lock with the hash of `lock`. What payer and payee
+/// lose excuses no lock: each channel that keeps one copy keeps its locks.
 fn find_lock_fault(run: &Run, lock: &Lock) -> Option<String> {
-    let payment_index = run.find_attempt(lock).and_then(|attempt| attempt.payment_index);
     (run.iter_locks(lock.hash))
-        .find_map(|lock| run.channels[lock.channel_index].exclusion.clone())
-        .or_else(|| find_payment_fault(run, payment_index?))
+        .find_map(|lock| run.channels[lock.channel_index].find_fault(Time::MAX))
 }
 
 fn find_payment_fault(run: &Run, index: u32) -> Option<String> {
@@ -61,7 +80,7 @@ fn find_payment_fault(run: &Run, index: u32) -> Option<String> {
             let senders = [payer].into_iter().chain(attempt.route.iter().copied());
             let mut hops = senders.zip(&attempt.route);
             hops.find_map(|(sender, &receiver)| {
-                run.find_channel(sender, receiver)?.exclusion.clone()
+                run.find_channel(sender, receiver)?.find_fault(Time::MAX)
             })
         }),
     }

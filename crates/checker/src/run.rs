@@ -6,6 +6,7 @@ use meshpay_history::{
     ChannelName, Fingerprint, Header, NodeId, PaymentName, PaymentStatus, PublicKey, Time,
 };
 
+use crate::guarantee::Exclusion;
 use crate::states::EndState;
 
 /// Everything that the rules and the report need from a history.
@@ -163,7 +164,7 @@ pub struct Channel {
     pub(crate) ends: [EndState; 2],
     pub(crate) lock_indices: Vec<usize>,
     /// The fault that put the channel outside the guarantee.
-    pub(crate) exclusion: Option<String>,
+    pub(crate) exclusion: Option<Exclusion>,
 }
 
 impl Channel {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use meshpay_history::{Fingerprint, NodeId, StateCause, Time};
 
+use crate::guarantee::Exclusion;
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Channel, Outcome, Rule, Run};
 
@@ -68,6 +69,8 @@ pub(crate) struct EndState {
     unrecovered_loss_time: Option<Time>,
     /// The time and version of a report that was two or more versions ahead of the peer.
     lead: Option<(Time, u64)>,
+    /// When the end lost its disk, or loaded a version that it had not reported; sorted.
+    gap_times: Vec<Time>,
 }
 
 impl EndState {
@@ -76,8 +79,18 @@ impl EndState {
         self.recent_states.back()
     }
 
-    fn push_state(&mut self, time: Time, state: State) {
+    /// Returns whether the end may have skipped the report of a version from `start` to `end`.
+    pub fn has_gap(&self, start: Time, end: Time) -> bool {
+        let index = self.gap_times.partition_point(|&time| time < start);
+        self.gap_times.get(index).is_some_and(|&time| time <= end)
+    }
+
+    fn push_state(&mut self, &Report { time, state, cause, .. }: &Report) {
         let version = state.version;
+        if cause == StateCause::Loaded && version > self.versions.last().map_or(0, |it| it.version)
+        {
+            self.gap_times.push(time);
+        }
         let signed_version = version.saturating_add(u64::from(state.pending_list.is_some()));
         let last_versions = self.versions.last().map(|last| (last.version, last.signed_version));
         if last_versions != Some((version, signed_version)) {
@@ -119,11 +132,13 @@ pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk
         };
         // The peer's newest state is a copy that survives this fault.
         let floor = peer_end.get_newest_state().map_or(0, |state| state.version);
+        let exclusion = exclusion.map(|description| Exclusion { time, description });
         channel.exclusion = channel.exclusion.take().or(exclusion);
         let end = &mut channel.ends[side];
         end.resume_floor = Some(floor);
         if is_disk_lost {
             end.unrecovered_loss_time.get_or_insert(time);
+            end.gap_times.push(time);
             end.recent_states.clear();
             end.versions.push(VersionChange { time, version: 0, signed_version: 0 });
             // The copy that a restarted peer would have caught up with is gone.
@@ -157,7 +172,7 @@ pub(crate) fn handle_state(run: &mut Run, findings: &mut Findings, report: &Repo
     if is_peer_honest {
         check_against_peer(channel, findings, report, tolerance_us);
     }
-    channel.ends[side].push_state(report.time, state);
+    channel.ends[side].push_state(report);
 }
 
 /// Compares a state with the one before it on the same disk.

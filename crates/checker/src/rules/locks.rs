@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use meshpay_history::{ChannelName, Time};
 
 use crate::verdict::{Context, Findings, Subject};
-use crate::{Channel, Lock, Outcome, Rule, Run};
+use crate::{Channel, Lock, LockEnd, Outcome, Rule, Run};
 
 /// The most locks of one channel whose outcome is inferred from its final balance.
 const MAX_INFERRED_LOCK_COUNT: usize = 12;
@@ -50,15 +50,18 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
         _ if is_open => return Some(Outcome::Open),
         _ => {}
     }
-    // Only a power loss can cost an end the report of a resolution.
-    let witness = (0..2).find(|&side| {
-        lock.ends[side].open_time.is_some_and(|time| nodes[side].find_outage(time).is_none())
+    // A power loss excuses a missing report only if it cost the end the record of a version.
+    let channel = &run.channels[lock.channel_index];
+    let has_gaps = [0, 1].map(|side| {
+        let LockEnd { open_time, close_time, .. } = lock.ends[side];
+        channel.ends[channel.get_side(lock.get_nodes()[side])]
+            .has_gap(open_time.unwrap_or(lock.sign_time), close_time.unwrap_or(Time::MAX))
     });
+    let witness = (0..2).find(|&side| lock.ends[side].open_time.is_some() && !has_gaps[side]);
     findings.check_rule(Rule::NothingForgotten, context, witness.is_none(), || {
         format!("{} left the channel without a resolution", lock.describe())
     });
-    let have_both_crashed = nodes.iter().all(|node| node.find_outage(lock.sign_time).is_some());
-    if have_both_crashed || lock.ends.iter().any(|end| end.open_time.is_some()) {
+    if has_gaps == [true; 2] || lock.ends.iter().any(|end| end.open_time.is_some()) {
         return None;
     }
     let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()

@@ -39,6 +39,7 @@ pub(super) fn check_payments(run: &Run, findings: &mut Findings, end_time: Time)
         }
         if run.is_honest(request.payer) {
             case.check_answer_time(findings, end_time);
+            case.check_commit_time(findings);
             case.check_status_order(findings);
             case.check_payer_debit(findings);
             payment.answers.iter().for_each(|answer| case.check_receipt(answer, findings));
@@ -56,13 +57,18 @@ pub(super) fn count_answers(run: &Run, status: PaymentStatus) -> usize {
 }
 
 /// Returns when the answer is due: at the deadline if the payer runs then, or else once it does.
+/// Only a power loss adds time to reconnect.
 fn get_answer_due_time(run: &Run, request: &Request) -> Time {
-    let tolerance_us = run.header.reply_tolerance_us;
-    let (earliest_start, duration_us) =
-        (request.deadline.subtract_us(RECONNECT_US), RECONNECT_US.saturating_add(tolerance_us));
-    let payer = run.get_node(request.payer);
-    find_clear_window(earliest_start, duration_us, |time| payer.find_stops(time))
-        .add_us(duration_us)
+    let (payer, tolerance_us) = (run.get_node(request.payer), run.header.reply_tolerance_us);
+    let find_end = |start, duration_us| {
+        find_clear_window(start, duration_us, |time| payer.find_stops(time)).add_us(duration_us)
+    };
+    let due_time = find_end(request.deadline, tolerance_us);
+    let earliest = request.time.subtract_us(run.header.time_tolerance_us.saturating_add(1));
+    if payer.find_outage(earliest).is_none_or(|(start, _)| start > due_time) {
+        return due_time;
+    }
+    find_end(request.deadline.subtract_us(RECONNECT_US), RECONNECT_US.saturating_add(tolerance_us))
 }
 
 impl Case<'_> {
@@ -115,6 +121,24 @@ impl Case<'_> {
             findings.check_rule(Rule::FinishedAfterDrain, context, is_finished, || {
                 let status = payment.answers.last().map(|answer| answer.status);
                 format!("its status at payer {} is {status:?} after the drain", request.payer)
+            });
+        }
+    }
+
+    /// Checks that the payer decided to pay before the client's deadline. A pause can delay the
+    /// record of that decision, unless the request waited in the pause for all of its timeout.
+    fn check_commit_time(&self, findings: &mut Findings) {
+        let Self { run, request, context, .. } = *self;
+        let pause = find_interval(&run.get_node(request.payer).pauses, request.deadline);
+        let request_time = request.time.subtract_us(run.header.reply_tolerance_us);
+        let due_time = match pause {
+            Some((start, _)) if start < request_time => request.deadline,
+            _ => get_answer_due_time(run, request),
+        };
+        for time in self.iter_attempts().filter_map(|attempt| attempt.commit_time) {
+            findings.check_rule(Rule::AnswerByDeadline, context, time <= due_time, || {
+                let Request { payer, deadline, .. } = request;
+                format!("payer {payer} committed at {time}; the deadline was {deadline}")
             });
         }
     }

@@ -146,11 +146,22 @@ fn lock_that_vanishes_without_a_resolution_is_a_violation() {
 
 #[test]
 fn outcome_that_both_ends_failed_to_log_is_inferred() {
-    let mut history = History::new_saved();
-    for node in [PAYER, RELAY, PAYEE] {
-        history.restart_node(node, Reboot);
+    let mut history = History::new_locked(&[]);
+    let record_count = history.records.len();
+    history.resolve_lock(1, Settled).records.truncate(record_count);
+    history.restart_node(RELAY, Reboot).restart_node(PAYEE, Reboot).report_state(0, 1, Resumed);
+    for cause in [Loaded, Resumed] {
+        history.report_state(1, 0, cause).report_state(1, 1, cause);
     }
-    history.remove_lock_events(Settled).close_channels().assert_violations(&[]);
+    history.save_payment().resolve_lock(0, Settled).close_channels().assert_violations(&[]);
+}
+
+#[test]
+fn later_power_loss_does_not_excuse_a_missing_resolution() {
+    let mut history = History::new_saved();
+    history.set_time(2.0).restart_node(PAYER, Reboot).restart_node(RELAY, EmptyDisk);
+    history.restart_node(PAYEE, Reboot).remove_lock_events(Settled).close_channels();
+    history.assert_violations(&[NothingForgotten]);
 }
 
 #[test]
@@ -199,18 +210,24 @@ fn version_that_the_peer_lost_with_its_disk_need_not_be_resumed() {
 }
 
 #[test]
-fn signed_lock_may_go_unreported_only_if_both_ends_crashed() {
-    for (crashed_nodes, expected) in
-        [(&[PAYER][..], &[NothingForgotten][..]), (&[PAYER, RELAY], &[])]
-    {
+fn signed_lock_may_go_unreported_only_if_both_ends_failed_to_log_a_version() {
+    let cases = [([2, 2], &[][..]), ([0, 1], &[NothingForgotten]), ([0, 0], &[NothingForgotten])];
+    for (loaded_versions, expected) in cases {
         let mut history = History::new(&[]);
         history.report_lock(0, 0, AMOUNT + FEE, Signed);
-        for &node in crashed_nodes {
-            history.restart_node(node, Reboot);
+        for (side, version) in (0..).zip(loaded_versions) {
+            history.restart_node(side, Reboot).get_end(0, side).version = version;
+            history.report_state(0, side, Loaded);
         }
-        history
-            .push_reply(PaymentStatus::Failed, None)
-            .close_channels()
-            .assert_violations(expected);
+        history.push_reply(PaymentStatus::Failed, None).close_channels();
+        history.assert_violations(expected);
     }
+}
+
+#[test]
+fn disk_loss_of_both_ends_excuses_no_earlier_breach() {
+    let mut history = History::new_saved();
+    history.restart_node(PAYEE, Reboot).report_state(1, 1, Updated).set_time(2.0);
+    history.restart_node(RELAY, EmptyDisk).restart_node(PAYEE, EmptyDisk);
+    history.close_channels().assert_violations(&[NoOldState]);
 }

@@ -152,6 +152,11 @@ impl History {
         self.push(Entry::Reply { index: 0, status, reason: None, fee: Some(FEE), receipt })
     }
 
+    pub fn report_commit(&mut self) -> &mut Self {
+        let event = NodeEvent::Committed { payment: PAYMENT, hash: HASH };
+        self.push(Entry::Node { node: PAYER, event })
+    }
+
     pub fn save_payment(&mut self) -> &mut Self {
         self.push(Entry::Paid { index: 0, amount: AMOUNT });
         self.push_reply(PaymentStatus::Saved, Some(build_receipt(PAYEE, AMOUNT)))

@@ -112,8 +112,8 @@ fn answer_after_the_deadline_is_a_violation() {
 #[test]
 fn paused_payer_answers_once_it_runs_and_partitioned_payer_on_time() {
     let cases = [
-        (FaultKind::Pause, 61.0, &[][..]),
-        (FaultKind::Pause, 66.0, &[AnswerByDeadline]),
+        (FaultKind::Pause, 60.01, &[][..]),
+        (FaultKind::Pause, 60.011, &[AnswerByDeadline]),
         (FaultKind::Partition, 61.0, &[AnswerByDeadline]),
     ];
     for (kind, answer_s, expected) in cases {
@@ -177,4 +177,25 @@ fn disk_loss_of_the_payer_alone_excuses_nothing() {
     let mut history = History::new_saved();
     history.restart_node(PAYER, FaultKind::EmptyDisk).push_reply(Failed, None).close_channels();
     history.assert_violations(&[FinalStatus, PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn disk_loss_of_payer_and_payee_excuses_no_relay_loss_or_forged_receipt() {
+    let mut history = History::new_locked(&[]);
+    history.resolve_lock(0, Released).resolve_lock(1, Settled);
+    history.push_reply(Saved, Some(build_receipt(PAYER, AMOUNT))).set_time(1.0);
+    history.restart_node(PAYER, FaultKind::EmptyDisk).restart_node(PAYEE, FaultKind::EmptyDisk);
+    history.close_channels();
+    history.assert_violations(&[ValidReceipt, AtomicOutcome, RelayCovered, NodeBalance]);
+}
+
+#[test]
+fn commit_after_the_deadline_needs_a_pause_that_began_after_the_request() {
+    for (pause_start_s, expected) in [(1.0, &[][..]), (-1.0, &[AnswerByDeadline])] {
+        let mut history = History::new_locked(&[]);
+        history.set_time(pause_start_s).push_fault(PAYER, FaultKind::Pause, 60.0 - pause_start_s);
+        history.records.sort_by_key(|record| record.time);
+        history.set_time(60.0).report_commit().resolve_lock(1, Settled).save_payment();
+        history.resolve_lock(0, Settled).close_channels().assert_violations(expected);
+    }
 }
