@@ -53,6 +53,10 @@ impl HoldBuffer {
         evicted
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Packet> {
+        self.entries.iter_mut().map(|entry| &mut entry.0)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.deadline
     }

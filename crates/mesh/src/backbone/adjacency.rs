@@ -7,8 +7,9 @@ use meshpay_base::{Instant, LinkId};
 
 use super::map::MIN_BRIDGE_COST;
 use crate::gradient::iter_candidates;
-use crate::id::{KioskId, ShortId};
+use crate::id::{KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
+use crate::wire::control::MAX_EDGE_COUNT;
 
 /// The cost of one link between kiosks.
 pub(crate) const LINK_COST: u8 = 2;
@@ -16,6 +17,8 @@ const MAX_ADJACENCY_COUNT: usize = 64;
 /// An adjacency that is down stays in the kiosk's record for this long. Packets route around a
 /// short outage by themselves, which is cheaper than flooding it.
 const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
+/// The same if no other path leads to its kiosk: long enough for phones to bridge the cut.
+const ADVERTISED_CUT: Duration = Duration::from_secs(1);
 /// It keeps its flooding state for this long, so that a flapping link needs no new summary.
 const REMEMBERED_OUTAGE: Duration = Duration::from_secs(180);
 
@@ -38,9 +41,11 @@ impl Adjacency {
         self.cost >= MIN_BRIDGE_COST
     }
 
-    /// When the adjacency leaves the kiosk's record, unless it recovers.
-    pub fn get_withdrawal_time(&self) -> Option<Instant> {
-        self.link.is_none().then_some(self.down_since + ADVERTISED_OUTAGE)
+    /// When the adjacency leaves the kiosk's record, unless it recovers. `is_cut` says that no other
+    /// path leads to its kiosk.
+    pub fn get_withdrawal_time(&self, is_cut: bool) -> Option<Instant> {
+        let outage = if is_cut { ADVERTISED_CUT } else { ADVERTISED_OUTAGE };
+        self.link.is_none().then_some(self.down_since + outage)
     }
 }
 
@@ -56,6 +61,27 @@ impl Adjacencies {
 
     pub fn iter_live_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
         self.iter_live().map(|adjacency| (adjacency.kiosk, adjacency.cost))
+    }
+
+    /// The edges for a record of `owner`, sorted by id: the cheapest adjacencies that are up or
+    /// `is_retained`. Ties go by a hash of both ends, so that among many kiosks in range of each
+    /// other each one is the target of some edges.
+    pub fn select_edges(
+        &self,
+        owner: KioskId,
+        is_retained: impl Fn(&Adjacency) -> bool,
+    ) -> Vec<(KioskId, u8)> {
+        let entries =
+            self.entries.iter().filter(|entry| entry.link.is_some() || is_retained(entry));
+        let mut edges: Vec<_> = entries.map(|entry| (entry.kiosk, entry.cost)).collect();
+        if edges.len() > MAX_EDGE_COUNT {
+            edges.select_nth_unstable_by_key(MAX_EDGE_COUNT, |&(kiosk, cost)| {
+                (cost, hash_bytes(0, &(kiosk.0 ^ owner.0).to_le_bytes()))
+            });
+            edges.truncate(MAX_EDGE_COUNT);
+        }
+        edges.sort_unstable();
+        edges
     }
 
     pub fn find_live(&self, kiosk: ShortId) -> Option<&Adjacency> {

@@ -5,11 +5,12 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::Backbone;
+use super::adjacency::Adjacency;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
 use crate::timer::schedule_earliest;
 use crate::token_bucket::Rate;
-use crate::wire::control::{Control, KioskRecord, MAX_EDGE_COUNT};
+use crate::wire::control::{Control, KioskRecord};
 
 /// Each known kiosk adds this much to the interval between a kiosk's ordinary records, so the
 /// flooding rate does not depend on the size of the town.
@@ -162,16 +163,21 @@ impl Backbone {
     /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
     pub(super) fn review_record(&mut self, now: Instant) {
         let advertised: Vec<_> = self.map.iter_own_edges().collect();
-        let edges = self.select_edges(now, &advertised);
-        let withdrawals =
-            self.adjacencies.entries.iter().filter_map(|entry| entry.get_withdrawal_time());
-        if let Some(at) = withdrawals.filter(|at| *at > now).min() {
-            self.schedule_review(at.max(self.next_record_at));
+        let get_withdrawal_time = |adjacency: &Adjacency| {
+            let at = adjacency.get_withdrawal_time(self.get_distance(adjacency.kiosk).is_none());
+            at.filter(|at| *at > now && advertised.iter().any(|edge| edge.0 == adjacency.kiosk))
+        };
+        let edges =
+            self.adjacencies.select_edges(self.kiosk, |entry| get_withdrawal_time(entry).is_some());
+        if let Some(at) = self.adjacencies.entries.iter().filter_map(get_withdrawal_time).min() {
+            self.schedule_review(at);
         }
         if edges == advertised && !self.is_record_overridden {
             return;
         }
-        let is_urgent = self.is_record_overridden || self.adds_connectivity(&advertised, &edges);
+        let is_urgent = self.is_record_overridden
+            || self.removes_connectivity(&advertised, &edges)
+            || self.adds_connectivity(&advertised, &edges);
         let urgent_at = self.urgent_bucket.get_ready_time(URGENT_RECORD_RATE);
         let allowed_at =
             if is_urgent { urgent_at.min(self.next_record_at) } else { self.next_record_at };
@@ -194,29 +200,23 @@ impl Backbone {
         self.store_record(now, &record, is_urgent);
     }
 
-    /// The cheapest adjacencies that are up, or `advertised` and down only briefly; sorted by id.
-    fn select_edges(&self, now: Instant, advertised: &[(KioskId, u8)]) -> Vec<(KioskId, u8)> {
-        let mut edges: Vec<(KioskId, u8)> = (self.adjacencies.entries.iter())
-            .filter(|entry| match entry.get_withdrawal_time() {
-                Some(at) => at > now && advertised.iter().any(|edge| edge.0 == entry.kiosk),
-                None => true,
-            })
-            .map(|entry| (entry.kiosk, entry.cost))
-            .collect();
-        edges.sort_unstable_by_key(|&(kiosk, cost)| (cost, kiosk));
-        edges.truncate(MAX_EDGE_COUNT);
-        edges.sort_unstable();
-        edges
+    /// Whether `edges` lacks one of `advertised` whose kiosk no other path reaches.
+    fn removes_connectivity(&self, advertised: &[(KioskId, u8)], edges: &[(KioskId, u8)]) -> bool {
+        let mut removed = advertised.iter().filter(|old| edges.iter().all(|new| new.0 != old.0));
+        removed.any(|old| self.get_distance(old.0).is_none())
     }
 
-    /// Whether one of `edges` leads to a kiosk that is unreachable or far away over `advertised`.
+    /// Whether one of `edges` leads to a kiosk that is unreachable or far away in the maps of
+    /// distant kiosks, which hold `advertised`.
     fn adds_connectivity(&self, advertised: &[(KioskId, u8)], edges: &[(KioskId, u8)]) -> bool {
         let mut added =
             edges.iter().filter(|new| advertised.iter().all(|old| old.0 != new.0)).peekable();
         if added.peek().is_none() {
             return false;
         }
-        let tree = self.map.compute_tree(advertised.iter().copied(), &[]);
+        let tree = self.map.compute_town_tree(
+            advertised.iter().copied().filter(|old| edges.iter().any(|new| new.0 == old.0)),
+        );
         added.any(|&(kiosk, cost)| {
             self.map
                 .get_distance(&tree, kiosk)

@@ -1,14 +1,20 @@
 //! The kiosk map: every known kiosk's latest record, and shortest paths over it.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use meshpay_base::Instant;
 
 use super::bucket_queue::BucketQueue;
-use crate::id::{Edge, KioskId};
-use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT};
+use crate::id::{Edge, KioskId, is_sequence_newer};
+use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT, Version, VicinityRecord};
 
 pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
 /// Edges of this cost or more cross phones.
 pub(crate) const MIN_BRIDGE_COST: u8 = 5;
+/// An unreachable kiosk remains a resolver for this long, so that a short cut moves no bindings.
+const RESOLVER_RETENTION: Duration = Duration::from_secs(40);
+const MAX_VICINITY_RECORD_COUNT: usize = 256;
 const UNREACHABLE: u16 = u16::MAX;
 /// The index of the kiosk that owns the map.
 const ROOT: u16 = 0;
@@ -19,17 +25,31 @@ struct Entry {
     /// Absent if the kiosk is known only from the edges of others.
     sequence: Option<u16>,
     boot: u8,
-    edge_count: u8,
-    targets: [u16; MAX_EDGE_COUNT],
-    costs: [u8; MAX_EDGE_COUNT],
-    /// When the kiosk was last reachable, or first heard of, in seconds.
-    seen_at_s: u32,
+    edges: EdgeList,
+    /// When the kiosk became unreachable, or was first heard of, in seconds; absent if it was
+    /// reachable at the last review.
+    lost_at_s: Option<u32>,
 }
 
-impl Entry {
-    fn iter_edges(&self) -> impl Iterator<Item = (u16, u8)> {
-        self.targets.into_iter().zip(self.costs).take(self.edge_count.into())
+#[derive(Clone, Copy, Debug, Default)]
+struct EdgeList {
+    length: u8,
+    targets: [u16; MAX_EDGE_COUNT],
+    costs: [u8; MAX_EDGE_COUNT],
+}
+
+impl EdgeList {
+    fn iter(&self) -> impl Iterator<Item = (u16, u8)> {
+        self.targets.into_iter().zip(self.costs).take(self.length.into())
     }
+}
+
+#[derive(Debug)]
+struct VicinityEntry {
+    version: Version,
+    base_sequence: u16,
+    edges: EdgeList,
+    expires_at: Instant,
 }
 
 /// Shortest paths from the owner of the map, by index.
@@ -54,11 +74,13 @@ pub(crate) struct KioskMap {
     entries: Vec<Entry>,
     /// The index of each kiosk, sorted by id. Also the ring of resolvers.
     ring: Vec<(KioskId, u16)>,
+    /// The vicinity records, by index. They override the edges in `entries`.
+    vicinity: BTreeMap<u16, VicinityEntry>,
 }
 
 impl KioskMap {
     pub fn new(now: Instant, owner: KioskId) -> Self {
-        let mut map = Self { entries: Vec::new(), ring: Vec::new() };
+        let mut map = Self { entries: Vec::new(), ring: Vec::new(), vicinity: BTreeMap::new() };
         map.add_kiosk(now, owner);
         map
     }
@@ -77,14 +99,19 @@ impl KioskMap {
 
     pub fn get_record(&self, kiosk: KioskId) -> Option<KioskRecord> {
         let entry = self.get_entry(self.find_index(kiosk)?);
-        let edges = entry.iter_edges().map(|(target, cost)| (self.get_entry(target).kiosk, cost));
+        let edges = entry.edges.iter().map(|(target, cost)| (self.get_entry(target).kiosk, cost));
         let (sequence, boot) = (entry.sequence?, entry.boot);
         Some(KioskRecord { kiosk, sequence, boot, is_urgent: false, edges: edges.collect() })
     }
 
     /// The edges of the owner's own record.
     pub fn iter_own_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
-        self.get_entry(ROOT).iter_edges().map(|(target, cost)| (self.get_entry(target).kiosk, cost))
+        self.get_entry(ROOT).edges.iter().map(|(target, cost)| (self.get_entry(target).kiosk, cost))
+    }
+
+    /// The kiosks to which nearby kiosks believe that the owner has an edge.
+    pub fn iter_own_vicinity_edges(&self) -> impl Iterator<Item = KioskId> {
+        self.get_current_edges(ROOT).iter().map(|(target, _)| self.get_entry(target).kiosk)
     }
 
     /// The kiosks that have a record, and its sequence number, sorted by id.
@@ -97,21 +124,74 @@ impl KioskMap {
     /// Stores `record`. Returns false if the map is full.
     pub fn insert(&mut self, now: Instant, record: &KioskRecord) -> bool {
         let Some(index) = self.add_kiosk(now, record.kiosk) else { return false };
-        let mut entry = Entry {
-            sequence: Some(record.sequence),
-            boot: record.boot,
-            edge_count: 0,
-            ..*self.get_entry(index)
-        };
-        for &(kiosk, cost) in record.edges.iter().take(MAX_EDGE_COUNT) {
+        let edges = self.build_edge_list(now, &record.edges);
+        let entry = &mut self.entries[usize::from(index)];
+        (entry.sequence, entry.boot, entry.edges) = (Some(record.sequence), record.boot, edges);
+        if self
+            .vicinity
+            .get(&index)
+            .is_some_and(|known| is_sequence_newer(record.sequence, known.base_sequence))
+        {
+            self.vicinity.remove(&index);
+        }
+        true
+    }
+
+    /// Stores `record` until `expires_at`. Returns false if it is not new or finds no space.
+    pub fn insert_vicinity_record(
+        &mut self,
+        now: Instant,
+        record: &VicinityRecord,
+        expires_at: Instant,
+    ) -> bool {
+        let Some(index) = self.add_kiosk(now, record.kiosk) else { return false };
+        let sequence = self.get_entry(index).sequence;
+        let is_outdated =
+            sequence.is_some_and(|known| is_sequence_newer(known, record.base_sequence));
+        let is_accepted = !is_outdated
+            && match self.vicinity.get(&index) {
+                Some(known) => record.version.replaces(known.version),
+                None => index == ROOT || self.vicinity.len() < MAX_VICINITY_RECORD_COUNT,
+            };
+        if is_accepted {
+            let edges = self.build_edge_list(now, &record.edges);
+            self.vicinity.insert(
+                index,
+                VicinityEntry {
+                    version: record.version,
+                    base_sequence: record.base_sequence,
+                    edges,
+                    expires_at,
+                },
+            );
+        }
+        is_accepted
+    }
+
+    /// Drops the expired vicinity records, and returns whether there were any.
+    pub fn remove_expired(&mut self, now: Instant) -> bool {
+        let record_count = self.vicinity.len();
+        self.vicinity.retain(|_, entry| entry.expires_at > now);
+        self.vicinity.len() < record_count
+    }
+
+    /// When a vicinity record next expires, or an unreachable kiosk stops being a resolver.
+    pub fn find_next_expiry(&self, now: Instant) -> Option<Instant> {
+        let resolvers = self.entries.iter().filter_map(get_resolver_expiry);
+        let records = self.vicinity.values().map(|entry| entry.expires_at);
+        records.chain(resolvers).filter(|at| *at > now).min()
+    }
+
+    fn build_edge_list(&mut self, now: Instant, edges: &[(KioskId, u8)]) -> EdgeList {
+        let mut list = EdgeList::default();
+        for &(kiosk, cost) in edges.iter().take(MAX_EDGE_COUNT) {
             if let Some(target) = self.add_kiosk(now, kiosk) {
-                entry.targets[usize::from(entry.edge_count)] = target;
-                entry.costs[usize::from(entry.edge_count)] = cost.max(1);
-                entry.edge_count += 1;
+                list.targets[usize::from(list.length)] = target;
+                list.costs[usize::from(list.length)] = cost.max(1);
+                list.length += 1;
             }
         }
-        self.entries[usize::from(index)] = entry;
-        true
+        list
     }
 
     /// The index of `kiosk`, which is added if it is new and the map has space.
@@ -129,10 +209,8 @@ impl KioskMap {
             kiosk,
             sequence: None,
             boot: 0,
-            edge_count: 0,
-            targets: [0; MAX_EDGE_COUNT],
-            costs: [0; MAX_EDGE_COUNT],
-            seen_at_s: get_seconds(now),
+            edges: EdgeList::default(),
+            lost_at_s: Some(get_seconds(now)),
         });
         Some(index)
     }
@@ -141,17 +219,19 @@ impl KioskMap {
     /// changed and every [`PathTree`] is invalid.
     pub fn remove_unreachable(&mut self, now: Instant, tree: &PathTree, cutoff: Instant) -> bool {
         for (index, entry) in self.entries.iter_mut().enumerate() {
-            if tree.get_distance(index as u16).is_some() {
-                entry.seen_at_s = get_seconds(now);
-            }
+            let lost_at_s = entry.lost_at_s.unwrap_or(get_seconds(now));
+            entry.lost_at_s = tree.get_distance(index as u16).is_none().then_some(lost_at_s);
         }
-        let is_kept = |entry: &&Entry| entry.seen_at_s >= get_seconds(cutoff);
+        let is_kept =
+            |entry: &&Entry| entry.lost_at_s.is_none_or(|at_s| at_s >= get_seconds(cutoff));
         if self.entries.iter().all(|entry| is_kept(&entry)) {
             return false;
         }
         let mut map = Self::new(now, self.get_entry(ROOT).kiosk);
         for entry in self.entries.iter().filter(is_kept) {
-            map.add_kiosk(Instant(u64::from(entry.seen_at_s) * 1_000_000), entry.kiosk);
+            if let Some(index) = map.add_kiosk(now, entry.kiosk) {
+                map.entries[usize::from(index)].lost_at_s = entry.lost_at_s;
+            }
         }
         for entry in self.entries.iter().filter(is_kept) {
             if let Some(record) = self.get_record(entry.kiosk) {
@@ -162,12 +242,26 @@ impl KioskMap {
         true
     }
 
-    /// Dijkstra's algorithm. `own_edges` replace the edges of the owner's record, and
+    /// The shortest paths from the owner. `own_edges` replace the edges of the owner's record, and
     /// `failed_edges` are left out.
     pub fn compute_tree(
         &self,
         own_edges: impl Iterator<Item = (KioskId, u8)>,
         failed_edges: &[Edge],
+    ) -> PathTree {
+        self.run_dijkstra(own_edges, failed_edges, |index| self.get_current_edges(index))
+    }
+
+    /// As [`Self::compute_tree`], but without the vicinity records, which distant kiosks lack.
+    pub fn compute_town_tree(&self, own_edges: impl Iterator<Item = (KioskId, u8)>) -> PathTree {
+        self.run_dijkstra(own_edges, &[], |index| &self.get_entry(index).edges)
+    }
+
+    fn run_dijkstra<'a>(
+        &self,
+        own_edges: impl Iterator<Item = (KioskId, u8)>,
+        failed_edges: &[Edge],
+        get_edges: impl Fn(u16) -> &'a EdgeList,
     ) -> PathTree {
         let mut nodes = vec![(UNREACHABLE, ROOT); self.entries.len()];
         nodes[usize::from(ROOT)].0 = 0;
@@ -193,7 +287,7 @@ impl KioskMap {
             if index == ROOT {
                 own_edges.by_ref().for_each(relax)
             } else {
-                entry.iter_edges().for_each(relax)
+                get_edges(index).iter().for_each(relax)
             }
         }
         PathTree { nodes }
@@ -206,7 +300,7 @@ impl KioskMap {
         let mut stack: Vec<u16> = neighbors.filter_map(|kiosk| self.find_index(kiosk)).collect();
         stack.iter().for_each(|index| is_member[usize::from(*index)] = true);
         while let Some(index) = stack.pop() {
-            for (target, cost) in self.get_entry(index).iter_edges() {
+            for (target, cost) in self.get_current_edges(index).iter() {
                 if cost < MIN_BRIDGE_COST
                     && !std::mem::replace(&mut is_member[usize::from(target)], true)
                 {
@@ -236,21 +330,28 @@ impl KioskMap {
         Some((distance, path))
     }
 
-    /// The reachable kiosks in ring order from `key`, each with its boot number.
+    /// The reachable kiosks in ring order from `key`, each with its boot number. With `retained_at`,
+    /// also those that became unreachable less than [`RESOLVER_RETENTION`] before it.
     pub fn iter_successors(
         &self,
         tree: &PathTree,
         key: KioskId,
+        retained_at: Option<Instant>,
     ) -> impl Iterator<Item = (KioskId, u8)> {
         let (before, after) = self.ring.split_at(self.ring.partition_point(|slot| slot.0 < key));
-        let reachable =
-            after.iter().chain(before).filter(|slot| tree.get_distance(slot.1).is_some());
+        let is_retained = move |index| {
+            let expires_at = get_resolver_expiry(self.get_entry(index));
+            retained_at.is_some_and(|now| expires_at.is_none_or(|at| at > now))
+        };
+        let reachable = (after.iter().chain(before))
+            .filter(move |slot| tree.get_distance(slot.1).is_some() || is_retained(slot.1));
         reachable.map(|&(kiosk, index)| (kiosk, self.get_entry(index).boot))
     }
 
     pub fn get_size_bytes(&self) -> usize {
         self.entries.len()
             * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<(u16, u16)>())
+            + self.vicinity.len() * size_of::<(u16, VicinityEntry)>()
     }
 
     fn find_index(&self, kiosk: KioskId) -> Option<u16> {
@@ -258,9 +359,17 @@ impl KioskMap {
         Some(self.ring[position].1)
     }
 
+    fn get_current_edges(&self, index: u16) -> &EdgeList {
+        self.vicinity.get(&index).map_or(&self.get_entry(index).edges, |entry| &entry.edges)
+    }
+
     fn get_entry(&self, index: u16) -> &Entry {
         &self.entries[usize::from(index)]
     }
+}
+
+fn get_resolver_expiry(entry: &Entry) -> Option<Instant> {
+    Some(Instant(0) + Duration::from_secs(entry.lost_at_s?.into()) + RESOLVER_RETENTION)
 }
 
 fn get_seconds(instant: Instant) -> u32 {

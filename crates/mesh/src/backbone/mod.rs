@@ -10,6 +10,7 @@ mod adjacency;
 mod bucket_queue;
 mod flooding;
 mod map;
+mod vicinity;
 
 use std::time::Duration;
 
@@ -65,6 +66,8 @@ pub(crate) struct Backbone {
     is_record_overridden: bool,
     next_record_at: Instant,
     urgent_bucket: TokenBucket,
+    vicinity_sequence: u16,
+    vicinity_bucket: TokenBucket,
     flush_at: Option<Instant>,
     review_at: Option<Instant>,
 }
@@ -86,6 +89,8 @@ impl Backbone {
             is_record_overridden: false,
             next_record_at: now,
             urgent_bucket: TokenBucket::default(),
+            vicinity_sequence: 0,
+            vicinity_bucket: TokenBucket::default(),
             flush_at: None,
             review_at: None,
         }
@@ -134,7 +139,14 @@ impl Backbone {
     pub fn handle_timeout(&mut self, now: Instant, output: &mut Vec<Outgoing>) -> bool {
         let is_review_due = self.review_at.take_if(|at| *at <= now).is_some();
         if is_review_due {
+            if self.map.remove_expired(now) {
+                self.tree_stale_since = Some(now);
+            }
+            self.update_tree(now, Duration::ZERO);
+            self.review_vicinity_record(now, output);
             self.review_record(now);
+            // A new record has replaced the vicinity record, and may hold edges that are down.
+            self.review_vicinity_record(now, output);
             self.review_map(now);
         }
         if self.flush_at.is_some_and(|at| at <= now) {
@@ -292,10 +304,21 @@ impl Backbone {
         self.map.get_distance(&self.tree, kiosk)
     }
 
-    /// The kiosks that hold the binding of `phone`, each with its boot number.
-    pub fn find_resolvers(&self, phone: Address) -> [Option<(KioskId, u8)>; RESOLVER_COUNT] {
-        let mut successors = self.map.iter_successors(&self.tree, phone.into()).fuse();
+    /// The kiosks that should hold the binding of `phone`, each with its boot number. One of them
+    /// may be unreachable for a short time.
+    pub fn find_resolvers(
+        &self,
+        now: Instant,
+        phone: Address,
+    ) -> [Option<(KioskId, u8)>; RESOLVER_COUNT] {
+        let mut successors = self.map.iter_successors(&self.tree, phone.into(), Some(now)).fuse();
         std::array::from_fn(|_| successors.next())
+    }
+
+    /// The reachable kiosk to ask for the binding of `phone` after `lookup_count` others.
+    pub fn find_next_resolver(&self, phone: Address, lookup_count: u8) -> Option<KioskId> {
+        let successors = self.map.iter_successors(&self.tree, phone.into(), None);
+        Some(successors.take(RESOLVER_COUNT).nth(lookup_count.into())?.0)
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -329,6 +352,9 @@ impl Backbone {
         if self.map.remove_unreachable(now, &self.tree, Instant(now.0.saturating_sub(retention_us)))
         {
             self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges(), &[]);
+        }
+        if let Some(at) = self.map.find_next_expiry(now) {
+            self.schedule_review(at);
         }
         let direct = self.adjacencies.iter_live().filter(|adjacency| !adjacency.is_bridge());
         self.component_members =

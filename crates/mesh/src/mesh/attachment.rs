@@ -8,9 +8,11 @@ use rand::RngExt;
 use super::custody::PASS_DELAY;
 use super::{Mesh, Role};
 use crate::Event;
+use crate::backbone::Outgoing;
+use crate::id::{Edge, KioskId};
 use crate::timer::{self, find_earliest};
 use crate::token_bucket::Rate;
-use crate::wire::control::{LinkMessage, Registration};
+use crate::wire::control::{LinkMessage, Registration, VicinityRecord};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
@@ -185,10 +187,37 @@ impl Mesh {
                 if is_recompute_due {
                     self.recompute_delays(now);
                 }
-                for (kiosk, priority, control) in outgoing {
-                    self.send_control(now, kiosk.into(), priority, &control);
-                }
+                self.send_to_kiosks(now, outgoing);
             }
+        }
+    }
+
+    /// Stores `record`. It is newer than what waiting packets have learned of its kiosk's edges.
+    pub(super) fn handle_vicinity_record(
+        &mut self,
+        now: Instant,
+        sender: KioskId,
+        record: &VicinityRecord,
+    ) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        let mut outgoing = Vec::new();
+        if kiosk.backbone.handle_vicinity_record(now, sender, record, &mut outgoing) {
+            let is_repaired = |failed: &Edge| {
+                record
+                    .edges
+                    .iter()
+                    .any(|edge| failed.has_same_ends(Edge::new(record.kiosk, edge.0)))
+            };
+            for packet in self.held.iter_mut() {
+                packet.detour.failed_edges.retain(|failed| !is_repaired(failed));
+            }
+        }
+        self.send_to_kiosks(now, outgoing);
+    }
+
+    fn send_to_kiosks(&mut self, now: Instant, messages: Vec<Outgoing>) {
+        for (kiosk, priority, control) in messages {
+            self.send_control(now, kiosk.into(), priority, &control);
         }
     }
 }

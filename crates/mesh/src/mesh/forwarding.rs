@@ -309,8 +309,7 @@ impl Mesh {
         let (Role::Kiosk(kiosk), Some(phone)) = (&self.role, packet.destination.get_phone()) else {
             return Step::Hold;
         };
-        let resolvers = kiosk.backbone.find_resolvers(phone);
-        let Some(&Some((resolver, _))) = resolvers.get(usize::from(packet.progress.lookup_count))
+        let Some(resolver) = kiosk.backbone.find_next_resolver(phone, packet.progress.lookup_count)
         else {
             return Step::Hold;
         };

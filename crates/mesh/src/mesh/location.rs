@@ -87,7 +87,7 @@ impl Mesh {
         let resolvers = match visitor {
             Some(visitor) => visitor.resolvers,
             None if should_publish => Resolvers::default(),
-            None => kiosk.backbone.find_resolvers(phone),
+            None => kiosk.backbone.find_resolvers(now, phone),
         };
         kiosk.directory.insert_visitor(now, binding, resolvers);
         if is_new {
@@ -118,9 +118,11 @@ impl Mesh {
         }
         let mut publications = Vec::new();
         for (&phone, visitor) in kiosk.directory.visitors.iter_mut(now) {
-            let resolvers = kiosk.backbone.find_resolvers(phone);
-            let unconfirmed =
-                resolvers.into_iter().find(|resolver| !visitor.resolvers.contains(resolver));
+            let resolvers = kiosk.backbone.find_resolvers(now, phone);
+            let unconfirmed = resolvers.into_iter().find(|resolver| {
+                !visitor.resolvers.contains(resolver)
+                    && resolver.is_some_and(|(id, _)| kiosk.backbone.get_distance(id).is_some())
+            });
             let Some(Some((resolver, _))) = unconfirmed else { continue };
             if !visitor.is_publishing && unconfirmed == Some(resolvers[0]) {
                 visitor.publish_at = now;
@@ -141,7 +143,7 @@ impl Mesh {
     fn confirm_publication(&mut self, now: Instant, phone: Address, resolver: KioskId) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) else { return };
-        visitor.resolvers = kiosk.backbone.find_resolvers(phone).map(|current| {
+        visitor.resolvers = kiosk.backbone.find_resolvers(now, phone).map(|current| {
             current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
         });
         (visitor.publish_at, visitor.is_publishing) = (now + REPLICA_DELAY, false);
@@ -159,7 +161,7 @@ impl Mesh {
         if !kiosk.uses_resolvers(now) {
             return;
         }
-        for (resolver, _) in kiosk.backbone.find_resolvers(phone).into_iter().flatten() {
+        for (resolver, _) in kiosk.backbone.find_resolvers(now, phone).into_iter().flatten() {
             self.send_control(
                 now,
                 resolver.into(),
@@ -201,6 +203,9 @@ impl Mesh {
             }
             (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
                 kiosk.backbone.handle_update(now, sender, records);
+            }
+            (Control::Vicinity(record), _, Some(sender)) => {
+                self.handle_vicinity_record(now, sender, &record)
             }
             (Control::MapSummary { sequences, is_reply }, Role::Kiosk(kiosk), Some(sender)) => {
                 if let Some((_, priority, reply)) =

@@ -71,10 +71,10 @@ pub(crate) struct Offer {
     pub is_partitioned: bool,
 }
 
-/// Orders the registrations of one phone.
+/// Orders the registrations of one phone, or the vicinity records of one kiosk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Version {
-    /// Random per boot, because a phone stores no sequence number.
+    /// Random per boot, because the mesh stores no sequence number.
     pub boot: u8,
     pub sequence: u16,
 }
@@ -143,6 +143,21 @@ pub(crate) enum Control {
     Announce,
     /// The delay vector of `kiosk`. A phone answers with the vector of `requested`, if it has it.
     Delays { kiosk: KioskId, vector: DelayVector, requested: Option<KioskId> },
+    /// The current edges of a nearby kiosk.
+    Vicinity(VicinityRecord),
+}
+
+/// Overrides the edges of a [`KioskRecord`] in the maps of nearby kiosks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VicinityRecord {
+    pub kiosk: KioskId,
+    pub version: Version,
+    /// The sequence number of the kiosk's latest [`KioskRecord`]. A later one replaces this record.
+    pub base_sequence: u16,
+    /// How often the record may still be repeated.
+    pub hop_limit: u8,
+    /// As [`KioskRecord::edges`].
+    pub edges: Vec<(KioskId, u8)>,
 }
 
 /// Expected store-and-carry delays to kiosks, in seconds: at most [`MAX_DELAY_COUNT`], sorted by id.

@@ -76,7 +76,7 @@ fn the_test_hello_is_accepted() {
 #[test]
 fn a_message_that_never_ends_is_refused_at_the_limit() {
     let (mut network, link) = build_network(1, false);
-    for index in 0..700u16 {
+    for index in 0..(meshpay_mesh::MAX_PAYLOAD_BYTES + 48 * 1024) / 255 {
         let flags = if index == 0 { 0x10 } else { 0 };
         let frame = [&[0x21, 1, (index + 1) as u8, flags, 255], &[0; 255][..]].concat();
         network.meshes[1].handle_frame(network.now, link, &frame);

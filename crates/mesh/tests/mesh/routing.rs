@@ -1,6 +1,6 @@
 //! Paths between kiosks, and meshes without kiosks.
 
-use meshpay_mesh::{Event, PathEstimate};
+use meshpay_mesh::{Event, Locator, PathEstimate};
 
 use crate::network::{Network, create_message, get_address};
 
@@ -104,6 +104,52 @@ fn phones_bridge_a_link_between_kiosks_as_soon_as_it_fails() {
     network.links[links[1]].is_silent = true;
     assert!(network.is_delivered(0, 3, 1000));
     assert!(network.is_delivered(3, 0, 1000));
+}
+
+#[test]
+fn a_bridge_that_moves_every_few_seconds_is_used_at_once() {
+    let mut network = Network::new(&format!("{}P", "K".repeat(60)));
+    network.connect_path(&Vec::from_iter(0..30));
+    network.connect_path(&Vec::from_iter(30..60));
+    network.connect(60, 30);
+    network.run_for_ms(30_000);
+    for step in 0..24 {
+        let link = network.connect([1, 7][step % 2], 60);
+        network.run_for_ms(500);
+        assert!(network.is_delivered(4, 31, 400), "step {step}");
+        network.run_for_ms(2000);
+        network.disconnect(link);
+    }
+}
+
+#[test]
+fn distant_kiosks_learn_of_a_cut_within_seconds() {
+    let mut network = Network::new(&"K".repeat(12));
+    let links = network.connect_path(&Vec::from_iter(0..12));
+    network.run_for_ms(30_000);
+    network.disconnect(links[10]);
+    network.run_for_ms(3000);
+    let estimate = network.meshes[0].estimate_path(
+        network.now,
+        get_address(11),
+        Some(Locator::from_kiosk(get_address(11))),
+    );
+    assert_eq!(estimate, PathEstimate::Unreachable);
+}
+
+#[test]
+fn every_kiosk_of_a_clique_larger_than_a_record_is_reachable() {
+    let mut network = Network::new(&"K".repeat(32));
+    network.connect_path(&[31, 30, 0]);
+    for kiosk in 0..30 {
+        for other in 0..kiosk {
+            network.connect(kiosk, other);
+        }
+    }
+    network.run_for_ms(30_000);
+    for kiosk in 0..30 {
+        assert!(network.is_delivered(31, kiosk, 200), "kiosk {kiosk}");
+    }
 }
 
 #[test]

@@ -1,0 +1,96 @@
+//! Vicinity records: a kiosk's current edges, flooded at once but only to nearby kiosks.
+//!
+//! A bridge of phones often ends before a town-wide record could spread. Distant kiosks need only
+//! the direction, so the exact state is sent to those that have to choose the crossing.
+
+use std::time::Duration;
+
+use meshpay_base::Instant;
+
+use super::adjacency::{Adjacency, LINK_COST};
+use super::{Backbone, Outgoing};
+use crate::Priority;
+use crate::id::KioskId;
+use crate::token_bucket::Rate;
+use crate::wire::control::{Control, Version, VicinityRecord};
+
+/// The adjacencies that a vicinity record crosses.
+const VICINITY_HOP_COUNT: u8 = 5;
+const VICINITY_RECORD_LIFETIME: Duration = Duration::from_secs(60);
+const VICINITY_RECORD_RATE: Rate =
+    Rate { token_interval: Duration::from_secs(2), burst_token_count: 5 };
+/// An outage is not reported if the detour around it costs at most this much.
+const MAX_UNREPORTED_DETOUR_COST: u16 = 4 * LINK_COST as u16;
+
+impl Backbone {
+    /// Stores and repeats a vicinity record from `sender`. Returns whether it is new.
+    pub fn handle_vicinity_record(
+        &mut self,
+        now: Instant,
+        sender: KioskId,
+        record: &VicinityRecord,
+        output: &mut Vec<Outgoing>,
+    ) -> bool {
+        if record.kiosk == self.kiosk || !self.store_vicinity_record(now, record) {
+            return false;
+        }
+        self.tree_stale_since.get_or_insert(now);
+        self.schedule_review(now);
+        if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
+            // The kiosks that `record.edges` names have it from its originator.
+            let has_record = |kiosk| kiosk == sender || record.edges.iter().any(|e| e.0 == kiosk);
+            let repeated = VicinityRecord { hop_limit, ..record.clone() };
+            self.send_vicinity_record(&repeated, has_record, output);
+        }
+        true
+    }
+
+    /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge
+    /// with no short detour.
+    pub(super) fn review_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
+        let advertised: Vec<KioskId> = self.map.iter_own_vicinity_edges().collect();
+        let has_short_detour = |adjacency: &Adjacency| {
+            !adjacency.is_bridge()
+                && self
+                    .get_distance(adjacency.kiosk)
+                    .is_some_and(|cost| cost <= MAX_UNREPORTED_DETOUR_COST)
+        };
+        let edges = self.adjacencies.select_edges(self.kiosk, |adjacency| {
+            advertised.contains(&adjacency.kiosk) && has_short_detour(adjacency)
+        });
+        if edges.iter().map(|edge| edge.0).eq(advertised) || !self.is_settled(now) {
+            return;
+        }
+        if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {
+            return self.schedule_review(self.vicinity_bucket.get_ready_time(VICINITY_RECORD_RATE));
+        }
+        self.vicinity_sequence = self.vicinity_sequence.wrapping_add(1);
+        let record = VicinityRecord {
+            kiosk: self.kiosk,
+            version: Version { boot: self.boot, sequence: self.vicinity_sequence },
+            base_sequence: self.sequence,
+            hop_limit: VICINITY_HOP_COUNT - 1,
+            edges,
+        };
+        self.store_vicinity_record(now, &record);
+        self.send_vicinity_record(&record, |_| false, output);
+    }
+
+    fn store_vicinity_record(&mut self, now: Instant, record: &VicinityRecord) -> bool {
+        self.map.insert_vicinity_record(now, record, now + VICINITY_RECORD_LIFETIME)
+    }
+
+    /// Appends `record` for each adjacent kiosk to `output`, unless that kiosk `has_record`.
+    fn send_vicinity_record(
+        &self,
+        record: &VicinityRecord,
+        has_record: impl Fn(KioskId) -> bool,
+        output: &mut Vec<Outgoing>,
+    ) {
+        for (kiosk, _) in self.adjacencies.select_edges(self.kiosk, |_| false) {
+            if kiosk != record.kiosk && !has_record(kiosk) {
+                output.push((kiosk, Priority::Discovery, Control::Vicinity(record.clone())));
+            }
+        }
+    }
+}
