@@ -1,15 +1,17 @@
 //! An asynchronous client of the HTTP API.
 
+use std::error::Error;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::{Method, Request, header};
-use hyper_util::rt::TokioIo;
+use hyper_util::client::legacy::Client as HttpClient;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::clock::get_system_time;
@@ -21,6 +23,8 @@ use crate::model::{
 use crate::{Home, HomeError};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Well below the node's own limit, so that the node does not close a connection as it is reused.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a call has no result.
 #[derive(Debug, thiserror::Error)]
@@ -71,18 +75,35 @@ fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(bytes).map_err(|error| ClientError::InvalidResponse(error.to_string()))
 }
 
-/// Calls the node of one home directory. Each call looks the node up and opens its own connection,
-/// so a client outlives restarts of the node. By default a call has no timeout.
+fn build_http_client(max_idle_count: usize) -> HttpClient<HttpConnector, Full<Bytes>> {
+    HttpClient::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_max_idle_per_host(max_idle_count)
+        .build_http()
+}
+
+/// Calls the node of one home directory. Each call looks the node up, so a client outlives restarts
+/// of the node. By default a call opens its own connection and has no timeout.
 #[derive(Clone, Debug)]
 pub struct Client {
     home: Home,
     timeout: Duration,
+    http: HttpClient<HttpConnector, Full<Bytes>>,
 }
 
 impl Client {
     /// Creates a client without accessing the home directory.
     pub fn from_home(home: &Home) -> Self {
-        Self { home: home.clone(), timeout: Duration::MAX }
+        Self { home: home.clone(), timeout: Duration::MAX, http: build_http_client(0) }
+    }
+
+    /// Reuses connections, which saves the node CPU time at thousands of calls a second
+    /// (`journal/node-throughput.md`). It is off by default, because a call just after the node has
+    /// stopped may then fail with an [ambiguous](ClientError::is_ambiguous) error.
+    #[must_use]
+    pub fn with_keep_alive(self) -> Self {
+        Self { http: build_http_client(usize::MAX), ..self }
     }
 
     /// Makes a call fail with [`ClientError::Disconnected`] if its answer does not start within
@@ -205,35 +226,33 @@ impl Client {
         read_json(self.send_request(Method::POST, path, body).await?).await
     }
 
-    async fn connect(&self) -> Result<TcpStream, ClientError> {
-        let not_running =
-            || ClientError::NotRunning(self.home.get_directory().display().to_string());
-        // After a crash the address is stale, and the token must not go to its port's next owner.
-        let address = self.home.find_api_address()?.ok_or_else(not_running)?;
-        TcpStream::connect(address).await.map_err(|_| not_running())
-    }
-
     async fn send_request(
         &self,
         method: Method,
         path: &str,
         body: Vec<u8>,
     ) -> Result<Incoming, ClientError> {
+        let not_running =
+            || ClientError::NotRunning(self.home.get_directory().display().to_string());
+        let token = self.home.read_token()?;
+        // After a crash the address is stale, and the token must not go to its port's next owner.
+        let address = self.home.find_api_address()?.ok_or_else(not_running)?;
         let request = Request::builder()
             .method(method)
-            .uri(path)
-            .header(header::HOST, "localhost")
-            .header(header::AUTHORIZATION, format!("Bearer {}", self.home.read_token()?))
+            .uri(format!("http://{address}{path}"))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::CONTENT_TYPE, "application/json")
             .body(Full::new(Bytes::from(body)))
             .expect("the path and the token are visible ASCII");
-        let stream = TokioIo::new(self.connect().await?);
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
-        tokio::spawn(connection);
-        let response = tokio::time::timeout(self.timeout, sender.send_request(request)).await;
+        let response = tokio::time::timeout(self.timeout, self.http.request(request)).await;
         let timed_out =
             |_| ClientError::Disconnected(format!("no answer within {:?}", self.timeout));
-        let response = response.map_err(timed_out)??;
+        let response = response.map_err(timed_out)?.map_err(|error| {
+            if error.is_connect() {
+                return not_running();
+            }
+            ClientError::Disconnected(error.source().unwrap_or(&error).to_string())
+        })?;
         if response.status().is_success() {
             return Ok(response.into_body());
         }
