@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use meshpay_scenario::{GeneratorOptions, Preset, generate_scenario};
+use meshpay_scenario::{GeneratorOptions, Preset, SECOND_US, Scenario, generate_scenario};
 use meshpay_sim::engine::EngineOptions;
 use serde::Serialize;
 
@@ -17,6 +17,9 @@ use crate::town::Tuning;
 const REQUIRED_SHARE: f64 = 0.9;
 /// Multiplies every balance, so that liquidity is not the limit.
 const FUNDING_SCALE: f64 = 100.0;
+/// No payment is offered while the mesh learns its first routes. That time would dominate a short
+/// run, and costs LDK more than meshpay (`journal/ldk-benchmark.md`).
+const WARM_UP_S: u32 = 40;
 /// The search doubles or halves the rate at most this many times.
 const MAX_DOUBLING_COUNT: i32 = 6;
 
@@ -29,13 +32,13 @@ pub struct Args {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The size of the town [default: that of port-halder]
-    #[arg(long = "nodes", value_name = "N")]
+    #[arg(long, value_name = "N")]
     node_count: Option<usize>,
-    /// How long each run offers payments
-    #[arg(long, default_value_t = 300.0)]
-    duration_s: f64,
+    /// How long each run offers payments, after 40 s of warm-up
+    #[arg(long, default_value_t = 180, value_parser = value_parser!(u32).range(1..))]
+    duration_s: u32,
     /// The first rates to try for meshpay and for LDK, in payments per hour
-    #[arg(long, num_args = 2, default_values_t = [320_000, 40_000], value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, num_args = 2, default_values_t = [320_000, 80_000], value_parser = value_parser!(u32).range(1..))]
     start_rates: Vec<u32>,
     /// How often the gap between a passed and a failed rate, a factor of 2 at first, is bisected
     #[arg(long, default_value_t = 2)]
@@ -59,7 +62,8 @@ struct Trial {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let search_system = |system: System, start_rate: u32| {
+    let results = System::run_both(|system| {
+        let start_rate = args.start_rates[system as usize];
         let mut trials = Vec::new();
         let bounds = search_rate(start_rate.into(), args.bisection_count, |rate| {
             let trial = run_trial(args, system, rate)?;
@@ -68,14 +72,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             Ok(has_passed)
         })?;
         trials.sort_by(|a, b| a.payments_per_hour.total_cmp(&b.payments_per_hour));
-        anyhow::Ok((bounds, trials))
-    };
-    let (meshpay, ldk) = std::thread::scope(|scope| {
-        let thread = scope.spawn(|| search_system(System::Meshpay, args.start_rates[0]));
-        let ldk = search_system(System::Ldk, args.start_rates[1]);
-        (thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload)), ldk)
-    });
-    let results = [meshpay?, ldk?];
+        Ok((bounds, trials))
+    })?;
     write_rows(results.iter().flat_map(|(_, trials)| trials), &args.output_directory)?;
     let to_point =
         |trial: &Trial| (trial.payments_per_hour / 1e3, 100.0 * trial.on_time_of_ceiling);
@@ -114,14 +112,20 @@ fn search_rate(
     }
 }
 
-fn run_trial(args: &Args, system: System, rate: f64) -> anyhow::Result<Trial> {
-    let scenario = Arc::new(generate_scenario(&GeneratorOptions {
+fn build_scenario(args: &Args, rate: f64) -> anyhow::Result<Scenario> {
+    let mut scenario = generate_scenario(&GeneratorOptions {
         node_count: args.node_count,
-        duration_s: Some(args.duration_s),
+        duration_s: Some(f64::from(WARM_UP_S) + f64::from(args.duration_s)),
         payments_per_hour: Some(rate),
         funding_scale: FUNDING_SCALE,
         ..GeneratorOptions::new(Preset::PortHalder, args.seed)
-    })?);
+    })?;
+    scenario.payments.retain(|payment| payment.time_us >= u64::from(WARM_UP_S) * SECOND_US);
+    Ok(scenario)
+}
+
+fn run_trial(args: &Args, system: System, rate: f64) -> anyhow::Result<Trial> {
+    let scenario = Arc::new(build_scenario(args, rate)?);
     let name = format!("{}-{rate}", system.get_name());
     let thread_count = args.thread_count.into();
     let engine = EngineOptions { seed: args.seed, thread_count, ..EngineOptions::default() };

@@ -1,8 +1,10 @@
 //! Runs both systems on one scenario and computes the ratios between them.
 
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context;
 use meshpay_history::Record;
 use meshpay_report::{
     Distribution, GroupFigures, HistoryFormat, Recorder, Report, RunMeasurements, RunOptions,
@@ -10,10 +12,11 @@ use meshpay_report::{
 use meshpay_scenario::{Method, SECOND_US, Scenario};
 use meshpay_sim::engine::EngineOptions;
 use meshpay_sim::plan::build_node_config;
-use meshpay_sim::town::{Observer, TownOptions, run_town};
+use meshpay_sim::town::{Observer, Phase, TownOptions, run_town};
 use serde::Deserialize;
 
 use crate::chart::Chart;
+use crate::progress::ProgressLog;
 use crate::table::{Better, Figure};
 use crate::town::{PENDING_COUNT_KEY, Tuning, simulate_ldk};
 
@@ -36,6 +39,18 @@ impl System {
         }
     }
 
+    /// Calls `run_system` for both systems at the same time.
+    pub fn run_both<T: Send>(
+        run_system: impl Fn(System) -> anyhow::Result<T> + Sync,
+    ) -> anyhow::Result<[T; 2]> {
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| run_system(System::Meshpay));
+            let ldk = run_system(System::Ldk);
+            let meshpay = thread.join().unwrap_or_else(|payload| resume_unwind(payload));
+            Ok([meshpay.context("meshpay's run failed")?, ldk.context("LDK's run failed")?])
+        })
+    }
+
     /// Simulates `scenario` and writes the result files to `output_directory`.
     pub fn simulate_scenario(
         self,
@@ -51,11 +66,20 @@ impl System {
     }
 }
 
-struct RecordingObserver(Recorder);
+struct RecordingObserver {
+    recorder: Recorder,
+    progress: ProgressLog,
+}
 
 impl Observer for RecordingObserver {
     fn handle_record(&mut self, record: Record) {
-        self.0.push(record);
+        self.recorder.push(record);
+    }
+
+    fn handle_progress(&mut self, phase: Phase, time_us: i64) {
+        if phase == Phase::Storm {
+            self.progress.log_time(time_us);
+        }
     }
 }
 
@@ -67,11 +91,12 @@ fn simulate_meshpay(
     let history_format = HistoryFormat::Omitted;
     let run_options = RunOptions { seed: engine.seed, history_format, ..RunOptions::default() };
     let recorder = Recorder::start(Arc::clone(scenario), run_options, output_directory)?;
-    let mut observer = RecordingObserver(recorder);
+    let progress = ProgressLog::new(System::Meshpay.get_name(), scenario);
+    let mut observer = RecordingObserver { recorder, progress };
     let config = build_node_config(scenario, &[])?;
     let options = TownOptions { engine, config, ..TownOptions::default() };
     let traffic = run_town(scenario, &options, &mut observer)?.traffic;
-    Ok(observer.0.finish(RunMeasurements { traffic, ..RunMeasurements::default() })?)
+    Ok(observer.recorder.finish(RunMeasurements { traffic, ..RunMeasurements::default() })?)
 }
 
 /// The columns of `results.csv` that a comparison reads.

@@ -4,6 +4,7 @@ mod capacity;
 mod chart;
 mod comparison;
 mod ldk;
+mod progress;
 mod table;
 mod throughput;
 mod town;
@@ -63,16 +64,17 @@ struct SimulationArgs {
     /// Decides keys, frame loss and node randomness [default: the scenario's]
     #[arg(long)]
     seed: Option<u64>,
-    /// The number of threads [default: by town size and core count]
+    /// The threads of each system's simulation, which change no result [default: by town size and core count]
     #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     thread_count: Option<u16>,
 }
 
 impl SimulationArgs {
     fn load_scenario(&self) -> anyhow::Result<(Arc<Scenario>, EngineOptions)> {
+        let thread_count = self.thread_count.unwrap_or(0).into();
+        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
         let scenario = Scenario::load(&self.scenario)?;
         let seed = self.seed.unwrap_or(scenario.settings.seed);
-        let thread_count = self.thread_count.unwrap_or(0).into();
         Ok((Arc::new(scenario), EngineOptions { seed, thread_count, ..EngineOptions::default() }))
     }
 }
@@ -95,12 +97,10 @@ fn main() -> anyhow::Result<()> {
 
 fn compare_systems(args: &SimulationArgs, tuning: Tuning) -> anyhow::Result<()> {
     let (scenario, engine) = args.load_scenario()?;
-    let run_system = |system: System| {
-        eprintln!("Simulating {}", system.get_name());
+    let runs = System::run_both(|system| {
         let directory = args.output_directory.join(system.get_name());
         Run::load(system.simulate_scenario(&scenario, engine, tuning, &directory)?, &directory)
-    };
-    let runs = [run_system(System::Meshpay)?, run_system(System::Ldk)?];
+    })?;
     comparison::build_time_chart(&scenario, &runs)
         .write_svg(&args.output_directory.join("times.svg"))?;
     table::publish_figures(&comparison::compute_figures(&scenario, &runs), &args.output_directory)?;

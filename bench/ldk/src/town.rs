@@ -25,6 +25,7 @@ use self::routes::TownMap;
 use self::setup::Directory;
 use self::wallets::Wallets;
 use crate::ldk::Outcome;
+use crate::progress::ProgressLog;
 
 /// The key in `runner_figures` of the payments that had an HTLC in flight at their deadline.
 pub const PENDING_COUNT_KEY: &str = "pending_at_deadline_count";
@@ -43,6 +44,7 @@ struct Town<'a> {
     tuning: Tuning,
     engine: Engine<'a, Machine>,
     recorder: Recorder,
+    progress: ProgressLog,
     directory: Directory,
     map: TownMap,
     wallets: Wallets,
@@ -70,6 +72,7 @@ pub fn simulate_ldk(
         tuning,
         engine: Engine::new(scenario, options, machines),
         recorder,
+        progress: ProgressLog::new("ldk", scenario),
         directory,
         map: TownMap::new(scenario, tuning),
         wallets: Wallets::default(),
@@ -126,6 +129,7 @@ impl Town<'_> {
             while let Some((_, task)) = self.tasks.pop_until(self.engine.get_now_us()) {
                 self.run_task(task)?;
             }
+            self.progress.log_time(self.engine.get_now_us());
             let task_us = self.tasks.peek_key().unwrap_or(i64::MAX);
             if !self.engine.run_until_event(until_us.min(task_us)) && task_us > until_us {
                 return Ok(());

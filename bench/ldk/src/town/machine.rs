@@ -108,6 +108,15 @@ impl Machine {
             outbound_cents: channel.next_outbound_htlc_limit_msat / MSAT_PER_CENT,
             inbound_cents: channel.inbound_capacity_msat / MSAT_PER_CENT,
             path: process.estimate_path(now, peer, &self.setup.tuning),
+            carry_delay_ms: match DeliveryPath::estimate(
+                &process.mesh,
+                now,
+                process.streams[&peer].0,
+                None,
+            ) {
+                DeliveryPath::Carried(delay) => delay.as_millis() as u32,
+                DeliveryPath::Live(_) | DeliveryPath::Held => 0,
+            },
         });
         Some(views.collect())
     }

@@ -9,9 +9,9 @@ use meshpay_scenario::{NodeId, NodeKind, Scenario};
 use super::options::Tuning;
 
 /// The delay assumed where the mesh has no estimate.
-const DEFAULT_DELAY_MS: u32 = 220;
+const DEFAULT_DELAY_MS: u64 = 220;
 /// The cost of a hop that has no live radio path, or that has refused this payment once.
-const UNREACHABLE_COST_MS: u32 = 4000;
+const UNREACHABLE_COST_MS: u64 = 4000;
 
 /// What a node knows of one of its channels.
 pub struct ChannelView {
@@ -20,6 +20,8 @@ pub struct ChannelView {
     pub outbound_cents: u64,
     pub inbound_cents: u64,
     pub path: PathEstimate,
+    /// How long walkers take to reach the peer, or 0 if the mesh does not depend on them.
+    pub carry_delay_ms: u32,
 }
 
 /// One direction of a channel.
@@ -32,6 +34,8 @@ struct Edge {
     path: PathEstimate,
     /// Whether the receiver has no power or no path back.
     is_receiver_unreachable: bool,
+    /// As the sender and the receiver estimate it. An HTLC needs both directions.
+    carry_delays_ms: [u32; 2],
 }
 
 /// What a route must do.
@@ -68,6 +72,7 @@ impl TownMap {
                     is_usable: true,
                     path: PathEstimate::Unknown,
                     is_receiver_unreachable: false,
+                    carry_delays_ms: [0; 2],
                 });
             }
         }
@@ -84,12 +89,14 @@ impl TownMap {
             edge.is_usable = view.is_some_and(|view| view.is_usable);
             if let Some(view) = view {
                 (edge.available_cents, edge.path) = (view.outbound_cents, view.path);
+                edge.carry_delays_ms[0] = view.carry_delay_ms;
             }
             for reverse in self.edges[peer as usize].iter_mut().filter(|e| e.receiver == node) {
                 reverse.is_receiver_unreachable =
                     view.is_none_or(|view| view.path == PathEstimate::Unreachable);
                 if let Some(view) = view {
                     reverse.available_cents = view.inbound_cents;
+                    reverse.carry_delays_ms[1] = view.carry_delay_ms;
                     reverse.is_usable |= view.is_usable;
                 }
             }
@@ -120,11 +127,7 @@ impl TownMap {
                 let is_useful = edge.receiver == query.payee
                     || (self.edges[receiver].len() > 1 && hop_count < least_hop_counts[receiver]);
                 if is_useful && let Some(edge_ms) = self.compute_cost(node, edge, query) {
-                    queue.push(Reverse((
-                        cost_ms + u64::from(edge_ms),
-                        hop_count + 1,
-                        labels.len(),
-                    )));
+                    queue.push(Reverse((cost_ms + edge_ms, hop_count + 1, labels.len())));
                     labels.push((edge.receiver, index));
                 }
             }
@@ -132,7 +135,7 @@ impl TownMap {
         None
     }
 
-    fn compute_cost(&self, sender: NodeId, edge: &Edge, query: &Query) -> Option<u32> {
+    fn compute_cost(&self, sender: NodeId, edge: &Edge, query: &Query) -> Option<u64> {
         let is_unreachable = edge.path == PathEstimate::Unreachable;
         // Only the payer's own channels are known to be as the map says.
         let is_blocked = !edge.is_usable || (is_unreachable && !query.may_be_carried);
@@ -140,22 +143,26 @@ impl TownMap {
             return None;
         }
         let delay_ms = match edge.path {
-            PathEstimate::Live { latency, .. } => latency.as_millis() as u32,
+            PathEstimate::Live { latency, .. } => latency.as_millis() as u64,
             _ => DEFAULT_DELAY_MS,
         };
         let ends = [sender, edge.receiver];
-        let failure_count = query.failed_hops.iter().filter(|hop| **hop == ends).count() as u32
-            + u32::from(is_unreachable || edge.is_receiver_unreachable)
-            + 4 * u32::from(!edge.is_usable);
-        let phone_count = ends.iter().filter(|node| self.is_phone[**node as usize]).count() as u32;
+        let failure_count = query.failed_hops.iter().filter(|hop| **hop == ends).count() as u64
+            + 4 * u64::from(!edge.is_usable);
+        let outage_ms =
+            UNREACHABLE_COST_MS * u64::from(is_unreachable || edge.is_receiver_unreachable);
+        let carry_ms: u64 = edge.carry_delays_ms.map(u64::from).iter().sum();
+        let phone_count = ends.iter().filter(|node| self.is_phone[**node as usize]).count() as u64;
         let depletion_ms =
             u64::from(self.tuning.depletion_cost_ms) * query.amount_cents / edge.available_cents;
         Some(
             delay_ms
-                + u32::from(self.tuning.hop_cost_ms)
-                + u32::from(self.tuning.phone_cost_ms) * phone_count
-                + UNREACHABLE_COST_MS * failure_count
-                + depletion_ms as u32,
+                + u64::from(self.tuning.hop_cost_ms)
+                + u64::from(self.tuning.phone_cost_ms) * phone_count
+                + outage_ms
+                + carry_ms
+                + (UNREACHABLE_COST_MS + 2 * carry_ms) * failure_count
+                + depletion_ms,
         )
     }
 }
