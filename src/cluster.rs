@@ -1,7 +1,7 @@
 //! `meshpay cluster`: runs a scenario as real processes.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use meshpay_cluster::{Cluster, Directories, Options, Outcome, Placement, Share};
 use meshpay_history::Time;
-use meshpay_scenario::{SECOND_US, Scenario};
+use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::console::{print_diagnostic, print_line};
 
 const PROGRESS_INTERVAL_US: u64 = 10 * SECOND_US;
 /// The shell's convention for a command that SIGINT ended.
@@ -46,6 +48,9 @@ struct RunArgs {
     /// Decides the keys and which frames are lost [default: the scenario's seed]
     #[arg(long)]
     seed: Option<u64>,
+    /// End the storm after this many seconds, dropping later payments and faults
+    #[arg(long = "until", value_name = "SECONDS", value_parser = crate::sim::parse_seconds)]
+    until_us: Option<u64>,
     /// Keep the processes' homes and logs after a successful run too
     #[arg(long)]
     keep: bool,
@@ -156,23 +161,25 @@ fn run_scenario(args: RunArgs) -> Result<ExitCode> {
         seed: args.seed.unwrap_or(scenario.settings.seed),
         placement,
         has_clients: true,
+        until_us: args.until_us,
     };
     let process_directory = options.get_directories().data;
-    let exit_code = drive_cluster(scenario.clone(), options, async |cluster| {
+    let exit_code = drive_cluster(scenario, options, async |cluster| {
+        let scenario = cluster.get_scenario();
         start_town(cluster, &scenario).await?;
         cluster.start_storm().await?;
         follow_storm(cluster, &scenario).await?;
         drain_town(cluster).await?;
-        eprintln!(
+        print_diagnostic(format!(
             "{:>10}  closing {} channels",
             format_time(cluster.get_time()),
             scenario.channels.len()
-        );
+        ));
         cluster.close_channels().await?;
-        eprintln!("{:>10}  checking the history", format_time(cluster.get_time()));
+        print_diagnostic(format!("{:>10}  checking the history", format_time(cluster.get_time())));
         let outcome = cluster.write_results().await?;
-        println!("{}", outcome.report);
-        Ok(print_process_figures(&outcome))
+        print_line(&outcome.report)?;
+        print_process_figures(&outcome)
     })?;
     if exit_code == ExitCode::SUCCESS && !args.keep {
         std::fs::remove_dir_all(&process_directory)
@@ -188,13 +195,13 @@ pub fn format_time(time: Time) -> String {
 
 async fn start_town(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> {
     let (node_count, channel_count) = (scenario.nodes.len(), scenario.channels.len());
-    eprintln!("Opening {channel_count} channels and starting {node_count} nodes.");
+    print_diagnostic(format!("Opening {channel_count} channels and starting {node_count} nodes."));
     cluster.start_nodes().await?;
     let duration = format_time(Time::from_us(scenario.settings.duration_us));
-    eprintln!(
+    print_diagnostic(format!(
         "{:>10}  all nodes run; the storm lasts from 0 to {duration}",
         format_time(cluster.get_time())
-    );
+    ));
     Ok(())
 }
 
@@ -204,19 +211,21 @@ async fn follow_storm(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> 
         let time = format_time(cluster.get_time());
         let (progress, missing_count) = cluster.get_progress().await;
         let missing = format!("; {missing_count} shares do not answer");
-        eprintln!(
+        print_diagnostic(format!(
             "{time:>10}  {} saved, {} failed and {} open of {} payments{}",
             progress.saved_count,
             progress.failed_count,
             progress.open_payments.len(),
             scenario.payments.len(),
             if missing_count > 0 { &missing } else { "" }
-        );
+        ));
         if let Some(failure) =
             progress.failures.last().filter(|_| progress.failures.len() > failure_count)
         {
             failure_count = progress.failures.len();
-            eprintln!("{time:>10}  {failure_count} process failures, such as: {failure}");
+            print_diagnostic(format!(
+                "{time:>10}  {failure_count} process failures, such as: {failure}"
+            ));
         }
     }
     Ok(())
@@ -229,28 +238,31 @@ async fn drain_town(cluster: &mut Cluster) -> Result<()> {
         if time >= next_report {
             next_report = time.add_us(PROGRESS_INTERVAL_US);
             let time = format_time(time);
-            eprintln!(
+            print_diagnostic(format!(
                 "{time:>10}  drain: {payment_count} open payments, {busy_count} busy channel ends"
-            );
+            ));
         }
     };
     cluster.finish_drain(report).await
 }
 
 /// Prints what the report of a simulation lacks, and returns the run's exit code.
-pub fn print_process_figures(outcome: &Outcome) -> ExitCode {
+pub fn print_process_figures(outcome: &Outcome) -> Result<ExitCode> {
     let performance = &outcome.performance;
     let [p50_ms, p99_ms, max_ms] =
         [performance.lag_p50_us, performance.lag_p99_us, performance.lag_max_us]
             .map(|lag_us| lag_us as f64 / 1000.0);
-    println!(
+    print_line(format!(
         "Emulator: {} frames, at most {} a second; lag p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, max {max_ms:.1} ms",
         performance.frame_count, performance.peak_frames_per_s
-    );
+    ))?;
     if let Some(failure) = outcome.failures.first() {
-        eprintln!("error: {} process failures; the first: {failure}", outcome.failures.len());
+        print_diagnostic(format!(
+            "error: {} process failures; the first: {failure}",
+            outcome.failures.len()
+        ));
     }
-    if outcome.is_success() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    Ok(if outcome.is_success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
@@ -261,27 +273,40 @@ fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
         seed: scenario.settings.seed,
         placement: Placement::Local,
         has_clients: args.payments,
+        until_us: None,
     };
     let home = options.get_directories().get_home_directory(0);
     drive_cluster(scenario.clone(), options, async |cluster| {
         start_town(cluster, &scenario).await?;
-        let last_node = scenario.nodes.len().saturating_sub(1);
-        println!(
-            "The town is up; Ctrl-C ends it. The ledger is at 127.0.0.1:{}.",
-            cluster.get_ledger_port()
-        );
-        println!(
-            "Nodes 0 to {last_node} have a home each, as in:\n  meshpay balance --home {}",
-            home.display()
-        );
+        print_line(describe_town(cluster, &scenario, &home))?;
         cluster.start_storm().await?;
-        println!("The storm has started: only the radio works.");
+        print_line("The storm has started: only the radio works.")?;
         while cluster.wait_in_storm(cluster.get_time().add_us(PROGRESS_INTERVAL_US)).await? {}
         cluster.start_drain().await?;
         cluster.restore_ledger().await?;
-        println!("The storm is over: channel peers are in range, and the ledger is back.");
+        print_line("The storm is over: channel peers are in range, and the ledger is back.")?;
         std::future::pending().await
     })
+}
+
+/// Returns what a user needs to know to run wallet commands in the town.
+fn describe_town(cluster: &Cluster, scenario: &Scenario, first_home: &Path) -> String {
+    let mut text = format!(
+        "The town is up; Ctrl-C ends it. The ledger is at 127.0.0.1:{}.\n\
+         Nodes 0 to {} have a home each, as in:\n  meshpay balance --home {}\n\
+         The storm and the radio contacts start in {}.",
+        cluster.get_ledger_port(),
+        scenario.nodes.len().saturating_sub(1),
+        first_home.display(),
+        format_time(Time::from_us(Time(0).get_elapsed_us(cluster.get_time())))
+    );
+    let faults = scenario.build_fault_timeline();
+    let down_nodes = (0..scenario.nodes.len() as NodeId).filter(|node| faults.is_down(*node, 0));
+    let down_nodes: Vec<_> = down_nodes.map(|node| node.to_string()).collect();
+    if !down_nodes.is_empty() {
+        text += &format!("\nBy faults.csv, these nodes are down then: {}.", down_nodes.join(", "));
+    }
+    text
 }
 
 async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
@@ -291,7 +316,7 @@ async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
     let listener = TcpListener::bind(args.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
     let share = Share::open(scenario, Directories { data: args.data_directory, logs }).await?;
-    println!("Listening on {}", listener.local_addr()?);
+    print_line(format!("Listening on {}", listener.local_addr()?))?;
     share.serve_requests(listener, interrupt).await;
     Ok(ExitCode::SUCCESS)
 }

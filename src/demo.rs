@@ -38,8 +38,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let scenario_directory = output_directory.join("scenario");
     scenario.write(&scenario_directory)?;
     let (seed, placement) = (scenario.settings.seed, Placement::Local);
-    let options =
-        Options { scenario_directory, output_directory, seed, placement, has_clients: true };
+    let options = Options {
+        scenario_directory,
+        output_directory,
+        seed,
+        placement,
+        has_clients: true,
+        until_us: None,
+    };
     drive_cluster(scenario.clone(), options, async |cluster| narrate_run(cluster, &scenario).await)
 }
 
@@ -72,7 +78,7 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
     narrator.print_channels(&history)?;
     let outcome = cluster.write_results().await?;
     print_line(&outcome.report.verdict)?;
-    let exit_code = print_process_figures(&outcome);
+    let exit_code = print_process_figures(&outcome)?;
     ensure!(has_crashed, "the second payment never reached the relay");
     check_status(scenario, &history, town::PLAIN_PAYMENT, PaymentStatus::Saved)?;
     check_status(scenario, &history, town::UNREACHABLE_PAYMENT, PaymentStatus::Failed)?;

@@ -9,6 +9,9 @@ use std::time::Duration;
 use anyhow::Context;
 use meshpay_emulator::process::{Command, Emulator, get_unix_us};
 use meshpay_scenario::Scenario;
+use meshpay_sim::plan::truncate_scenario;
+
+use crate::console::print_line;
 
 /// Carry the frames of a scenario's nodes over its contacts, in real time.
 ///
@@ -23,16 +26,20 @@ pub struct Args {
     /// Decides which frames are lost [default: the scenario's seed].
     #[arg(long)]
     seed: Option<u64>,
+    /// The duration of a `cluster run --until`, in microseconds.
+    #[arg(long, hide = true)]
+    until_us: Option<u64>,
     /// Take start, drain and stop commands from standard input instead of starting at once.
     #[arg(long)]
     controlled: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = Scenario::load(&args.scenario)?;
+    truncate_scenario(&mut scenario, args.until_us.unwrap_or(u64::MAX));
     let emulator =
         Emulator::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
-    println!("{}", serde_json::to_string(&emulator.get_address()?)?);
+    print_line(serde_json::to_string(&emulator.get_address()?)?)?;
     let (sender, commands) = mpsc::channel();
     let (pre_storm_us, duration_us) =
         (scenario.settings.pre_storm_us, scenario.settings.duration_us);
@@ -48,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     });
     let seed = args.seed.unwrap_or(scenario.settings.seed);
     let summary = emulator.serve_nodes(&scenario, seed, &commands)?;
-    println!("{}", serde_json::to_string(&summary)?);
+    print_line(serde_json::to_string(&summary)?)?;
     controller.join().expect("the controller does not panic")?;
     Ok(ExitCode::SUCCESS)
 }

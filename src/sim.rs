@@ -14,7 +14,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use meshpay_history::Record;
 use meshpay_report::{HistoryFormat, Recorder, Report, RunMeasurements, RunOptions};
-use meshpay_scenario::{Contacts, SECOND_US, Scenario, convert_seconds};
+use meshpay_scenario::{SECOND_US, Scenario, convert_seconds};
 use meshpay_sim::engine::EngineOptions;
 use meshpay_sim::fuzz::{self, Case};
 use meshpay_sim::plan::{Setting, build_node_config};
@@ -78,7 +78,7 @@ enum History {
     None,
 }
 
-fn parse_seconds(text: &str) -> Result<u64, &'static str> {
+pub fn parse_seconds(text: &str) -> Result<u64, &'static str> {
     let time_us = text.parse().ok().and_then(convert_seconds);
     time_us.filter(|time_us| *time_us > 0).ok_or("expected a positive number of seconds")
 }
@@ -100,7 +100,7 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let mut scenario = Scenario::load(path)?;
     if let Some(until_us) = args.until_us {
-        truncate_scenario(&mut scenario, until_us);
+        meshpay_sim::plan::truncate_scenario(&mut scenario, until_us);
     }
     let options = TownOptions {
         engine: EngineOptions {
@@ -114,19 +114,6 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
     };
     let (_, report) = record_run(args, Arc::new(scenario), &options, directory)?;
     Ok(!report.verdict.has_violation())
-}
-
-fn truncate_scenario(scenario: &mut Scenario, until_us: u64) {
-    if until_us >= scenario.settings.duration_us {
-        return;
-    }
-    scenario.settings.duration_us = until_us;
-    scenario.payments.retain(|payment| payment.time_us < until_us);
-    scenario.faults.retain(|fault| fault.time_us < until_us);
-    if let Contacts::Stored(contacts) = &mut scenario.contacts {
-        contacts.retain(|contact| contact.start_us < until_us);
-        contacts.iter_mut().for_each(|contact| contact.end_us = contact.end_us.min(until_us));
-    }
 }
 
 /// Runs `scenario`, writes the result files and prints the report.

@@ -11,17 +11,28 @@ use self::harness::{Runner, Town, is_stopped, wait_until};
 
 const RUN: &str = "cluster run scenario --out out";
 
-/// Returns the highest channel version that `expected_node` loaded in its last boot.
-fn find_loaded_version(history: &[Entry], expected_node: u32) -> u64 {
-    let last_boot = history.rsplit(|entry| *entry == Entry::Restart { node: expected_node }).next();
-    let versions = last_boot.unwrap().iter().filter_map(|entry| match *entry {
-        Entry::Node {
-            node,
-            event: NodeEvent::State { cause: StateCause::Loaded, version, .. },
-        } => (node == expected_node).then_some(version),
+/// Returns the version and the own balance of each state that `expected_node` recorded in `history`
+/// with a cause that passes `is_included`.
+fn list_states(
+    history: &[Entry],
+    expected_node: u32,
+    is_included: impl Fn(StateCause) -> bool,
+) -> Vec<(u64, u64)> {
+    let states = history.iter().filter_map(|entry| match *entry {
+        Entry::Node { node, event: NodeEvent::State { cause, version, own_balance, .. } } => {
+            (node == expected_node && is_included(cause)).then_some((version, own_balance))
+        }
         _ => None,
     });
-    versions.max().unwrap()
+    states.collect()
+}
+
+/// Returns the newest state of `node` before its last boot, and the newest that this boot loaded.
+fn find_states_around_boot(history: &[Entry], node: u32) -> [(u64, u64); 2] {
+    let boot_index = history.iter().rposition(|entry| *entry == Entry::Restart { node }).unwrap();
+    let (before, after) = history.split_at(boot_index);
+    [list_states(before, node, |_| true), list_states(after, node, |it| it == StateCause::Loaded)]
+        .map(|states| states.into_iter().max().unwrap())
 }
 
 #[test]
@@ -42,6 +53,13 @@ fn run_pays_over_four_hops_and_closes_every_channel() {
 }
 
 #[test]
+fn until_ends_the_storm_early_and_drops_later_payments() {
+    let town = Town::create(600, "1,0,4,100,60,invoice\n9,4,0,30,60,address\n", "3,2,pause,500,\n");
+    town.start_command(&format!("{RUN} --until 4")).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "status"), ["saved"]);
+}
+
+#[test]
 fn every_fault_kind_is_applied_and_breaks_no_promise() {
     let payments = "0.5,0,4,100,60,invoice\n6,1,4,100,60,address\n10,4,0,100,60,address\n";
     let faults = "5,1,reboot,2,\n8,2,pause,3,\n12,3,empty_disk,1,\n14,0,stale_disk,1,15\n\
@@ -58,9 +76,14 @@ fn every_fault_kind_is_applied_and_breaks_no_promise() {
     let kinds: Vec<_> = kinds.filter(|kind| *kind != Partition).collect();
     assert_eq!(kinds.len(), 6);
     assert!([Reboot, Pause, EmptyDisk, StaleDisk, ClockSkew].iter().all(|it| kinds.contains(it)));
-    assert!(find_loaded_version(&history, 2) > 0, "a reboot keeps the disk");
-    assert_eq!(find_loaded_version(&history, 3), 0, "the disk is empty");
-    assert_eq!(find_loaded_version(&history, 0), 0, "the disk is from before the first payment");
+    let [_, (loaded_version, _)] = find_states_around_boot(&history, 2);
+    assert!(loaded_version > 0, "a reboot keeps the disk");
+    let [_, (loaded_version, _)] = find_states_around_boot(&history, 3);
+    assert_eq!(loaded_version, 0, "the disk is empty");
+    // The first resume may raise the version before the snapshot is taken.
+    let [(lost_version, _), (loaded_version, balance)] = find_states_around_boot(&history, 0);
+    assert!(loaded_version < lost_version, "the disk is stale");
+    assert_eq!(balance, 5000, "the disk is from before the first payment");
 }
 
 #[test]

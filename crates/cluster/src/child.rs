@@ -2,14 +2,17 @@
 
 use std::fs::OpenOptions;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 
 /// Holds the runner's process id in the environment of its children.
 const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
+/// The increase of niceness that halves a thread's scheduling weight on Linux.
+const NICENESS_PER_HALVING: i32 = 3;
 
 /// If a cluster runner started this process, makes the kernel kill it when that runner dies. This
 /// also ends a stopped process. It has no effect outside Linux.
@@ -30,11 +33,22 @@ pub(crate) fn raise_file_limit() {
     let _ = rustix::process::setrlimit(Resource::Nofile, limit);
 }
 
+/// Returns the niceness at which `node_count` runnable nodes weigh as much with the scheduler as one
+/// thread of this process on each core. Nodes that are all busy then cannot starve the emulator, the
+/// gateways and the clients (`journal/emulator-process.md`).
+pub(crate) fn compute_node_niceness(node_count: usize) -> i32 {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let halving_count = (node_count / core_count).max(1).ilog2().cast_signed();
+    rustix::process::getpriority_process(None).unwrap_or(0) + halving_count * NICENESS_PER_HALVING
+}
+
 /// Returns a command that runs `subcommand` of this executable and appends its diagnostics to
 /// `log_path`. It has its own process group, so that Ctrl-C reaches only the runner.
 pub(crate) fn build_command(subcommand: &str, log_path: &Path) -> Result<Command> {
     let log = OpenOptions::new().create(true).append(true).open(log_path);
-    let mut command = Command::new(std::env::current_exe()?);
+    // Once a build has replaced the executable, the kernel reports a path that does not exist.
+    static EXECUTABLE: LazyLock<Option<PathBuf>> = LazyLock::new(|| std::env::current_exe().ok());
+    let mut command = Command::new(EXECUTABLE.as_ref().context("cannot find this executable")?);
     command
         .arg(subcommand)
         .env(RUNNER_VARIABLE, std::process::id().to_string())
@@ -60,6 +74,11 @@ impl Process {
     pub fn spawn(command: &mut Command) -> Result<Self> {
         let context = format!("cannot start {:?}", command.get_program());
         Ok(Self(command.spawn().context(context)?))
+    }
+
+    /// Sets the niceness of the main thread and of later threads. The kernel clamps the value.
+    pub fn set_niceness(&self, niceness: i32) {
+        let _ = rustix::process::setpriority_process(Some(Pid::from_child(&self.0)), niceness);
     }
 
     /// Returns the exit status if the child has ended.

@@ -32,6 +32,8 @@ pub(crate) struct Assignment {
     pub run_id: i64,
     /// Detects a share that was given another scenario.
     pub scenario_digest: String,
+    /// The length of the storm, to which the share truncates its scenario.
+    pub duration_us: u64,
     pub seed: u64,
     /// The position of this share in `share_addresses`.
     pub share_index: usize,

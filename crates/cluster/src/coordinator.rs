@@ -54,6 +54,8 @@ pub struct Options {
     pub placement: Placement,
     /// Whether clients offer the scenario's payments.
     pub has_clients: bool,
+    /// Ends the storm early, dropping later payments and faults.
+    pub until_us: Option<u64>,
 }
 
 /// The shares of one run.
@@ -130,6 +132,8 @@ pub struct Cluster {
     /// The coordinator's own records.
     pub(crate) records: Vec<Record>,
     run_id: i64,
+    /// Of the whole scenario, before `until_us` is applied.
+    scenario_digest: String,
     _lock: File,
 }
 
@@ -144,6 +148,8 @@ impl Options {
 impl Cluster {
     /// Starts the ledger and the emulator, in place of an earlier run in the output directory.
     pub async fn start_services(scenario: Arc<Scenario>, options: Options) -> Result<Self> {
+        let mut truncated = Scenario::clone(&scenario);
+        meshpay_sim::plan::truncate_scenario(&mut truncated, options.until_us.unwrap_or(u64::MAX));
         let _lock = lock_directory(&options.output_directory)?;
         let directory = options.get_directories().data;
         let is_foreign = directory.exists() && !directory.join("ledger.log").exists();
@@ -160,6 +166,7 @@ impl Cluster {
         let (emulator, ledger) = tokio::try_join!(
             Emulator::start(
                 &options.scenario_directory,
+                truncated.settings.duration_us,
                 options.seed,
                 (ip, emulator_port).into(),
                 &directory
@@ -173,7 +180,8 @@ impl Cluster {
         let (shares, run_id) = (Shares { addresses }, get_unix_us());
         let clock = Clock { storm_start_unix_us: i64::MAX };
         Ok(Self {
-            scenario,
+            scenario_digest: control::compute_digest(&scenario),
+            scenario: Arc::new(truncated),
             options,
             shares,
             ledger,
@@ -222,7 +230,8 @@ impl Cluster {
         };
         Assignment {
             run_id: self.run_id,
-            scenario_digest: control::compute_digest(&self.scenario),
+            scenario_digest: self.scenario_digest.clone(),
+            duration_us: self.scenario.settings.duration_us,
             seed: self.options.seed,
             share_index: 0,
             share_addresses: self.shares.addresses.clone(),
@@ -259,6 +268,11 @@ impl Cluster {
     /// Returns the time from the start of the storm.
     pub fn get_time(&self) -> Time {
         self.clock.get_time()
+    }
+
+    /// Returns the part of the scenario that the run covers.
+    pub fn get_scenario(&self) -> Arc<Scenario> {
+        self.scenario.clone()
     }
 
     /// Returns the port of the ledger.

@@ -64,6 +64,7 @@ pub(crate) struct Emulator {
 impl Emulator {
     pub async fn start(
         scenario_directory: &Path,
+        duration_us: u64,
         seed: u64,
         listen_address: SocketAddr,
         work_directory: &Path,
@@ -74,6 +75,7 @@ impl Emulator {
             "--controlled",
             &format!("--listen={listen_address}"),
             &format!("--seed={seed}"),
+            &format!("--until-us={duration_us}"),
         ]);
         let mut service = Service::spawn(command.arg("--").arg(scenario_directory), log_path)?;
         Ok(Self { address: service.read_line().await.context("emulator")?, service })

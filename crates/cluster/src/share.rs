@@ -83,7 +83,7 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
 
 /// A share that has its assignment.
 struct Site {
-    scenario: Arc<Scenario>,
+    scenario: Scenario,
     directories: Directories,
     assignment: Assignment,
     log: Log,
@@ -99,12 +99,17 @@ async fn resolve_address(address: &str) -> Result<SocketAddr> {
 }
 
 impl Site {
-    async fn new(share: &Share, assignment: Assignment, log: Log) -> Result<Arc<Self>> {
-        let (scenario, directories) = (share.scenario.clone(), share.directories.clone());
+    async fn new(
+        scenario: Scenario,
+        directories: Directories,
+        assignment: Assignment,
+        log: Log,
+    ) -> Result<Arc<Self>> {
         let share_count = assignment.share_addresses.len();
+        let niceness = crate::child::compute_node_niceness(scenario.nodes.len() / share_count);
         let nodes: BTreeMap<_, _> = (0..scenario.nodes.len() as NodeId)
             .filter(|id| control::get_share_index(*id, share_count) == assignment.share_index)
-            .map(|id| (id, Arc::new(Node::new(id, &directories))))
+            .map(|id| (id, Arc::new(Node::new(id, &directories, niceness))))
             .collect();
         let emulator_address = resolve_address(&assignment.emulator_address).await?;
         let gateways = (0..nodes.len().div_ceil(NODES_PER_GATEWAY))
@@ -194,8 +199,8 @@ impl Share {
             state.assignment.clone().zip(state.clock).filter(|_| !state.has_exited)
         };
         if let Some((assignment, clock)) = interrupted {
-            share.check_assignment(&assignment)?;
-            let site = Site::new(&share, assignment, log).await?;
+            let scenario = share.build_assigned_scenario(&assignment)?;
+            let site = Site::new(scenario, share.directories.clone(), assignment, log).await?;
             let site = share.site.get_or_init(|| site);
             site.for_each_node(|node| async move { site.write_home(&node, None).await }).await?;
             let run = Run::start(
@@ -281,7 +286,8 @@ impl Share {
         })
     }
 
-    fn check_assignment(&self, assignment: &Assignment) -> Result<()> {
+    /// Validates `assignment`, and returns the part of the scenario that its run covers.
+    fn build_assigned_scenario(&self, assignment: &Assignment) -> Result<Scenario> {
         ensure!(
             assignment.scenario_digest == control::compute_digest(&self.scenario),
             "the share's scenario {:?} differs from the run's",
@@ -289,7 +295,9 @@ impl Share {
         );
         let (index, count) = (assignment.share_index, assignment.share_addresses.len());
         ensure!(index < count, "share_index is {index}; expected less than {count}");
-        Ok(())
+        let mut scenario = Scenario::clone(&self.scenario);
+        meshpay_sim::plan::truncate_scenario(&mut scenario, assignment.duration_us);
+        Ok(scenario)
     }
 
     async fn prepare_nodes(
@@ -303,12 +311,12 @@ impl Share {
             "the share belongs to another run; to abandon that, delete {} and restart the share",
             self.directories.get_log_path().display()
         );
-        self.check_assignment(&assignment)?;
+        let scenario = self.build_assigned_scenario(&assignment)?;
         remove_path(fs::remove_dir_all, &self.directories.data.join("homes"))?;
         remove_path(fs::remove_dir_all, &self.directories.get_node_log_directory())?;
         fs::create_dir(self.directories.get_node_log_directory())?;
         let log = Log::create(&self.directories.get_log_path(), assignment.clone())?;
-        let site = Site::new(self, assignment, log).await?;
+        let site = Site::new(scenario, self.directories.clone(), assignment, log).await?;
         let site = self.site.get_or_init(|| site);
         site.for_each_node(|node| {
             let channel_list = channel_lists.remove(&node.id).unwrap_or_default();

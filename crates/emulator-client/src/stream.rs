@@ -116,7 +116,11 @@ impl<T: Item> Stream<T> {
         let first_sequence = self.acknowledged_count + self.in_flight_count as u64;
         let mut items = Vec::new();
         let mut byte_count = 0;
-        for item in self.queue.iter().take(WINDOW_ITEM_COUNT).skip(self.in_flight_count) {
+        // After a timeout only one segment is in flight. The receiver is usually paused or
+        // overloaded, and copies of the whole window would overflow its socket.
+        let is_probing = self.timeout > INITIAL_TIMEOUT && self.in_flight_count > 0;
+        let window_item_count = if is_probing { 0 } else { WINDOW_ITEM_COUNT };
+        for item in self.queue.iter().take(window_item_count).skip(self.in_flight_count) {
             byte_count += item.get_frame_length() + ITEM_OVERHEAD_BYTES;
             if byte_count > SEGMENT_BYTES && !items.is_empty() {
                 break;

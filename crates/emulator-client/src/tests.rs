@@ -66,6 +66,21 @@ fn idle_client_checks_its_session() {
 }
 
 #[test]
+fn timeout_repeats_one_segment_until_it_is_acknowledged() {
+    let mut stream = Stream::default();
+    (0..10).for_each(|link| stream.push_item(Notice::Frame { link, bytes: vec![0; 1000] }));
+    let now = Instant(0) + Duration::from_secs(1);
+    let count_segments =
+        |stream: &mut Stream<_>, now| std::iter::from_fn(|| stream.poll_segment(now)).count();
+    assert_eq!(count_segments(&mut stream, Instant(0)), 10);
+    assert!(stream.handle_timeout(now));
+    assert_eq!(count_segments(&mut stream, now), 1);
+    let items = Vec::<Request>::new();
+    stream.handle_segment(now, Segment { received_count: 1, first_sequence: 0, items });
+    assert_eq!(count_segments(&mut stream, now), 9);
+}
+
+#[test]
 fn other_version_is_refused() {
     let mut datagram = encode_notices(SESSION, Vec::new());
     datagram[0] = 2;

@@ -5,6 +5,7 @@
 
 mod gateway;
 mod hub;
+mod lag;
 mod peers;
 mod session;
 mod socket;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::gateway::Gateway;
 use self::hub::Hub;
+pub use self::lag::LagWindow;
 
 /// The longest that a command waits.
 const MAX_SLEEP: Duration = Duration::from_millis(20);
@@ -71,6 +73,10 @@ pub struct Performance {
     pub lag_p99_us: u64,
     /// The largest lag.
     pub lag_max_us: u64,
+    /// The 99th percentile of the lag without the probe's round trip: the model thread's part.
+    pub model_lag_p99_us: u64,
+    /// When the frames were late: one entry for each 10 s from time 0.
+    pub lag_windows: Vec<LagWindow>,
     /// How often a node did not acknowledge in time: it was paused, dead or overloaded, or a
     /// datagram was lost.
     pub retransmission_count: u64,

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use meshpay_history::{Entry, PaymentName};
 use meshpay_node::NodeConfig;
 use meshpay_protocol::{Amount, FeePolicy, PaymentId};
-use meshpay_scenario::{Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
+use meshpay_scenario::{Contacts, Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
 use serde_json::Value;
 
 /// How often a runner samples the size of every node's state.
@@ -168,4 +168,18 @@ pub fn list_drain_pairs(
         .chain(payments.map(|payment| (payment.payer, payment.payee)))
         .map(|(node_a, node_b)| (node_a.min(node_b), node_a.max(node_b)))
         .collect()
+}
+
+/// Ends the storm at `until_us` if that is earlier, and drops later payments, faults and contacts.
+pub fn truncate_scenario(scenario: &mut Scenario, until_us: u64) {
+    if until_us >= scenario.settings.duration_us {
+        return;
+    }
+    scenario.settings.duration_us = until_us;
+    scenario.payments.retain(|payment| payment.time_us < until_us);
+    scenario.faults.retain(|fault| fault.time_us < until_us);
+    if let Contacts::Stored(contacts) = &mut scenario.contacts {
+        contacts.retain(|contact| contact.start_us < until_us);
+        contacts.iter_mut().for_each(|contact| contact.end_us = contact.end_us.min(until_us));
+    }
 }

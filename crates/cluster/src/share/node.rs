@@ -35,13 +35,14 @@ pub(super) struct Node {
     pub client: Client,
     pub history_path: PathBuf,
     log_path: PathBuf,
+    niceness: i32,
     /// The process, and when it started.
     process: Mutex<Option<(Process, i64)>>,
     phase: watch::Sender<Phase>,
 }
 
 impl Node {
-    pub fn new(id: NodeId, directories: &Directories) -> Self {
+    pub fn new(id: NodeId, directories: &Directories, niceness: i32) -> Self {
         let home = Home::new(directories.get_home_directory(id));
         let log_directory = directories.get_node_log_directory();
         Self {
@@ -50,6 +51,7 @@ impl Node {
             home,
             history_path: log_directory.join(format!("{id}.jsonl")),
             log_path: log_directory.join(format!("{id}.log")),
+            niceness,
             process: Mutex::new(None),
             phase: watch::Sender::new(Phase::Down),
         }
@@ -75,6 +77,7 @@ impl Node {
         remove_path(fs::remove_file, &address_path)?;
         let mut command = build_command("node", &self.log_path)?;
         let process = Process::spawn(command.arg("--home").arg(self.home.get_directory()))?;
+        process.set_niceness(self.niceness);
         *self.lock_process() = Some((process, get_unix_us()));
         self.phase.send_replace(Phase::Starting);
         let deadline = Instant::now() + START_TIMEOUT;

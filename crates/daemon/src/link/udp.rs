@@ -1,10 +1,11 @@
 //! A link driver over one UDP socket.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 
 use meshpay_base::{Instant, LinkId};
-use tokio::net::UdpSocket;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use super::{LinkDriver, LinkEvent};
 use crate::clock::Clock;
@@ -28,7 +29,8 @@ pub(crate) trait DatagramProtocol {
 }
 
 pub(crate) struct UdpDriver<P> {
-    socket: UdpSocket,
+    /// Registered for reading only. With write interest, every send causes another wake-up.
+    socket: AsyncFd<UdpSocket>,
     protocol: P,
     clock: Clock,
     buffer: Vec<u8>,
@@ -36,16 +38,16 @@ pub(crate) struct UdpDriver<P> {
 
 impl<P: DatagramProtocol> UdpDriver<P> {
     pub async fn bind(address: SocketAddr, clock: Clock, protocol: P) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address).await?;
-        // `try_send_to` fails until the runtime has seen the socket writable.
-        socket.writable().await?;
+        let socket = tokio::net::UdpSocket::bind(address).await?.into_std()?;
+        #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
+        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
         Ok(Self { socket, protocol, clock, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
     }
 
     fn receive_batch(&mut self) {
         let now = self.clock.get_instant();
         for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
-            match self.socket.try_recv_from(&mut self.buffer) {
+            match self.socket.try_io(Interest::READABLE, |it| it.recv_from(&mut self.buffer)) {
                 Ok((length, source)) => {
                     self.protocol.handle_datagram(now, source, &self.buffer[..length]);
                 }
@@ -78,7 +80,7 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
         let now = self.clock.get_instant();
         while let Some((destination, datagram)) = self.protocol.poll_datagram(now) {
             // A failed send is a lost datagram, which the layers above retransmit.
-            if let Err(cause) = self.socket.try_send_to(&datagram, destination) {
+            if let Err(cause) = self.socket.get_ref().send_to(&datagram, destination) {
                 tracing::debug!(%cause, %destination, "cannot send a datagram");
             }
         }

@@ -44,7 +44,7 @@ impl Gateway {
             emulator_socket,
             routes: FxHashMap::from_iter([(PROBE_NODE, address)]),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
-            batch: Batch::new(emulator_address),
+            batch: Batch::default(),
             is_stopped: is_stopped.clone(),
         };
         std::thread::Builder::new().name("gateway".into()).spawn(|| forwarder.run_loop())?;
@@ -87,9 +87,17 @@ impl Forwarder {
                 let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
                 let _ = self.emulator_socket.send(&announcement);
             }
-            self.forward_to_emulator(get_now());
-            let timeout = self.batch.get_next_deadline().unwrap_or(announce_at) - get_now();
-            wait_for_datagram([&self.node_socket, &self.emulator_socket], timeout)?;
+            if self.forward_to_emulator(get_now()) {
+                continue;
+            }
+            let flush_delay = self.batch.get_flush_delay(get_now());
+            if flush_delay.is_zero() {
+                let timeout = self.batch.get_next_deadline().unwrap_or(announce_at) - get_now();
+                wait_for_datagram([&self.node_socket, &self.emulator_socket], timeout)?;
+            } else {
+                // Until the next batch is due, node datagrams wait in the socket and wake no thread.
+                wait_for_datagram([&self.emulator_socket], flush_delay)?;
+            }
         }
         Ok(())
     }
@@ -105,10 +113,14 @@ impl Forwarder {
         true
     }
 
-    fn forward_to_emulator(&mut self, now: Instant) {
+    /// Batches the nodes' datagrams, and returns whether more may be waiting.
+    fn forward_to_emulator(&mut self, now: Instant) -> bool {
         let send = |datagram: &[u8]| drop(self.emulator_socket.send(datagram));
-        for _ in 0..MAX_NODE_DATAGRAMS_PER_TURN {
-            let Ok((length, source)) = self.node_socket.recv_from(&mut self.buffer) else { break };
+        let mut datagram_count = 0;
+        while datagram_count < MAX_NODE_DATAGRAMS_PER_TURN
+            && let Ok((length, source)) = self.node_socket.recv_from(&mut self.buffer)
+        {
+            datagram_count += 1;
             for envelope in wire::split_envelopes(&self.buffer[..length]).flatten() {
                 if (envelope.node as usize) < meshpay_scenario::MAX_NODE_COUNT {
                     self.routes.insert(envelope.node, source);
@@ -117,5 +129,6 @@ impl Forwarder {
             }
         }
         self.batch.flush_datagram(now, send);
+        datagram_count == MAX_NODE_DATAGRAMS_PER_TURN
     }
 }

@@ -237,7 +237,8 @@ impl<'a> Hub<'a> {
             if !session.push_event(link, kind) {
                 self.performance.overflow_frame_count += 1;
             } else if let Some(frame_time_us) = frame_time_us {
-                self.peers.record_lateness(session.address, (now_us - time_us).cast_unsigned());
+                let lateness_us = (now_us - time_us).cast_unsigned();
+                self.peers.record_lateness(session.address, frame_time_us, lateness_us);
                 *self.frame_counts_by_second.entry(frame_time_us / SECOND_US).or_default() += 1;
             }
         }
@@ -273,7 +274,7 @@ impl<'a> Hub<'a> {
     }
 
     pub fn into_summary(self, now: Instant) -> Summary {
-        let lag_us = &self.peers.lag_us;
+        let lag_us = &self.peers.lag.histogram_us;
         let frame_counts = self.frame_counts_by_second.values();
         let performance = Performance {
             frame_count: frame_counts.clone().sum(),
@@ -281,6 +282,8 @@ impl<'a> Hub<'a> {
             lag_p50_us: lag_us.value_at_quantile(0.5),
             lag_p99_us: lag_us.value_at_quantile(0.99),
             lag_max_us: lag_us.max(),
+            model_lag_p99_us: self.peers.lag.lateness_histogram_us.value_at_quantile(0.99),
+            lag_windows: self.peers.lag.windows.clone(),
             ..self.performance
         };
         let traffic = self.model.summarize_traffic(self.get_time_us(now));

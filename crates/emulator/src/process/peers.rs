@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
 use meshpay_base::Instant;
 use meshpay_emulator_client::wire;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::lag::LagRecorder;
 use super::socket::Batch;
 
 /// The node index in the envelope of a [`Probe`].
@@ -30,20 +30,19 @@ struct GatewayState {
     batch: Batch,
     last_heard: Instant,
     is_cut_off: bool,
-    /// The lateness of each frame that was sent since the last probe returned.
-    lateness_us: Vec<u64>,
+    /// The due time and the lateness of each frame that was sent since the last probe returned.
+    lateness_us: Vec<(u64, u64)>,
 }
 
 /// Sends envelopes, in batches where the destination is a gateway.
 pub(super) struct Peers {
     gateways: FxHashMap<SocketAddr, GatewayState>,
-    pub lag_us: Histogram<u64>,
+    pub lag: LagRecorder,
 }
 
 impl Peers {
     pub fn new() -> Self {
-        let lag_us = Histogram::new_with_max(3_600_000_000, 3).expect("the bounds are valid");
-        Self { gateways: FxHashMap::default(), lag_us }
+        Self { gateways: FxHashMap::default(), lag: LagRecorder::new() }
     }
 
     /// Handles a probe from `source`, and returns whether it ends an outage.
@@ -52,15 +51,15 @@ impl Peers {
             return false;
         }
         let gateway = self.gateways.entry(source).or_insert_with(|| GatewayState {
-            batch: Batch::new(source),
+            batch: Batch::default(),
             last_heard: now,
             is_cut_off: false,
             lateness_us: Vec::new(),
         });
         gateway.last_heard = now;
         if let Some(sent_us) = probe.sent_us {
-            for lateness_us in gateway.lateness_us.drain(..) {
-                self.lag_us.saturating_record(lateness_us + now.0.saturating_sub(sent_us));
+            for (time_us, lateness_us) in gateway.lateness_us.drain(..) {
+                self.lag.record_lag(time_us, lateness_us, now.0.saturating_sub(sent_us));
             }
         }
         std::mem::take(&mut gateway.is_cut_off)
@@ -84,11 +83,11 @@ impl Peers {
         outages
     }
 
-    /// Notes that a frame for `destination` left `lateness_us` after the model delivered it.
-    pub fn record_lateness(&mut self, destination: SocketAddr, lateness_us: u64) {
+    /// Notes that a frame for `destination` left `lateness_us` after its due time `time_us`.
+    pub fn record_lateness(&mut self, destination: SocketAddr, time_us: u64, lateness_us: u64) {
         match self.gateways.get_mut(&destination) {
-            Some(gateway) => gateway.lateness_us.push(lateness_us),
-            None => self.lag_us.saturating_record(lateness_us),
+            Some(gateway) => gateway.lateness_us.push((time_us, lateness_us)),
+            None => self.lag.record_lag(time_us, lateness_us, 0),
         }
     }
 

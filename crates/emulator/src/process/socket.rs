@@ -14,9 +14,9 @@ const SOCKET_BUFFER_BYTES: usize = 32 << 20;
 const THREAD_NICENESS: i32 = -20;
 /// A batch exceeds this only if its single datagram does.
 const BATCH_BYTES: usize = 16 << 10;
-/// The least time between two partial batches to another machine. A network that is limited in
-/// packets per second gives no back-pressure that would make the batches grow.
-const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// The least time between two partial batches. Without it batches stay small, and each one costs a
+/// wake-up of its receiver (`journal/emulator-process.md`).
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Lets the calling thread preempt the nodes, of which thousands may be runnable at once. Without
 /// the privilege for that, the lag is higher while the processors are saturated.
@@ -47,19 +47,13 @@ pub(super) fn wait_for_datagram<const N: usize>(
 }
 
 /// Envelopes that will share one datagram.
+#[derive(Default)]
 pub(super) struct Batch {
     bytes: Vec<u8>,
-    interval: Duration,
     next_flush: Instant,
 }
 
 impl Batch {
-    pub fn new(destination: SocketAddr) -> Self {
-        let is_local = destination.ip().is_loopback();
-        let interval = if is_local { Duration::ZERO } else { NETWORK_BATCH_INTERVAL };
-        Self { bytes: Vec::new(), interval, next_flush: Instant(0) }
-    }
-
     /// Appends `envelopes`, after sending the batch if they do not fit.
     pub fn append_envelopes(&mut self, envelopes: &[u8], send: impl FnOnce(&[u8])) {
         if self.bytes.len() + envelopes.len() > BATCH_BYTES && !self.bytes.is_empty() {
@@ -74,12 +68,17 @@ impl Batch {
         (!self.bytes.is_empty()).then_some(self.next_flush)
     }
 
+    /// Returns how long after `now` no partial batch is sent.
+    pub fn get_flush_delay(&self, now: Instant) -> Duration {
+        self.next_flush - now
+    }
+
     /// Sends the batch unless it is empty or the last one was too recent.
     pub fn flush_datagram(&mut self, now: Instant, send: impl FnOnce(&[u8])) {
         if self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
             send(&self.bytes);
             self.bytes.clear();
-            self.next_flush = now + self.interval;
+            self.next_flush = now + BATCH_INTERVAL;
         }
     }
 }

@@ -1,0 +1,72 @@
+# One link model, gateway threads and reliable sessions
+
+## Problem
+
+Every frame of 6,300 processes must pass through the link emulator with a p99 lag under 10 ms, on one
+machine or several. The estimate before any code was "several hundred thousand frames a second at
+peak". The measured load of `port-halder` is about 10,000 frames a second, with a peak of 140,000 to
+155,000 in the seconds after time 0, when every radio link comes up at once.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Shard the model by link, one socket per shard | Not built. `device_rate_bps` couples all links of a device, so the shards would need a second model, and the simulator and the cluster could then disagree. |
+| One model thread that also makes every system call | Built; it is what a node started by hand uses. It saturates at 58,000 to 111,000 frames a second. |
+| One model thread, and stateless gateways that batch | Chosen. The same gateway carries a remote machine's traffic. |
+| TCP from each node | Not built. It needs 6,300 descriptors in the emulator, and its back-off after a partition is not ours to set. |
+
+A frame costs three datagrams at the nodes: the frame, the credit and an acknowledgement. The model
+itself is cheap beside them, so only the system calls are sharded.
+
+`cargo run --release -p meshpay-emulator --example load -- 6300 RATE GATEWAYS`, on two 8-vCPU virtual
+machines, one on a quiet host and one on a busy host. The load generator takes four of the cores. One
+run each.
+
+| offered frames/s | gateways | quiet: delivered, p99 lag | busy: delivered, p99 lag |
+| --- | --- | --- | --- |
+| 50,000 | 0 | 49,500, 0.1 ms | 49,700, 6.3 ms |
+| 50,000 | 2 | 49,500, 0.3 ms | 49,500, 0.9 ms |
+| 200,000 | 0 | 110,900, 6.0 ms | 70,900, 27 ms |
+| 200,000 | 3 | 198,000, 6.0 ms | 191,900, 176 ms |
+
+The rows without gateways flatter themselves: their lag has no probe, so it misses the time that
+datagrams wait in the emulator's socket. The shortfall in delivered frames shows it.
+
+A profile of the model thread under this load is flat. The largest entry is the model's binary heap at
+15%, and decoding and encoding frames byte by byte takes 5%. Neither was changed.
+
+## Why both directions are reliable
+
+The scenario format promises that a sender is told as its queue drains. A frame that UDP loses on the
+way to the emulator never returns its credit, and four such losses stall a link for good. Cumulative
+credits do not fix the loss of the last frames. One go-back-N stream type, used in both directions,
+does, and it also gives the pause rule: 64 KiB of frames wait in the stream of a stopped process.
+
+## Batches between machines
+
+The first version sent a batch whenever the loop had nothing more to read, on the theory that batches
+grow by themselves under load. They do when the emulator is the bottleneck. Between virtual machines
+the bottleneck was the network's cost per packet, which gives the sender no back-pressure, so batches
+stayed tiny.
+
+150 s of `port-halder` (seed 1, 6,300 processes); the simulator had 90.0% of counter payments on time.
+
+| set-up | counter on time | lag p50 / p99 | retransmission timeouts |
+| --- | --- | --- | --- |
+| one quiet machine | 88.9% | 0.16 / 247 ms | not kept |
+| 3 shares, unpaced | 78.6% | 3.9 / 755 ms | 50,886 |
+| 4 shares, at most one partial batch a millisecond | 86.0% | 3.5 / 253 ms | 6,521 |
+
+The last row also has one more machine and a newer node that sent 36% more frames, so it is not the
+gain of pacing alone. In a run this short, the burst at time 0 holds well over 1% of the frames and
+sets the p99.
+
+## Lag
+
+The time from a frame's due time to its `send` is easy to measure and too kind: it omits the gateways,
+the network and every queue on the way in. Each frame is therefore charged that lateness plus the
+round trip of the next probe, which the gateway routes through its own node-facing socket.
+
+The emulator's and the gateways' threads ask for niceness -20. With hundreds of runnable nodes per
+core they otherwise get a small share of it. Its gain was not measured alone.
