@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use meshpay_scenario::{
     BoundSummary, ContactStatistics, GeneratorOptions, ImportOptions, Method, Optimum, Payment,
-    SECOND_US, Scenario, Shares, compute_bound, compute_exact_bound, compute_roofline,
+    SECOND_US, Scenario, Shares, compute_exact_bound, compute_partial_bound, compute_roofline,
     convert_seconds, format_seconds, generate_scenario, import_trace,
 };
 use serde_json::{Value, json};
@@ -78,6 +78,18 @@ struct Selection {
 }
 
 impl Selection {
+    /// Returns the indices of the selected payments. An empty window is an error.
+    fn list_indices(&self, scenario: &Scenario) -> Result<Vec<usize>> {
+        let is_selected = |index: &usize| self.contains_payment(&scenario.payments[*index], None);
+        let indices: Vec<_> = (0..scenario.payments.len()).filter(is_selected).collect();
+        ensure!(
+            !indices.is_empty() || scenario.payments.is_empty(),
+            "none of the {} payments starts between --from-s and --to-s",
+            scenario.payments.len()
+        );
+        Ok(indices)
+    }
+
     fn contains_payment(&self, payment: &Payment, method: Option<Method>) -> bool {
         (self.start_us..self.end_us.unwrap_or(u64::MAX)).contains(&payment.time_us)
             && method.is_none_or(|method| method == payment.method)
@@ -151,7 +163,7 @@ fn format_contacts(statistics: &ContactStatistics) -> String {
 
 fn format_bound(selection: &Selection, is_json: bool) -> Result<String> {
     let scenario = Scenario::load(&selection.scenario)?;
-    let bound = compute_bound(&scenario);
+    let bound = compute_partial_bound(&scenario, selection.list_indices(&scenario)?);
     let summaries = GROUPS.map(|(name, method)| {
         (name, bound.summarize(&scenario, |_, payment| selection.contains_payment(payment, method)))
     });
@@ -183,9 +195,7 @@ fn format_bound_row(name: &str, summary: &BoundSummary) -> String {
 fn measure_roofline(selection: &Selection, sample_count: usize) -> Result<Value> {
     let scenario = Scenario::load(&selection.scenario)?;
     let payments = &scenario.payments;
-    let selected: Vec<_> = (0..payments.len())
-        .filter(|index| selection.contains_payment(&payments[*index], None))
-        .collect();
+    let selected = selection.list_indices(&scenario)?;
     let step = selected.len().div_ceil(sample_count).max(1);
     let indices: Vec<_> = selected.into_iter().step_by(step).collect();
     let times_us = indices.iter().map(|index| payments[*index].time_us);

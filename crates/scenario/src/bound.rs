@@ -2,6 +2,7 @@
 
 mod journey;
 mod liquidity;
+mod queue;
 mod roofline;
 mod solver;
 mod windows;
@@ -68,7 +69,11 @@ pub struct BoundSummary {
 
 /// Computes the bound and the liquidity replay of every payment, on the rayon thread pool.
 pub fn compute_bound(scenario: &Scenario) -> Bound {
-    let indices = (0..scenario.payments.len()).collect();
+    compute_partial_bound(scenario, (0..scenario.payments.len()).collect())
+}
+
+/// As [`compute_bound`], but only the payments with these `indices` get a finish time.
+pub fn compute_partial_bound(scenario: &Scenario, indices: Vec<usize>) -> Bound {
     let flow = build_bound_flow(scenario);
     let schedules =
         windows::solve_payments(scenario, indices, &flow, |solver, payment, limit_us| {

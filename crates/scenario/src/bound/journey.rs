@@ -1,10 +1,8 @@
 //! Earliest store-and-carry journeys over the links of a time window.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use rayon::prelude::*;
 
+use super::queue::ArrivalQueue;
 use crate::NodeId;
 
 /// A latest-departure search is an earliest-arrival search in which time `t` is `MIRROR_US - t`.
@@ -125,7 +123,7 @@ pub(super) struct JourneySearch<'a> {
     pub arrival_times_us: Vec<u64>,
     link_counts: Vec<u32>,
     is_settled: Vec<bool>,
-    queue: BinaryHeap<Reverse<(u64, NodeId)>>,
+    queue: ArrivalQueue,
 }
 
 impl<'a> JourneySearch<'a> {
@@ -135,7 +133,7 @@ impl<'a> JourneySearch<'a> {
             arrival_times_us: vec![NEVER_US; node_count],
             link_counts: vec![0; node_count],
             is_settled: vec![false; node_count],
-            queue: BinaryHeap::new(),
+            queue: ArrivalQueue::default(),
         }
     }
 
@@ -152,10 +150,10 @@ impl<'a> JourneySearch<'a> {
         self.is_settled.fill(false);
         self.queue.clear();
         for source in sources.into_iter().filter(|source| source.time_us <= limit_us) {
-            self.add_arrival(source);
+            self.add_arrival(source, false);
         }
         let LinkIndex { start_us, bucket_us, buckets } = self.index;
-        let Reverse((first_us, _)) = *self.queue.peek()?;
+        let (first_us, _) = self.queue.peek()?;
         let first_bucket = (first_us - start_us) / bucket_us;
         let last_bucket = (limit_us - start_us) / bucket_us;
         for (number, bucket) in (first_bucket..=last_bucket).zip(&buckets[first_bucket as usize..])
@@ -217,24 +215,27 @@ impl<'a> JourneySearch<'a> {
         let time_us = holder.time_us.max(neighbour.first_us) + flight_us;
         if time_us <= neighbour.last_us.min(limit_us) {
             let link_count = holder.link_count + 1;
-            self.add_arrival(Arrival { time_us, node: neighbour.node, link_count });
+            let is_immediate = neighbour.first_us < holder.time_us;
+            self.add_arrival(Arrival { time_us, node: neighbour.node, link_count }, is_immediate);
         }
     }
 
-    fn add_arrival(&mut self, arrival: Arrival) {
+    /// `is_immediate` means one flight after the arrival that was removed from the queue last.
+    fn add_arrival(&mut self, arrival: Arrival, is_immediate: bool) {
         let node = arrival.node as usize;
         if arrival.time_us < self.arrival_times_us[node] {
             self.arrival_times_us[node] = arrival.time_us;
             self.link_counts[node] = arrival.link_count;
-            self.queue.push(Reverse((arrival.time_us, arrival.node)));
+            let entry = (arrival.time_us, arrival.node);
+            if is_immediate { self.queue.push_ascending(entry) } else { self.queue.push(entry) }
         }
     }
 
     /// Removes the earliest current queue entry, if it is before `end_us`.
     fn pop_arrival(&mut self, end_us: u64) -> Option<Arrival> {
         loop {
-            self.queue.peek().filter(|Reverse((time_us, _))| *time_us < end_us)?;
-            let Reverse((time_us, node)) = self.queue.pop()?;
+            self.queue.peek().filter(|(time_us, _)| *time_us < end_us)?;
+            let (time_us, node) = self.queue.pop()?;
             if time_us == self.arrival_times_us[node as usize] {
                 return Some(Arrival {
                     time_us,
