@@ -33,6 +33,10 @@ impl Scenario {
     /// Reads the scenario in `directory`. Contacts are merged and clipped to the duration.
     /// A payment shortly after the duration extends it, without contacts.
     pub fn load(directory: &Path) -> Result<Self, Error> {
+        if !directory.join(SETTINGS_FILE_NAME).exists() && directory.exists() {
+            let message = format!("not a scenario; expected a directory with {SETTINGS_FILE_NAME}");
+            return Err(Error::from_file(directory, message));
+        }
         let mut settings = load_settings(&directory.join(SETTINGS_FILE_NAME))?;
         let mut nodes = load_nodes(&require_table(directory, "nodes")?)?;
         let loader = Loader { node_count: nodes.len(), duration_us: settings.duration_us };

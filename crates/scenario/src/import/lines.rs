@@ -115,7 +115,7 @@ pub(super) fn parse_one_movement(path: &Path, text: &str, trace: &mut Trace) -> 
 pub(super) fn parse_bonnmotion(path: &Path, text: &str, trace: &mut Trace) -> Result<(), Error> {
     let is_3d = text.trim_start().get(..3).is_some_and(|start| start.eq_ignore_ascii_case("#3D"));
     let group_size = if is_3d { 4 } else { 3 };
-    let mut node_count = 0usize;
+    let (mut node_count, mut is_plausible) = (0usize, false);
     read_lines(path, text, &[], |fields| {
         if !fields.len().is_multiple_of(group_size) {
             return Err(format!("{} numbers; expected a multiple of {group_size}", fields.len()));
@@ -130,6 +130,13 @@ pub(super) fn parse_bonnmotion(path: &Path, text: &str, trace: &mut Trace) -> Re
             }
             trace.add_point(node, point);
         }
+        is_plausible |= fields.len() > group_size || previous_us == 0;
         Ok(())
-    })
+    })?;
+    if node_count > 0 && !is_plausible {
+        let message = "each line has one triple, and none is at time 0, as in a SocioPatterns file; \
+            check --format";
+        return Err(Error::from_file(path, message));
+    }
+    Ok(())
 }

@@ -61,6 +61,9 @@ impl Parser<'_> {
     fn parse_fields(&mut self, fields: &[&str]) -> Result<(), String> {
         let may_be_text = !self.has_data || fields[0].starts_with('#');
         if may_be_text && !starts_with_digit(fields[0]) && !is_data_row(fields.iter().copied()) {
+            if fields.contains(&"time_step") {
+                return Err("time_step counts steps, not seconds; use --format csv".into());
+            }
             self.field_indices = find_field_indices(fields).unwrap_or(self.field_indices);
             return Ok(());
         }
@@ -73,6 +76,10 @@ impl Parser<'_> {
             text: fields[self.field_indices[index]],
             notation: self.notation,
         });
+        let has_fraction = |id: &Cell| id.parse_number().is_ok_and(|number| number.fract() != 0.0);
+        if let Some(id) = [first, second].into_iter().find(has_fraction) {
+            return Err(id.describe_error("a node id, not a fraction; check --format"));
+        }
         let (end_us, nodes) = (parse_time_us(time)?, self.trace.add_pair([first, second])?);
         self.trace.add_interval([end_us - self.step_us, end_us], nodes);
         Ok(())
