@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow};
 use meshpay_daemon::model::format_amount;
 use meshpay_ledger::wire::{Deposit, DepositId};
-use meshpay_ledger::{Client, Server, ServerConfig, key_file};
+use meshpay_ledger::{Client, ClientError, Server, ServerConfig, key_file};
 use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use serde_json::json;
@@ -115,10 +115,10 @@ async fn fund_account(args: FundArgs) -> anyhow::Result<ExitCode> {
     let (client, operator) = args.operator.load_client()?;
     let id = args.id.unwrap_or_else(|| DepositId(rand::random()));
     let deposit = Deposit { id, account: args.account, amount: Amount(args.cents) };
-    let balance = client
-        .deposit(&operator, deposit)
-        .await
-        .with_context(|| format!("the deposit is not confirmed (retry with --id {id})"))?;
+    let balance = match client.deposit(&operator, deposit).await {
+        Err(ClientError::Rejected(cause)) => Err(cause).context("the ledger rejected the deposit"),
+        result => result.context(format!("the deposit is not confirmed (retry with --id {id})")),
+    }?;
     let (account, balance) = (args.account.to_address(), format_amount(balance.0));
     print_line(format!("Account {account} holds {balance}.")).context("the deposit was made")?;
     Ok(ExitCode::SUCCESS)

@@ -1,10 +1,12 @@
-//! The wallet commands. All but `init`, `restore`, `phrase` and `receipt` call a running node.
+//! The wallet commands. All but `init`, `restore`, `phrase`, `payee` and `receipt` call a running
+//! node.
 
 mod amount;
 mod channel;
 mod history;
 mod output;
 mod overview;
+mod payee;
 mod payment;
 mod receipt;
 mod setup;
@@ -52,6 +54,12 @@ impl HomeArgs {
         let directory = self.home.clone().or_else(get_default);
         Ok(Home::new(directory.context("the user has no home directory: pass --home")?))
     }
+
+    /// Returns the command that starts this home's node.
+    fn format_node_command(&self) -> String {
+        let option = self.home.as_ref().map(|path| format!(" --home {}", path.display()));
+        format!("meshpay node{}", option.unwrap_or_default())
+    }
 }
 
 /// The arguments `A` of one command, and those of every wallet command.
@@ -81,8 +89,10 @@ pub enum Command {
     Address(Args<overview::AddressArgs>),
     /// Request a payment
     Invoice(Args<payment::InvoiceArgs>),
-    /// Pay an invoice or an address
+    /// Pay an invoice, an address or a saved payee
     Pay(Args<payment::PayArgs>),
+    /// Save addresses under names
+    Payee(Args<payee::PayeeArgs>),
     /// Show the node, a payment or an invoice
     Status(Args<payment::StatusArgs>),
     /// Show the funds, and what locked funds wait for
@@ -119,6 +129,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Address(args) => run_command(args, overview::show_address),
         Command::Invoice(args) => run_command(args, payment::create_invoice),
         Command::Pay(args) => run_command(args, payment::pay_target),
+        Command::Payee(args) => run_command(args, payee::manage_payees),
         Command::Status(args) => run_command(args, payment::show_status),
         Command::Balance(args) => run_command(args, overview::show_balance),
         Command::History(args) => run_command(args, history::show_history),

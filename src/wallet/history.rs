@@ -9,6 +9,7 @@ use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
 
 use super::output::{escape_text, format_local_time, format_table, format_utc_time};
+use super::payee::Payees;
 use super::{Context, Outcome};
 use crate::console::ignore_broken_pipe;
 
@@ -46,24 +47,26 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
         page.entries.extend(next.entries);
         page.next_before = next.next_before;
     }
+    let payees = Payees::load(context)?;
     context.printer.print_result(&page, || {
         let header = ["TIME", "KIND", "CHANGE", "WITH", "ID", "NOTE"];
-        vec![format_table(header, &[2], page.entries.iter().map(describe_entry))]
+        let rows = page.entries.iter().map(|entry| describe_entry(entry, &payees));
+        vec![format_table(header, &[2], rows)]
     })?;
     if let Some(before) = page.next_before {
-        context.printer.print_note(&format!("Older entries: meshpay history --before {before}"));
+        context.printer.print_note(&format!("Older entries: add --before {before}"));
     }
     Ok(Outcome::Success)
 }
 
-fn describe_entry(entry: &HistoryEntry) -> [String; 6] {
+fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {
     let amount = format_amount(entry.amount_cents);
     let failure = entry.failure.as_ref().map(|it| format!("[{amount}, {}] ", it.reason));
     [
         format_local_time(entry.time),
         get_variant_name(entry.kind),
         format_amount(entry.change_cents),
-        entry.counterparty.map(|address| address.to_string()).unwrap_or_default(),
+        entry.counterparty.map(|address| payees.format_node(address)).unwrap_or_default(),
         entry.id.clone().unwrap_or_default(),
         failure.unwrap_or_default() + &escape_text(&entry.memo),
     ]

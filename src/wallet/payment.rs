@@ -12,6 +12,7 @@ use meshpay_protocol::{InvoiceId, PaymentId};
 
 use super::output::{escape_text, format_field, format_local_time};
 use super::overview::{format_scannable_text, show_node};
+use super::payee::Payees;
 use super::{Context, Outcome, parse_amount};
 
 /// How long `pay` waits past the deadline for a node that does not answer.
@@ -87,7 +88,7 @@ fn describe_invoice(invoice: &Invoice) -> Vec<String> {
 
 #[derive(clap::Args)]
 pub struct PayArgs {
-    /// An invoice (mpi1...) or an address (mpa1...)
+    /// An invoice (mpi1...), an address (mpa1...) or the name of a saved payee
     target: String,
     /// The amount, such as 2.50 or 250c. Required for an address; must match an invoice
     #[arg(value_parser = parse_amount)]
@@ -111,6 +112,7 @@ pub struct PayArgs {
 
 pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Result<Outcome> {
     let id = args.id.unwrap_or_else(|| PaymentId(rand::random()));
+    let payees = Payees::load(context)?;
     let request = PayRequest {
         amount_cents: args.amount,
         max_fee_cents: args.max_fee,
@@ -118,14 +120,14 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         memo: args.memo,
         is_repeat: args.repeat,
         wait: Some(Wait::Final),
-        ..PayRequest::new(id, args.target)
+        ..PayRequest::new(id, payees.resolve_target(args.target))
     };
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
     let timeout = request.get_timeout() + PAY_RESPONSE_TIMEOUT;
     let client = context.create_client(Duration::ZERO)?.with_timeout(timeout);
     match client.pay_with_repeats(request).await {
-        Ok(payment) => report_payment(context, &payment),
+        Ok(payment) => Ok(report_payment(context, &payment, &payees)),
         Err(error) if error.is_ambiguous() => Err(anyhow::Error::new(error).context(format!(
             "the payment may have been made: run the same command with `--id {id} --repeat` to \
              learn its result"
@@ -134,20 +136,22 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
     }
 }
 
-fn report_payment(context: &Context, payment: &Payment) -> anyhow::Result<Outcome> {
+fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outcome {
     // The exit code must tell the result even if the output is lost, or a script could pay again.
-    if let Err(error) = context.printer.print_result(payment, || describe_payment(payment)) {
+    if let Err(error) = context.printer.print_result(payment, || describe_payment(payment, payees))
+    {
         context.printer.print_note(&format!("warning: {error:#}"));
     }
-    Ok(match payment.status {
+    match payment.status {
         PaymentStatus::Saved => Outcome::Success,
         PaymentStatus::Failed => Outcome::Negative,
         _ => Outcome::Undecided,
-    })
+    }
 }
 
-fn describe_payment(payment: &Payment) -> Vec<String> {
-    let subject = format!("{} to {}", format_amount(payment.amount_cents), payment.payee);
+fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
+    let subject =
+        format!("{} to {}", format_amount(payment.amount_cents), payees.format_node(payment.payee));
     let advice =
         format!("Do not pay again; follow it with `meshpay status {} --wait`.", payment.id);
     let mut lines = vec![match payment.status {
@@ -196,7 +200,7 @@ pub(super) async fn show_status(context: &Context, args: StatusArgs) -> anyhow::
         (Ok(id), _) => {
             let payment =
                 context.create_client(wait)?.wait_for_payment(id, Wait::Final, wait).await?;
-            report_payment(context, &payment)
+            Ok(report_payment(context, &payment, &Payees::load(context)?))
         }
         (_, Ok(id)) => show_invoice(context, id, wait).await,
         _ => bail!("{id:?} is not a payment id (32 hexadecimal digits) or an invoice id (16)"),

@@ -26,19 +26,20 @@ pub struct InitArgs {
     #[arg(long)]
     kiosk: bool,
     /// The ledger's address, for opening and closing channels
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     ledger: Option<SocketAddr>,
     /// The ledger's public key [default: the key of the first ledger that answers]
     #[arg(long, value_name = "HEX")]
     ledger_key: Option<NodeKey>,
     /// The UDP address that neighbours send to
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     udp_listen: Option<SocketAddr>,
     /// The UDP address of a neighbour, which must list this node too; repeatable
-    #[arg(long = "neighbor", value_name = "IP:PORT", requires = "udp_listen")]
+    #[arg(long = "neighbor", value_name = "IP:PORT", value_parser = parse_socket_address)]
+    #[arg(requires = "udp_listen")]
     neighbors: Vec<SocketAddr>,
     /// The loopback address of the API and the wallet page [default: a free port]
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     api_listen: Option<SocketAddr>,
 }
 
@@ -51,8 +52,17 @@ pub struct RestoreArgs {
     settings: InitArgs,
 }
 
+fn parse_socket_address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.parse().map_err(|_| "expected an IP address and a port, such as 192.168.43.12:7500")
+}
+
 impl InitArgs {
-    fn create_home(self, home: &Home, seed: &Seed, mut list: ChannelList) -> anyhow::Result<()> {
+    fn create_home(
+        self,
+        context: &Context,
+        seed: &Seed,
+        mut list: ChannelList,
+    ) -> anyhow::Result<Home> {
         if let (Some(given), Some(listed)) = (self.ledger_key, list.ledger_key) {
             ensure!(given == listed, "--ledger-key is {given}, but the channel list has {listed}");
         }
@@ -66,7 +76,16 @@ impl InitArgs {
             api_listen: self.api_listen.unwrap_or(defaults.api_listen),
             ..defaults
         };
-        Ok(home.restore(seed, &config, &list)?)
+        let home = context.home.locate_home()?;
+        home.restore(seed, &config, &list)?;
+        if config.neighbors.is_empty() {
+            context.printer.print_note(&format!(
+                "warning: without --neighbor the node has no links. To add some, set udp_listen \
+                 and neighbors in {}",
+                home.get_config_path().display()
+            ));
+        }
+        Ok(home)
     }
 }
 
@@ -74,14 +93,17 @@ pub(super) async fn initialize_wallet(
     context: &Context,
     args: InitArgs,
 ) -> anyhow::Result<Outcome> {
-    let (home, seed) = (context.home.locate_home()?, Seed::new(rand::random()));
-    args.create_home(&home, &seed, ChannelList::default())?;
+    let seed = Seed::new(rand::random());
+    let home = args.create_home(context, &seed, ChannelList::default())?;
     let (key, phrase) = (Identity::from_seed(&seed).key(), encode_recovery_phrase(&seed));
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "recovery_phrase": *phrase });
     context.printer.print_result(&result, || {
         vec![
-            format!("Created a wallet in {directory}. Start it with `meshpay node`."),
+            format!(
+                "Created a wallet in {directory}. Start it with `{}`.",
+                context.home.format_node_command()
+            ),
             format_field("Account key", key),
             "\nWrite down this recovery phrase. Whoever has it can spend your money.\n".into(),
             phrase.to_string(),
@@ -94,15 +116,19 @@ pub(super) async fn restore_wallet(
     context: &Context,
     args: RestoreArgs,
 ) -> anyhow::Result<Outcome> {
-    let home = context.home.locate_home()?;
     let list = args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
     let seed = decode_recovery_phrase(&read_phrase().context("cannot read the recovery phrase")?)?;
     let key = Identity::from_seed(&seed).key();
-    let mut parties = list.channels.iter().map(|it| &it.certificate.body.opening.parties);
-    let is_own_list = parties.all(|parties| parties.iter().any(|party| party.key == key));
-    ensure!(is_own_list, "the channel list belongs to another wallet than the recovery phrase");
+    let own_parties = list.channels.iter().map(|channel| {
+        channel.certificate.body.opening.parties.iter().find(|party| party.key == key)
+    });
+    let own_parties: Vec<_> = own_parties
+        .collect::<Option<_>>()
+        .context("the channel list belongs to another wallet than the recovery phrase")?;
+    let was_kiosk = own_parties.iter().any(|party| party.kind == NodeKind::Kiosk);
     let channel_count = list.channels.len();
-    args.settings.create_home(&home, &seed, list)?;
+    let settings = InitArgs { kiosk: args.settings.kiosk || was_kiosk, ..args.settings };
+    let home = settings.create_home(context, &seed, list)?;
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
     context.printer.print_result(&result, || {
@@ -110,8 +136,10 @@ pub(super) async fn restore_wallet(
             format!("Restored the wallet into {directory}."),
             format_field("Account key", key),
             format_field("Channels", channel_count),
-            "Start it with `meshpay node`; the balances come back as the channel peers answer."
-                .into(),
+            format!(
+                "Start it with `{}`; the balances come back as the channel peers answer.",
+                context.home.format_node_command()
+            ),
             "Never run the old copy again: two nodes with one key can lose money.".into(),
         ]
     })?;

@@ -149,6 +149,35 @@ fn memo_stays_text_in_the_terminal_and_the_csv() {
 }
 
 #[test]
+fn saved_payee_is_paid_and_listed_by_name() {
+    let network = Network::start_line(2);
+    let (payer, address) = (&network.nodes[0], network.nodes[1].get_address());
+    let wrapped_address = format!("{}\n  {}", &address[..40], &address[40..]);
+    payer.run_json(&["payee", "add", "Well", &address]);
+    payer.run_json(&["payee", "add", "Water point", &wrapped_address]);
+    assert_eq!(payer.run_json(&["payee", "list"]).as_array().unwrap().len(), 1);
+    let output = payer.run(&["pay", "water POINT", "2,5"]).expect_code(0).stdout;
+    assert_contains(&output, "Paid 2.50 to Water point (");
+    assert_contains(&payer.run(&["history"]).stdout, "Water point (");
+    for (arguments, expected_message) in [
+        (&["payee", "add", "WATER point", &payer.get_address()][..], "another payee is named"),
+        (&["payee", "add", "\x1b[2J", &address], "printable characters"),
+        (&["payee", "add", "Baker", "hello"], "invalid address"),
+        (&["payee", "remove", "Well"], "no payee is named"),
+    ] {
+        payer.run(arguments).expect_error(1, expected_message);
+    }
+    payer.run_json(&["payee", "remove", "Water point"]);
+    payer.run(&["pay", "Water point", "1.00"]).expect_error(1, "expected an invoice");
+
+    std::fs::write(payer.home.get_directory().join("payees.toml"), "version = 2\npayees = []")
+        .unwrap();
+    payer.run(&["payee", "add", "Well", &address]).expect_error(1, "version is 2");
+    payer.run(&["pay", &address, "1.00"]).expect_error(0, "payees.toml: version is 2");
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 350, DEPOSIT_CENTS + 350]);
+}
+
+#[test]
 fn printed_qr_code_can_be_paid() {
     const SCALE: usize = 4;
     let network = Network::start_line(2);
@@ -165,8 +194,10 @@ fn printed_qr_code_can_be_paid() {
 
 #[test]
 fn closed_output_pipe_is_not_an_error() {
-    let (node, _directory) = start_single_node(|_| {});
-    for arguments in [&["history", "--csv"][..], &["status"]] {
+    let (node, directory) = start_single_node(|_| {});
+    let scenario = directory.path().join("scenario").display().to_string();
+    let generate = ["scenario", "generate", "port-halder", "--node-count=20", "--out", &scenario];
+    for arguments in [&["history", "--csv"][..], &["status"], &generate] {
         let (_, writer) = std::io::pipe().unwrap();
         let exit = Exit::run(node.create_command(arguments).stdout(Stdio::from(writer)));
         assert_eq!(exit.expect_code(0).stderr, "");

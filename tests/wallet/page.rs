@@ -74,7 +74,8 @@ impl Browser {
     }
 
     async fn click_label(&self, label: &str) {
-        let xpath = format!("//*[self::a or self::button or self::summary][.='{label}']");
+        let xpath =
+            format!("//*[self::a or self::button or self::summary][normalize-space()='{label}']");
         self.find_element(&xpath).await.click().await.unwrap();
     }
 
@@ -169,7 +170,7 @@ async fn resident_pays_the_code_on_the_vendors_till() {
     resident.wait_for_text(markup).await;
     resident.capture_view("history").await;
     resident.click_label("Receipt").await;
-    let receipt = resident.find_element("//details[@open]/p").await.text().await.unwrap();
+    let receipt = resident.find_element("//details[@open]//p").await.text().await.unwrap();
     assert_eq!(payer.run_json(&["receipt", "verify", &receipt])["receipt"]["amount_cents"], 100);
     for (label, name) in [("Channels", "channels"), ("Balance", "balance")] {
         resident.click_label(label).await;
@@ -178,6 +179,35 @@ async fn resident_pays_the_code_on_the_vendors_till() {
     }
     resident.click_label("Pay").await;
     resident.wait_for_text("Paste the invoice").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn resident_saves_pays_and_removes_a_payee() {
+    let network = Network::start_line(2);
+    let (payer, name) = (&network.nodes[0], "<b>Well</b> & co");
+    let browser = Browser::open_wallet(payer).await;
+    browser.click_label("Pay").await;
+    browser.enter_target(&network.nodes[1].get_address()).await;
+    browser.click_label("Save this payee").await;
+    browser.fill_field("name", name).await;
+    browser.click_label("Save").await;
+    browser.click_label(name).await;
+    browser.fill_field("amount", "500").await;
+    browser.click_label("Pay now").await;
+    browser.click_label("Try again").await;
+    browser.fill_field("amount", "5").await;
+    browser.click_label("Pay now").await;
+    browser.wait_for_text("Paid").await;
+    assert_contains(&browser.read_view().await, name);
+    assert_eq!(network.get_idle_balances(), [9500, 10_500]);
+    assert_eq!(payer.run_json(&["payee", "list"])[0]["name"], name);
+
+    for label in ["New payment", name, "Remove this payee", "Remove"] {
+        browser.click_label(label).await;
+    }
+    browser.wait_for_text("Paste the invoice").await;
+    assert_eq!(payer.run_json(&["payee", "list"]), json!([]));
 }
 
 #[tokio::test]

@@ -35,23 +35,22 @@ export function adoptToken() {
 }
 
 /**
- * Sends a GET request, or with `body` a POST request. Returns the decoded JSON, or else the text.
+ * Sends a request. Returns the decoded JSON, or else the text.
  * @template T
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {object} [body]
  * @returns {Promise<T>}
  */
-export async function callApi(path, signal, body) {
+export async function callApi(path, signal, body, method = body ? "POST" : "GET") {
   const headers = {
     authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
     "content-type": "application/json",
   };
-  const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
   let response;
   let content;
   try {
-    response = await fetch(path, { ...request, headers, signal });
+    response = await fetch(path, { method, body: JSON.stringify(body), headers, signal });
     const isJson = response.headers.get("content-type") === "application/json";
     content = await (isJson ? response.json() : response.text());
   } catch {

@@ -40,8 +40,8 @@ export function createText(text, className = "") {
 }
 
 /**
- * @param {string} label
- * @param {string} value
+ * @param {Child} label
+ * @param {Child} value
  */
 export function createRow(label, value) {
   const cells = [createElement("span", {}, label), createElement("strong", {}, value)];
@@ -49,11 +49,20 @@ export function createRow(label, value) {
 }
 
 /**
- * @param {string} label
+ * @param {Child} label
  * @param {() => void} onclick
  */
 export function createButton(label, onclick, className = "") {
   return createElement("button", { type: "button", className, onclick }, label);
+}
+
+/**
+ * Returns `cards` under `title`, or `false` if there are none.
+ * @param {string} title
+ * @param {Child[]} cards
+ */
+export function createSection(title, cards) {
+  return cards.length > 0 && createElement("div", {}, createElement("h2", {}, title), ...cards);
 }
 
 /** @param {unknown} error */
@@ -92,7 +101,14 @@ export function createForm(buttonLabel, submit, ...fields) {
  * @param {boolean} required
  */
 export function createAmountInput(name, required) {
-  return createElement("input", { name, required, inputMode: "decimal", autocomplete: "off" });
+  const style = required ? { className: "amount", placeholder: "0.00" } : {};
+  return createElement("input", {
+    ...style,
+    name,
+    required,
+    inputMode: "decimal",
+    autocomplete: "off",
+  });
 }
 
 /**
@@ -107,6 +123,21 @@ export async function createQrCode(text, signal) {
 }
 
 /**
+ * Returns `text` on one line, with a button that copies it.
+ * @param {string} text
+ */
+export function createCopyableText(text) {
+  const code = createElement("p", { className: "code" }, text);
+  const copyText = async () => {
+    getSelection()?.selectAllChildren(code);
+    const result = navigator.clipboard.writeText(text);
+    button.textContent = await result.then(() => "Copied").catch(() => "Selected");
+  };
+  const button = createButton("Copy", copyText, "secondary");
+  return createElement("div", { className: "copyable" }, code, button);
+}
+
+/**
  * Returns a collapsed section with `text`, whose QR code is loaded when it is opened.
  * @param {string} label
  * @param {string} text
@@ -115,7 +146,7 @@ export async function createQrCode(text, signal) {
 export function createCodeDisclosure(label, text, signal) {
   const slot = createElement("div", {});
   const summary = createElement("summary", {}, label);
-  const details = createElement("details", {}, summary, slot, createText(text, "code"));
+  const details = createElement("details", {}, summary, slot, createCopyableText(text));
   details.addEventListener("toggle", async () => {
     setChildren(slot, details.open && (await createQrCode(text, signal).catch(createErrorCard)));
   });

@@ -4,6 +4,7 @@ import { adoptToken } from "./api.js";
 import { createElement, createErrorCard, setChildren } from "./dom.js";
 import { showBalance, showChannels, showHistory } from "./overview.js";
 import { showPay } from "./pay.js";
+import { loadPayees } from "./payees.js";
 import { showTill } from "./till.js";
 
 /** @type {Map<string, View>} */
@@ -23,14 +24,18 @@ async function showCurrentView() {
   controller = new AbortController();
   const fragment = VIEWS.has(location.hash) ? location.hash : "#balance";
   const root = createElement("div", {});
-  for (const link of document.querySelectorAll("a")) {
-    link.ariaCurrent = link.hash === fragment ? "page" : null;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
     if (link.ariaCurrent) {
-      document.getElementById("view")?.replaceChildren(createElement("h1", {}, link.text), root);
+      const title = createElement("h1", {}, link.textContent.trim());
+      document.getElementById("view")?.replaceChildren(title, root);
     }
   }
   const view = VIEWS.get(fragment) ?? showBalance;
-  await view(root, controller.signal).catch((error) => setChildren(root, createErrorCard(error)));
+  const { signal } = controller;
+  // Without the address book, views show addresses instead of names.
+  await loadPayees(signal).catch(() => {});
+  await view(root, signal).catch((error) => setChildren(root, createErrorCard(error)));
 }
 
 addEventListener("hashchange", showCurrentView);

@@ -8,14 +8,17 @@ import {
   createErrorCard,
   createForm,
   createRow,
+  createSection,
   createText,
   formatAmount,
   formatTime,
   setChildren,
 } from "./dom.js";
-import { createPaymentCard } from "./pay.js";
+import { createBadge, formatNode } from "./payees.js";
+import { createPaymentCard } from "./payment.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const RECENT_ENTRY_COUNT = 3;
 
 const PHASE_TEXTS = {
   resuming: "The peer has not answered since this device started, so the amounts may be old.",
@@ -31,7 +34,7 @@ const KIND_TEXTS = {
   sent: "Paid",
   failed: "Not paid",
   received: "Received",
-  relay_fee: "Relay fee earned",
+  relay_fee: "Fee earned",
 };
 
 /**
@@ -65,45 +68,54 @@ function createLockCards(channel) {
     createCard(
       "lock",
       createRow(lock.is_outgoing ? "Your funds" : "Incoming", formatAmount(lock.amount_cents)),
-      createText(`Locked in your channel with ${channel.peer}.`),
+      createText(`Locked in your channel with ${channel.peer_kind} ${formatNode(channel.peer)}.`),
       createText(lock.explanation, "muted"),
     ),
   );
 }
 
-/**
- * @param {string} title
- * @param {Child[]} cards
- */
-function createSection(title, cards) {
-  return cards.length > 0 && createElement("div", {}, createElement("h2", {}, title), ...cards);
+/** @param {Info["balance"]} balance */
+function createBalanceCard(balance) {
+  return createCard(
+    "balance",
+    createText(formatAmount(balance.balance_cents), "amount"),
+    createRow("You can send up to", formatAmount(balance.max_sendable_cents)),
+    createRow("You can receive up to", formatAmount(balance.max_receivable_cents)),
+    balance.locked_cents > 0 && createRow("Locked in payments", formatAmount(balance.locked_cents)),
+    balance.account_cents > 0 &&
+      createRow("In your ledger account", formatAmount(balance.account_cents)),
+    createElement(
+      "div",
+      { className: "actions" },
+      createElement("a", { href: "#pay" }, "Send money"),
+      createElement("a", { href: "#receive" }, "Request money"),
+    ),
+  );
 }
 
 /** @type {View} */
 export function showBalance(root, signal) {
   const load = async () => {
-    /** @type {[Info, Channel[], Payment[]]} */
-    const [{ balance, warnings }, channels, payments] = await Promise.all([
+    /** @type {[Info, Channel[], Payment[], HistoryPage]} */
+    const [{ balance, warnings }, channels, payments, { entries }] = await Promise.all([
       callApi("/v1/info", signal),
       callApi("/v1/channels", signal),
       callApi("/v1/payments", signal),
+      callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
     ]);
-    return { balance, warnings, channels, payments };
+    return { balance, warnings, channels, payments, entries };
   };
-  return refreshView(root, signal, load, ({ balance, warnings, channels, payments }) => [
+  return refreshView(root, signal, load, ({ balance, warnings, channels, payments, entries }) => [
     ...warnings.map((warning) => createCard("warning", warning)),
-    createCard(
-      "",
-      createText(formatAmount(balance.balance_cents), "amount"),
-      createRow("You can send up to", formatAmount(balance.max_sendable_cents)),
-      createRow("You can receive up to", formatAmount(balance.max_receivable_cents)),
-      createRow("Locked in payments", formatAmount(balance.locked_cents)),
-      createRow("In your ledger account", formatAmount(balance.account_cents)),
-    ),
+    createBalanceCard(balance),
     createSection("Locked funds", channels.flatMap(createLockCards)),
     createSection(
       "Payments in progress",
       payments.map((payment) => createPaymentCard(payment, signal)),
+    ),
+    createSection(
+      "Recent",
+      entries.map((entry) => createEntryCard(entry, signal)),
     ),
   ]);
 }
@@ -113,7 +125,7 @@ function createChannelCard(channel) {
   const end = channel.dispute_ends_at ? ` ${formatTime(channel.dispute_ends_at)}.` : "";
   return createCard(
     "channel",
-    createElement("strong", {}, `With ${channel.peer_kind} ${channel.peer}`),
+    createRow(`With ${channel.peer_kind}`, createBadge(channel.peer)),
     createRow("Yours", formatAmount(channel.own_payout_cents ?? channel.own_balance_cents)),
     createRow("Theirs", formatAmount(channel.peer_payout_cents ?? channel.peer_balance_cents)),
     createText(PHASE_TEXTS[channel.phase] + end, "muted"),
@@ -139,10 +151,12 @@ export function showChannels(root, signal) {
 function createEntryCard(entry, signal) {
   const change = `${entry.change_cents > 0 ? "+" : ""}${formatAmount(entry.change_cents)}`;
   const fee = entry.fee_cents ? `fee ${formatAmount(entry.fee_cents)}` : null;
-  const details = [formatTime(entry.time), entry.counterparty, fee].filter(Boolean).join(" · ");
+  const kind = KIND_TEXTS[entry.kind];
+  const title = entry.counterparty ? createBadge(entry.counterparty) : "Relayed payment";
+  const details = [kind, formatTime(entry.time), fee].filter(Boolean).join(" · ");
   return createCard(
-    "entry",
-    createRow(KIND_TEXTS[entry.kind], entry.failure ? formatAmount(entry.amount_cents) : change),
+    `entry ${entry.kind}`,
+    createRow(title, entry.failure ? formatAmount(entry.amount_cents) : change),
     createText(entry.memo),
     createText(details, "muted"),
     entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),

@@ -6,54 +6,23 @@ import {
   createAmountInput,
   createButton,
   createCard,
-  createCodeDisclosure,
   createElement,
   createErrorCard,
   createForm,
   createRow,
+  createSection,
   createText,
   formatAmount,
   parseAmount,
   setChildren,
 } from "./dom.js";
+import { createBadge, createPayeeButtons, createPayeeEditor, payees } from "./payees.js";
+import { createPaymentCard } from "./payment.js";
 
 const REQUEST_KEY = "payment";
 
-/** The class, the headline and the explanation of each status. */
-const STATUS_TEXTS = {
-  pending: ["", "Paying…", "Looking for a route to the payee."],
-  recovering: [
-    "warning",
-    "Checking…",
-    "This device restarted during the payment, and asks the payee how it ended. Do not pay again.",
-  ],
-  committed: [
-    "warning",
-    "On its way",
-    "The payment will be paid, and the receipt has not arrived yet. Do not pay again.",
-  ],
-  saved: ["success", "Paid", "You hold the payee's signed receipt."],
-  failed: ["failure", "Not paid", "Nothing is paid. Any funds locked for it return by themselves."],
-};
-
-/**
- * @param {Payment} payment
- * @param {AbortSignal} signal
- */
-export function createPaymentCard(payment, signal) {
-  const [className, headline, explanation] = STATUS_TEXTS[payment.status];
-  return createCard(
-    "",
-    createText(headline, `verdict ${className}`),
-    createRow(`To ${payment.payee}`, formatAmount(payment.amount_cents)),
-    payment.fee_cents !== null && createRow("Relay fee", formatAmount(payment.fee_cents)),
-    createText(payment.memo),
-    createText(explanation, "muted"),
-    payment.failure && createText(payment.failure.message, "failure"),
-    payment.failure && createText(`What to do: ${payment.failure.remedy}`),
-    payment.receipt && createCodeDisclosure("Receipt", payment.receipt, signal),
-  );
-}
+/** The reasons of failure after which the same invoice cannot be paid. */
+const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
 
 /** @type {View} */
 export async function showPay(root, signal) {
@@ -71,14 +40,19 @@ export async function showPay(root, signal) {
  */
 function showTargetForm(root, signal) {
   sessionStorage.removeItem(REQUEST_KEY);
-  const properties = { name: "target", required: true, rows: 6, spellcheck: false };
+  const properties = { name: "target", required: true, rows: 4, spellcheck: false };
   const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
-  const submit = async () => {
-    const text = input.value.trim();
-    showConfirmation(root, signal, text, await callApi("/v1/decode", signal, { text }));
-  };
   const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
-  setChildren(root, createForm("Continue", submit, label));
+  const form = createForm(
+    "Continue",
+    () => showConfirmation(root, signal, input.value, null),
+    label,
+  );
+  const buttons = createPayeeButtons((address) => {
+    input.value = address;
+    form.requestSubmit();
+  });
+  setChildren(root, form, createSection("Saved payees", buttons));
 }
 
 function createPaymentId() {
@@ -89,12 +63,61 @@ function createPaymentId() {
 /**
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
- * @param {string} text
- * @param {Target} target
+ * @param {string} text An invoice or an address.
+ * @param {number | null} amountCents The amount to propose for an address.
  */
-function showConfirmation(root, signal, text, target) {
-  const isInvoice = target.amount_cents !== null;
+async function showConfirmation(root, signal, text, amountCents) {
+  /** @type {[Target, Info]} */
+  const [target, info] = await Promise.all([
+    callApi("/v1/decode", signal, { text }),
+    callApi("/v1/info", signal),
+  ]);
+  // A short address can be forged with enough computation, so the name needs the whole key.
+  const payee = payees.find(({ key }) => key === target.payee_key);
+  const summary = createCard(
+    "centered",
+    target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
+    createText(target.memo),
+    createRow("To", createBadge(target.payee, payee?.name ?? target.payee)),
+    createRow("You can send up to", formatAmount(info.balance.max_sendable_cents)),
+  );
+  const cancel = () => showTargetForm(root, signal);
+  setChildren(
+    root,
+    summary,
+    ...listWarnings(target, info).map((warning) => createCard("warning", warning)),
+    createPaymentForm(root, signal, text, target, amountCents),
+    createButton("Cancel", cancel, "secondary"),
+    target.amount_cents === null && createPayeeEditor(text, payee, signal, cancel),
+  );
+}
+
+/**
+ * Returns the known reasons why paying `target` may fail.
+ * @param {Target} target
+ * @param {Info} info
+ */
+function listWarnings(target, info) {
+  const warnings = [...info.warnings];
+  if ((target.amount_cents ?? 0) > info.balance.max_sendable_cents) {
+    warnings.push("This is more than you can send now.");
+  }
+  if (target.expires_at !== null && target.expires_at < info.time) {
+    warnings.push("This invoice has expired. Ask for a new one.");
+  }
+  return warnings;
+}
+
+/**
+ * @param {HTMLElement} root
+ * @param {AbortSignal} signal
+ * @param {string} text
+ * @param {Target} target The content of `text`.
+ * @param {number | null} amountCents
+ */
+function createPaymentForm(root, signal, text, target, amountCents) {
   const amount = createAmountInput("amount", true);
+  amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
   maxFee.placeholder = "5% of the amount, at least 0.50";
   const range = { type: "number", min: "1", max: "86400", required: true };
@@ -110,12 +133,6 @@ function showConfirmation(root, signal, text, target) {
       is_repeat: false,
       wait: "none",
     });
-  const summary = createCard(
-    "",
-    isInvoice && createText(formatAmount(target.amount_cents ?? 0), "amount"),
-    createText(target.memo),
-    createRow("To", target.payee),
-  );
   const options = createElement(
     "details",
     {},
@@ -123,9 +140,8 @@ function showConfirmation(root, signal, text, target) {
     createElement("label", {}, "Highest relay fee", maxFee),
     createElement("label", {}, "Timeout in seconds", timeout),
   );
-  const amountField = !isInvoice && createElement("label", {}, "Amount", amount);
-  const cancel = createButton("Cancel", () => showTargetForm(root, signal), "secondary");
-  setChildren(root, createForm("Pay now", submit, summary, amountField, options), cancel);
+  const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
+  return createForm("Pay now", submit, amountField, options);
 }
 
 /**
@@ -159,6 +175,8 @@ async function sendPayment(root, signal, request) {
  */
 async function followPayment(root, signal, repeat, payment) {
   const restart = createButton("New payment", () => showTargetForm(root, signal), "secondary");
+  const retry = () => showConfirmation(root, signal, repeat.target, repeat.amount_cents);
+  const retryForm = createForm("Try again", retry);
   const slot = createElement("div", { role: "status" });
   setChildren(root, slot, restart);
   /** @param {unknown} error */
@@ -177,7 +195,8 @@ async function followPayment(root, signal, repeat, payment) {
   try {
     while (slot.isConnected) {
       if (payment) {
-        setChildren(slot, createPaymentCard(payment, signal));
+        const canRetry = payment.failure && !INVOICE_FAILURES.includes(payment.failure.reason);
+        setChildren(slot, createPaymentCard(payment, signal), canRetry && retryForm);
       }
       if (payment?.status === "saved" || payment?.status === "failed") {
         // The result stays through a reload, until the user leaves the view.

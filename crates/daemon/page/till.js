@@ -6,15 +6,18 @@ import {
   createButton,
   createCard,
   createCodeDisclosure,
+  createCopyableText,
   createElement,
   createErrorCard,
   createForm,
   createQrCode,
   createText,
   formatAmount,
+  formatTime,
   parseAmount,
   setChildren,
 } from "./dom.js";
+import { createBadge } from "./payees.js";
 
 const INVOICE_KEY = "invoice";
 const WAIT_TIMEOUT_MS = 2000;
@@ -22,7 +25,7 @@ const WAIT_TIMEOUT_MS = 2000;
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
   open: ["", "", "Waiting for the payment…"],
-  settling: ["warning", "Confirming…", "A payment has arrived and is not final yet."],
+  settling: ["pending", "Confirming…", "A payment has arrived and is not final yet."],
   paid: ["success", "Paid", "The money is yours."],
   expired: [
     "failure",
@@ -77,14 +80,16 @@ async function createInvoiceCard(invoice, signal) {
   const limit = info?.balance.max_receivable_cents ?? Number.POSITIVE_INFINITY;
   return createCard(
     `centered ${className}`,
-    createText(headline, "verdict"),
+    createText(headline, `verdict ${className}`),
     createText(formatAmount(invoice.amount_cents), "amount"),
     createText(invoice.memo),
     invoice.amount_cents > limit &&
-      createText(`Your channels can receive at most ${formatAmount(limit)} now.`, "warning"),
+      createCard("warning", `Your channels can receive at most ${formatAmount(limit)} now.`),
     invoice.text && (await createQrCode(invoice.text, signal)),
+    info && createBadge(info.short_address),
     createText(explanation),
-    createText(invoice.text, "code"),
+    info && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
+    invoice.text && createCopyableText(invoice.text),
   );
 }
 

@@ -3,6 +3,7 @@
 interface Info {
   address: string;
   short_address: string;
+  time: number;
   warnings: string[];
   balance: {
     balance_cents: number;
@@ -14,6 +15,7 @@ interface Info {
 }
 
 interface Failure {
+  reason: string;
   message: string;
   remedy: string;
 }
@@ -40,8 +42,17 @@ interface Payment {
   failure: Failure | null;
 }
 
+interface Payee {
+  name: string;
+  address: string;
+  short_address: string;
+  key: string;
+}
+
 interface Target {
   payee: string;
+  payee_key: string;
+  expires_at: number | null;
   amount_cents: number | null;
   memo: string | null;
 }
@@ -51,6 +62,7 @@ interface Invoice {
   status: "open" | "settling" | "paid" | "expired";
   amount_cents: number;
   memo: string;
+  expires_at: number;
   text: string | null;
 }
 
@@ -95,5 +107,6 @@ type Properties = Partial<
   Pick<HTMLElement, "className" | "dir" | "inputMode" | "onclick" | "role" | "spellcheck"> &
     Pick<HTMLInputElement, "autocomplete" | "max" | "maxLength" | "min" | "name" | "placeholder"> &
     Pick<HTMLInputElement, "alt" | "required" | "src" | "type" | "value"> &
+    Pick<HTMLAnchorElement, "href"> &
     Pick<HTMLTextAreaElement, "rows">
 >;

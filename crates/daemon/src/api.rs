@@ -1,6 +1,7 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
 mod page;
+mod payees;
 mod routes;
 
 use std::convert::Infallible;
@@ -21,9 +22,9 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::ApiLimits;
 use crate::model::{ErrorBody, ErrorCode};
 use crate::runtime::NodeHandle;
+use crate::{AddressBook, ApiLimits, Home};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = 8 << 10;
@@ -37,10 +38,11 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) async fn serve_api(
     listener: TcpListener,
     handle: Arc<NodeHandle>,
+    home: Home,
     token: String,
     limits: ApiLimits,
 ) -> Infallible {
-    let router = build_router(handle, token, limits);
+    let router = build_router(handle, &home, token, limits);
     let max_count = limits.max_connection_count.get() as usize;
     let (mut connections, mut rejections) = (JoinSet::new(), JoinSet::new());
     let mut builder = http1::Builder::new();
@@ -72,10 +74,11 @@ pub(crate) async fn serve_api(
     }
 }
 
-fn build_router(handle: Arc<NodeHandle>, token: String, limits: ApiLimits) -> Router {
+fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: ApiLimits) -> Router {
     let rate_limiter = RateLimiter::new(limits.max_requests_per_s.get(), Instant::now());
     let admission = Arc::new(Admission { token, rate_limiter: Mutex::new(rate_limiter) });
     routes::build_routes()
+        .merge(payees::build_routes(AddressBook::new(home)))
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .merge(page::build_routes())
         .with_state(handle)

@@ -92,10 +92,10 @@ pub enum LogLevel {
     Error,
     /// The operator should look.
     Warn,
-    /// Starts, stops, payments and channels.
+    /// Starts, stops, links and payment results.
     #[default]
     Info,
-    /// Also links and protocol events.
+    /// Also payments in progress, failed ledger visits and discarded datagrams.
     Debug,
 }
 

@@ -1,29 +1,26 @@
 //! The files of one wallet. The identity key, the channel list and the API token are outside the
 //! data directory, so that they survive its loss (S7).
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{self, Read, Write};
+use std::fs::{self, File, TryLockError};
+use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
-use std::time::{Duration, Instant};
 
 use meshpay_protocol::ledger::ChannelList;
 use zeroize::Zeroizing;
 
 use crate::Config;
+use crate::files::{
+    create_private_directory, lock_directory, read_bytes, read_optional_value, read_text,
+    replace_file, write_durably,
+};
 
 const KEY_FILE: &str = "identity.key";
 const TOKEN_FILE: &str = "api.token";
 const API_ADDRESS_FILE: &str = "api.address";
 const CLOCK_OFFSET_FILE: &str = "clock.offset";
 const KEY_PREFIX: &str = "meshpay-key-v1 ";
-
-/// The largest file that is read from a home directory.
-const MAX_FILE_BYTES: u64 = 64 << 20;
-/// How long to wait for the lock of a process that is exiting, or of a client that probes it.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The secret from which a node derives all of its keys.
 pub type Seed = Zeroizing<[u8; 32]>;
@@ -65,12 +62,6 @@ impl HomeError {
 #[derive(Clone, Debug)]
 pub struct Home {
     directory: PathBuf,
-}
-
-/// Exclusive use of a directory, until the value is dropped or the process ends.
-#[derive(Debug)]
-pub struct DirectoryLock {
-    _directory: File,
 }
 
 impl Home {
@@ -192,7 +183,8 @@ impl Home {
         read_text(path).map(Zeroizing::new)
     }
 
-    pub(crate) fn require_initialized(&self) -> Result<(), HomeError> {
+    /// Fails if the home has no identity key.
+    pub fn require_initialized(&self) -> Result<(), HomeError> {
         let path = self.directory.join(KEY_FILE);
         let exists = path.try_exists().map_err(HomeError::wrap_io(&path))?;
         exists.then_some(()).ok_or_else(|| HomeError::NotInitialized(self.directory.clone()))
@@ -251,80 +243,9 @@ impl Home {
     }
 }
 
-pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(HomeError::wrap_io(path))
-}
-
-/// Locks the directory itself, which needs no free space and leaves no stale file.
-pub(crate) fn lock_directory(path: &Path) -> Result<DirectoryLock, HomeError> {
-    let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
-    let start = Instant::now();
-    loop {
-        match directory.try_lock() {
-            Ok(()) => return Ok(DirectoryLock { _directory: directory }),
-            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_TIMEOUT => {
-                std::thread::sleep(LOCK_TIMEOUT / 100);
-            }
-            Err(TryLockError::WouldBlock) => return Err(HomeError::InUse(path.to_owned())),
-            Err(TryLockError::Error(cause)) => return Err(HomeError::wrap_io(path)(cause)),
-        }
-    }
-}
-
 /// Reads a channel list: a home's own, or a copy of it.
 pub fn read_channel_list(path: &Path) -> Result<ChannelList, HomeError> {
     ChannelList::decode(&read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
-}
-
-fn read_bytes(path: &Path) -> Result<Vec<u8>, HomeError> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
-        .map_err(HomeError::wrap_io(path))?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(HomeError::wrap_invalid(path)(format!("exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(bytes)
-}
-
-fn read_text(path: &Path) -> Result<String, HomeError> {
-    String::from_utf8(read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
-}
-
-fn read_optional_value<T: FromStr<Err: ToString>>(path: &Path) -> Result<Option<T>, HomeError> {
-    match read_text(path) {
-        Ok(text) => text.trim().parse().map(Some).map_err(HomeError::wrap_invalid(path)),
-        Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
-    }
-}
-
-/// Replaces `path` atomically with a file of mode 600, and syncs it and its directory.
-pub(crate) fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
-    replace_file(path, content, true)
-}
-
-fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
-    let temporary_path = path.with_added_extension("tmp");
-    let result = create_private_file(&temporary_path).and_then(|mut file| {
-        file.write_all(content)?;
-        if is_durable {
-            file.sync_all()?;
-        }
-        fs::rename(&temporary_path, path)?;
-        if is_durable { sync_parent_directory(path) } else { Ok(()) }
-    });
-    result.map_err(HomeError::wrap_io(path))
-}
-
-/// Creates or truncates a file of mode 600.
-pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
-}
-
-pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 mod channel;
 mod history;
 mod node;
+mod payee;
 mod payment;
 
 pub use channel::{
@@ -12,6 +13,7 @@ pub use channel::{
 };
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
+pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     Failure, Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt,
     Target, TextRequest, Wait, WaitQuery,

@@ -25,8 +25,12 @@ pub enum PhraseError {
     Checksum,
 }
 
-/// The inverse of [`encode_recovery_phrase`]. Case and white space are ignored.
+/// The inverse of [`encode_recovery_phrase`]. Case, white space, punctuation and the numbers of
+/// a list are ignored.
 pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
+    let is_separator =
+        |it: char| it.is_ascii_digit() || it.is_ascii_punctuation() || it == '\u{feff}';
+    let phrase = Zeroizing::new(phrase.replace(is_separator, " "));
     let word_count = phrase.split_whitespace().count();
     if word_count != 24 {
         return Err(PhraseError::WordCount(word_count));
@@ -66,12 +70,12 @@ mod tests {
 
         #[test]
         fn phrase_round_trips_in_any_case_and_spacing(seed: [u8; 32]) {
-            let phrase = encode_recovery_phrase(&seed).to_uppercase().replace(' ', " \r\n");
+            let phrase = encode_recovery_phrase(&seed).to_uppercase().replace(' ', ",\r\n12. ");
             prop_assert_eq!(*decode_recovery_phrase(&phrase).unwrap(), seed);
         }
 
         #[test]
-        fn unknown_words_are_rejected(phrase in r"([^\sa-zA-Z\u{212a}]{1,9} ){24}") {
+        fn unknown_words_are_rejected(phrase in r"([^\s!-~\u{212a}\u{feff}]{1,9} ){24}") {
             prop_assert_eq!(decode_recovery_phrase(&phrase), Err(PhraseError::UnknownWord(1)));
         }
     }

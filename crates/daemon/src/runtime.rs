@@ -22,8 +22,8 @@ use self::event_loop::EventLoop;
 use self::handle::Call;
 pub(crate) use self::handle::NodeHandle;
 use crate::clock::Clock;
+use crate::files::{DirectoryLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
-use crate::home::{DirectoryLock, create_private_directory, lock_directory};
 use crate::link::{EmulatorSession, LinkDriver, NeighborTable, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
 use crate::{Config, DatabaseError, Home, HomeError, RedbStore, api, read_channel_list};
@@ -213,8 +213,13 @@ impl<L: LinkDriver> Daemon<L> {
         let (handle, calls) = NodeHandle::create();
         handle.clock.set_offset(home.read_clock_offset()?);
         let (listener, api_address) = bind_api(config.api_listen).await?;
-        let server =
-            tokio::spawn(api::serve_api(listener, handle.clone(), token, config.api_limits));
+        let server = tokio::spawn(api::serve_api(
+            listener,
+            handle.clone(),
+            home.clone(),
+            token,
+            config.api_limits,
+        ));
         let mut daemon =
             Self { home, config, identity, links, handle, calls, history_log, signals };
         let result = daemon.supervise_node(api_address, &open_store).await;

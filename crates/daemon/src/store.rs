@@ -8,7 +8,7 @@ use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
 use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
-use crate::home::{create_private_file, sync_parent_directory};
+use crate::files::{create_private_file, sync_parent_directory};
 
 /// The layout of the tables. The records in them carry versions of their own.
 pub const STORE_VERSION: u64 = 1;

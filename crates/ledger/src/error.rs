@@ -48,7 +48,7 @@ pub enum RequestError {
     #[error("the ledger is overloaded; retry later")]
     Overloaded,
     /// The operator made the server unreachable.
-    #[error("the ledger is unreachable")]
+    #[error("its operator has cut it off")]
     Unreachable,
 }
 

@@ -33,8 +33,8 @@ pub enum TextError {
     #[error("expected {0}")]
     WrongPrefix(&'static str),
     /// A character is invalid, missing or changed.
-    #[error("the text is incomplete or mistyped: {0}")]
-    Checksum(String),
+    #[error("the text is incomplete or mistyped")]
+    Checksum,
     /// The checksum matches but the content does not decode.
     #[error(transparent)]
     Content(#[from] DecodeError),
@@ -97,15 +97,15 @@ fn parse_text<T: DeserializeOwned>(
     prefix: &str,
     expected: &'static str,
 ) -> Result<T, TextError> {
-    let text = text.trim();
+    // A terminal or a messenger may have wrapped the text.
+    let text = &text.split_whitespace().collect::<String>();
     if text.len() > MAX_TEXT_LENGTH {
         return Err(TextError::TooLong(text.len()));
     }
     if !has_prefix(text, prefix) {
         return Err(TextError::WrongPrefix(expected));
     }
-    let checked = CheckedHrpstring::new::<Bech32m>(text)
-        .map_err(|error| TextError::Checksum(error.to_string()))?;
+    let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| TextError::Checksum)?;
     if checked.hrp() != Hrp::parse_unchecked(prefix) {
         return Err(TextError::WrongPrefix(expected));
     }

@@ -9,7 +9,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/wallet.css", "text/css; charset=utf-8", include_str!("../../page/wallet.css")),
     ("/api.js", JAVASCRIPT, include_str!("../../page/api.js")),
@@ -17,6 +17,8 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/main.js", JAVASCRIPT, include_str!("../../page/main.js")),
     ("/overview.js", JAVASCRIPT, include_str!("../../page/overview.js")),
     ("/pay.js", JAVASCRIPT, include_str!("../../page/pay.js")),
+    ("/payees.js", JAVASCRIPT, include_str!("../../page/payees.js")),
+    ("/payment.js", JAVASCRIPT, include_str!("../../page/payment.js")),
     ("/till.js", JAVASCRIPT, include_str!("../../page/till.js")),
 ];
 

@@ -17,6 +17,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
+use super::payees;
 use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
@@ -32,7 +33,7 @@ const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type Handle = State<Arc<NodeHandle>>;
-type Answer<T> = Result<Json<T>, ErrorBody>;
+pub(super) type Answer<T> = Result<Json<T>, ErrorBody>;
 
 /// Calls the node and extracts the variant of [`Response`] that the request documents.
 macro_rules! call_node {
@@ -72,7 +73,8 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
     paths(
         get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
         decode_target, list_history, list_channels, open_channel, close_channel, visit_ledger,
-        stream_events, render_qr_code, get_metrics
+        stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
+        payees::remove_payee
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))
@@ -87,7 +89,9 @@ pub(super) fn build_document() -> utoipa::openapi::OpenApi {
     let error = ResponseBuilder::new().description("An error").content("application/json", content);
     let error = error.build();
     let items = document.paths.paths.values_mut();
-    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
+    for operation in
+        items.flat_map(|item| [&mut item.get, &mut item.post, &mut item.delete]).flatten()
+    {
         operation.responses.responses.insert("default".into(), error.clone().into());
     }
     document

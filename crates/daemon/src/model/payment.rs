@@ -204,8 +204,9 @@ impl From<FailureReason> for Failure {
                 "Check how much you can send, and pay in smaller parts.",
             ),
             FailureReason::Timeout => (
-                "The payee did not answer before the deadline.",
-                "Check that the payee's device is on, then pay again with a longer timeout.",
+                "The payment did not reach the payee in time, or the payee did not answer.",
+                "Check that the payee's device is on and move closer to a kiosk, or pay again with \
+                 a longer timeout.",
             ),
             FailureReason::Refused => {
                 ("The payee refused the payment.", "Ask the payee for a new invoice.")
@@ -359,6 +360,9 @@ pub struct Target {
     /// The payee's short address.
     #[schema(value_type = String)]
     pub payee: Address,
+    /// The payee's public key.
+    #[schema(value_type = String)]
+    pub payee_key: NodeKey,
     /// Null for an address.
     pub amount_cents: Option<u64>,
     /// Null for an address.
@@ -375,6 +379,7 @@ impl From<text::Target> for Target {
         };
         Self {
             payee: key.to_address(),
+            payee_key: key,
             amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
             expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),
             memo: invoice.map(|invoice| invoice.memo),

@@ -1,0 +1,42 @@
+// Shows the status of one payment.
+
+import { createCard, createCodeDisclosure, createRow, createText, formatAmount } from "./dom.js";
+import { createBadge } from "./payees.js";
+
+/** The class, the headline and the explanation of each status. */
+const STATUS_TEXTS = {
+  pending: ["pending", "Paying…", "Looking for a route to the payee."],
+  recovering: [
+    "pending",
+    "Checking…",
+    "This device restarted during the payment, and asks the payee how it ended. Do not pay again.",
+  ],
+  committed: [
+    "pending",
+    "On its way",
+    "The payment will be paid, and the receipt has not arrived yet. Do not pay again.",
+  ],
+  saved: ["success", "Paid", "You hold the payee's signed receipt."],
+  failed: ["failure", "Not paid", "Nothing is paid. Any funds locked for it return by themselves."],
+};
+
+/**
+ * @param {Payment} payment
+ * @param {AbortSignal} signal
+ */
+export function createPaymentCard(payment, signal) {
+  const [className, headline, explanation] = STATUS_TEXTS[payment.status];
+  const { failure, receipt, fee_cents } = payment;
+  return createCard(
+    "centered",
+    createText(headline, `verdict ${className}`),
+    createText(formatAmount(payment.amount_cents), "amount"),
+    createText(payment.memo),
+    createRow("To", createBadge(payment.payee)),
+    fee_cents !== null && createRow("Relay fee", formatAmount(fee_cents)),
+    failure && createCard("failure", failure.message),
+    failure && createCard("advice", `What to do: ${failure.remedy}`),
+    createText(explanation, "muted"),
+    receipt && createCodeDisclosure("Receipt", receipt, signal),
+  );
+}
