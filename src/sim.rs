@@ -4,7 +4,7 @@
 mod huge_pages;
 
 use std::collections::BTreeMap;
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use meshpay_sim::engine::EngineOptions;
 use meshpay_sim::fuzz::{self, Case};
 use meshpay_sim::plan::{Setting, build_node_config};
 use meshpay_sim::town::{Observer, Phase, TownOptions, TownResult, run_town};
+
+use crate::console::{print_diagnostic, print_line};
 
 /// The time between two progress lines when standard error is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(15);
@@ -148,7 +150,7 @@ fn record_run(
     ]);
     let report =
         observer.recorder.finish(RunMeasurements { traffic: result.traffic.clone(), extra })?;
-    writeln!(std::io::stdout(), "{report}")?;
+    print_line(&report)?;
     Ok((result, report))
 }
 
@@ -158,7 +160,7 @@ fn replay_seed(args: &Args, directory: &Path) -> anyhow::Result<bool> {
     let (result, report) =
         record_run(args, Arc::new(case.scenario.clone()), &case.options, directory)?;
     let Some(failure) = fuzz::find_failure(&case, &result, report.verdict) else { return Ok(true) };
-    writeln!(std::io::stdout(), "The seed failed: {failure}")?;
+    print_line(format!("The seed failed: {failure}"))?;
     Ok(false)
 }
 
@@ -173,22 +175,20 @@ fn search_faults(args: &Args) -> anyhow::Result<bool> {
         fuzz::search_seeds(first_seed..end_seed, &args.settings, thread_count, |outcome| {
             let Ok(mut progress) = progress.lock() else { return };
             if let Some(failure) = &outcome.failure {
-                // A closed pipe also fails the write of the summary, which is reported.
+                // The write of the summary fails alike, and reports the cause.
                 let _ = progress
                     .bar
-                    .suspend(|| writeln!(std::io::stdout(), "seed {}: {failure}", outcome.seed));
+                    .suspend(|| print_line(format!("seed {}: {failure}", outcome.seed)));
             }
             let position = progress.bar.position() + 1;
             progress.update_bar(position, "Searching");
         })?;
     drop(progress);
-    let mut stdout = std::io::stdout().lock();
-    writeln!(stdout, "{summary}")?;
+    print_line(&summary)?;
     if let Some(seed) = summary.failures.keys().next() {
-        writeln!(
-            stdout,
+        print_line(format!(
             "Replay with the same --set options: meshpay sim --fuzz --seed {seed} --out DIR"
-        )?;
+        ))?;
     }
     Ok(summary.failures.is_empty())
 }
@@ -213,7 +213,7 @@ impl Progress {
         if !std::io::stderr().is_terminal() && self.last_log.elapsed() >= LOG_INTERVAL {
             self.last_log = Instant::now();
             let length = self.bar.length().unwrap_or(0);
-            eprintln!("{message}: {position}/{length} {}", self.bar.prefix());
+            print_diagnostic(format!("{message}: {position}/{length} {}", self.bar.prefix()));
         }
     }
 }
@@ -235,7 +235,11 @@ impl RecordingObserver {
             format!("{phase:?} {:.1}", (end - *start).as_secs_f64())
         };
         let phases: Vec<_> = self.phase_starts.iter().zip(ends).map(format_phase).collect();
-        eprintln!("Simulated in {:.1} s ({})", total.as_secs_f64(), phases.join(", "));
+        print_diagnostic(format!(
+            "Simulated in {:.1} s ({})",
+            total.as_secs_f64(),
+            phases.join(", ")
+        ));
     }
 }
 

@@ -86,9 +86,10 @@ pub(super) struct Host<D: Device> {
     skew_us: i64,
     boot_index: u32,
     boot_us: i64,
-    /// The device's deadline, and the time of the one entry in `Agenda::timers` that is not stale.
     deadline_us: i64,
+    /// The time of this host's first entry in `Agenda::timers`, and of its others, latest first.
     timer_us: i64,
+    later_timers_us: Vec<i64>,
     /// The link model learns of a power change after the window, so the remaining link events
     /// of the window with this index belong to the previous boot.
     power_loss_window_index: u64,
@@ -109,6 +110,7 @@ impl<D: Device> Host<D> {
             boot_us: 0,
             deadline_us: i64::MAX,
             timer_us: i64::MAX,
+            later_timers_us: Vec::new(),
             power_loss_window_index: 0,
             held_inputs: VecDeque::new(),
             held_frame_bytes: 0,
@@ -129,10 +131,7 @@ impl<D: Device> Host<D> {
     }
 
     pub fn handle_timer(&mut self, agenda: &mut Agenda<D>, time_us: i64) {
-        if time_us != self.timer_us {
-            return;
-        }
-        self.timer_us = i64::MAX;
+        self.timer_us = self.later_timers_us.pop().unwrap_or(i64::MAX);
         if self.deadline_us > time_us {
             self.arm_timer(agenda);
         } else if self.is_active() {
@@ -267,9 +266,10 @@ impl<D: Device> Host<D> {
     }
 
     /// A timer that is too early stays queued and is armed again when it fires, so postponing a
-    /// deadline costs nothing.
+    /// deadline costs nothing. One that is too late stays queued for when the deadline returns to it.
     fn arm_timer(&mut self, agenda: &mut Agenda<D>) {
         if self.deadline_us < self.timer_us {
+            self.later_timers_us.push(self.timer_us);
             self.timer_us = self.deadline_us;
             agenda.timers.push(Reverse((self.timer_us, self.node)));
         }
