@@ -1,9 +1,11 @@
-//! Addresses, clocks and link identifiers shared by the meshpay crates.
+//! Addresses, clocks, rate limits and link identifiers shared by the meshpay crates.
 
 mod bytes;
 mod time;
+mod token_bucket;
 
 pub use time::{Instant, Now, Timestamp};
+pub use token_bucket::{Rate, TokenBucket};
 
 #[doc(hidden)]
 pub mod macro_support {

@@ -132,6 +132,7 @@ impl World {
         let mut ledger = Ledger::new(create_identity(255));
         let lists = town.provision(&mut ledger, START).unwrap();
         let config = EngineConfig {
+            slot_count: meshpay_protocol::limits::MAX_LOCK_COUNT,
             kind: NodeKind::Kiosk,
             fees: FeePolicy { base_cents: FEE, rate_ppm: 0 },
             record_history: false,
@@ -193,6 +194,12 @@ impl World {
     #[track_caller]
     pub fn get_channel(&self, node: NodeIndex, peer: NodeIndex) -> ChannelView {
         self.get_engine(node).get_channel_with(self.get_identity(peer).address()).unwrap()
+    }
+
+    /// The wallet history of `node`, newest first.
+    pub fn list_activities(&self, node: NodeIndex) -> Vec<meshpay_protocol::Activity> {
+        let entries = Engine::list_history(&self.hosts[node].node.disk.store, None, usize::MAX);
+        entries.unwrap().into_iter().map(|entry| entry.activity).collect()
     }
 
     /// The true time.

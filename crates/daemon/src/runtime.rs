@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use meshpay_node::{Node, NodeConfig};
 use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::limits::{MAX_LOCK_COUNT, RADIO_SLOT_COUNT};
 use meshpay_protocol::{Identity, StoreError};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -301,6 +302,8 @@ impl<L: LinkDriver> Daemon<L> {
             kind: config.kind,
             fees: config.fees,
             max_hop_count: config.max_hop_count,
+            // Only links over a local network are fast enough for the largest states.
+            slot_count: if config.neighbors.is_empty() { RADIO_SLOT_COUNT } else { MAX_LOCK_COUNT },
             record_history: self.history_log.is_some(),
             ..NodeConfig::default()
         };

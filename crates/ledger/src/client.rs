@@ -9,8 +9,9 @@ use meshpay_protocol::ledger::{AccountView, Agreement, Signed, Visit};
 use meshpay_protocol::{Amount, Identity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use crate::wire::{Command, Deposit, Provisioned, Reply, Request, Response, WIRE_VERSION};
 use crate::{Audit, RequestError};
 
@@ -143,23 +144,28 @@ impl Client {
         if request.len() > MAX_REQUEST_BYTES {
             return Err(RequestError::TooLarge.into());
         }
-        let response = tokio::time::timeout(self.timeout, self.exchange_bytes(&request))
-            .await
-            .map_err(|_| ClientError::Timeout(self.timeout))?
-            .map_err(|cause| ClientError::Connection { address: self.address.clone(), cause })?;
+        let response = self.exchange_bytes(&request).await.map_err(|cause| match cause.kind() {
+            io::ErrorKind::TimedOut => ClientError::Timeout(self.timeout),
+            _ => ClientError::Connection { address: self.address.clone(), cause },
+        })?;
         let response: Response =
             decode_versioned(WIRE_VERSION, &response).map_err(ClientError::Malformed)?;
         Ok(response?)
     }
 
+    /// The timeout applies to each chunk, so a large response also arrives over a slow connection.
     async fn exchange_bytes(&self, request: &[u8]) -> io::Result<Vec<u8>> {
-        let mut stream = TcpStream::connect(&self.address).await?;
-        stream.write_all(request).await?;
+        let mut stream = timeout(self.timeout, TcpStream::connect(&self.address)).await??;
+        timeout(self.timeout, stream.write_all(request)).await??;
         stream.shutdown().await?;
-        let mut response = Vec::new();
-        if stream.take(MAX_RESPONSE_BYTES as u64).read_to_end(&mut response).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let (mut stream, mut response) = (stream.take(MAX_RESPONSE_BYTES as u64), Vec::new());
+        loop {
+            let mut chunk = (&mut stream).take(CHUNK_BYTES as u64);
+            match timeout(self.timeout, chunk.read_to_end(&mut response)).await?? {
+                0 if response.is_empty() => return Err(io::ErrorKind::UnexpectedEof.into()),
+                0 => return Ok(response),
+                _ => {}
+            }
         }
-        Ok(response)
     }
 }

@@ -18,7 +18,10 @@ pub const MAX_RESPONSE_BYTES: usize = 512 << 20;
 pub const MAX_CONNECTION_COUNT: usize = 512;
 /// Request bytes that the server holds at once, over all connections.
 pub const MAX_BUFFERED_BYTES: usize = 8 * MAX_REQUEST_BYTES;
-/// The time to receive one request, and the time to send one response.
+/// The unit in which messages are transferred. A request of one chunk needs no share of
+/// [`MAX_BUFFERED_BYTES`], so large ones cannot starve it.
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// The time to receive one request, and the time to send one chunk of a response.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How far the system clock may be ahead of the stored time when the server starts.
 pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);

@@ -130,15 +130,18 @@ impl Ledger {
             return Err(RequestError::InvalidSignature);
         }
         self.advance_time(now);
-        let mut rejections = Vec::new();
+        let (mut filed, mut rejections) = (Vec::new(), Vec::new());
         for (action_index, action) in (0..).zip(&visit.body.actions).take(MAX_ACTION_COUNT + 1) {
             let result = if action_index as usize == MAX_ACTION_COUNT {
                 Err(ActionError::TooManyActions)
             } else {
                 self.apply_action(visit.signer, action)
             };
-            if let Err(error) = result {
-                rejections.push(Rejection { action_index, message: error.to_string() });
+            match result {
+                Ok(()) => filed.extend(action.get_filed_condition()),
+                Err(error) => {
+                    rejections.push(Rejection { action_index, message: error.to_string() })
+                }
             }
         }
         let view = AccountView {
@@ -148,6 +151,7 @@ impl Ledger {
             balance: self.get_balance(&visit.signer),
             channels: self.list_channels(&visit.signer),
             proposals: self.list_proposals(&visit.signer),
+            filed,
             rejections,
         };
         Ok(Signed::sign(&self.identity, view))
@@ -184,7 +188,7 @@ impl Ledger {
             time: self.time,
             supply: self.supply,
             in_accounts: self.accounts.values().map(|account| account.balance).sum(),
-            in_channels: funded.map(|channel| open::sum_deposits(channel.get_opening())).sum(),
+            in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
             in_pending_locks: pending.map(|lock| lock.amount).sum(),
         }
     }

@@ -78,6 +78,7 @@ impl Node {
         let engine_config = EngineConfig {
             kind,
             fees: config.fees,
+            slot_count: config.slot_count,
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };

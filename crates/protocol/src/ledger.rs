@@ -95,6 +95,16 @@ pub enum Action {
     Release { channel: ChannelId, index: u64 },
 }
 
+impl Action {
+    /// The condition whose proof this action files, if it is an [`Action::FileProof`].
+    pub fn get_filed_condition(&self) -> Option<Condition> {
+        match self {
+            Self::FileProof { condition, .. } => Some(*condition),
+            _ => None,
+        }
+    }
+}
+
 /// The ledger's signed answer to a [`Visit`], after its actions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountView {
@@ -106,6 +116,8 @@ pub struct AccountView {
     pub channels: Vec<ListedChannel>,
     /// Openings that a counterparty agreed to and the account holder has not.
     pub proposals: Vec<Opening>,
+    /// The conditions of the visit's valid [`Action::FileProof`] actions.
+    pub filed: Vec<Condition>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
 }

@@ -6,6 +6,9 @@ const DAY_S: u64 = 24 * 60 * 60;
 
 /// Locks per direction of a channel, open or settled and not yet dropped.
 pub const MAX_LOCK_COUNT: usize = 256;
+/// The slots that a node fills on a channel over the radio. A resume sends the whole state, and a
+/// larger one may not cross a short contact.
+pub const RADIO_SLOT_COUNT: usize = 64;
 /// Locks that wait unsigned on one channel, for a slot or for the pending list's countersignature.
 pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
 /// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a fence and
@@ -21,6 +24,11 @@ pub const MAX_LOCATOR_BYTES: usize = 32;
 pub const MAX_MEMO_BYTES: usize = 64;
 /// Channels of one node, open or closed.
 pub const MAX_CHANNEL_COUNT: usize = 4096;
+/// The number of channels from which on a node agrees to no proposal by itself. It bounds what
+/// strangers can add to the node's channel list.
+pub const MAX_AUTOMATIC_CHANNEL_COUNT: usize = 256;
+/// Bytes of evidence and proofs in one ledger visit, unless a single action is larger.
+pub const MAX_VISIT_BYTES: usize = 192 << 10;
 /// Payments of one payer that are not final.
 pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
 /// Attempts of one payment that run in parallel.

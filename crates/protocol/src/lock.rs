@@ -155,7 +155,7 @@ pub enum ReleaseCause {
     DeadlineTooFar,
     /// The relay restarted before it forwarded the lock.
     Restarted,
-    /// The lock does not match the payer's terms.
+    /// The lock does not match the payer's terms, or its route has a loop.
     InvalidTerms,
     /// The invoice is unknown, expired, from before the payee's boot or for another amount.
     InvalidInvoice,

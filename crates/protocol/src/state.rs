@@ -78,10 +78,15 @@ impl Opening {
         Self { parties, generation }
     }
 
-    /// Whether the keys are ordered and distinct, and the total is in `1..=Amount::MAX`.
+    /// Whether the keys are ordered and distinct, and the total is at most [`Amount::MAX`].
     pub fn is_valid(&self) -> bool {
         let [a, b] = &self.parties;
-        a.key < b.key && a.deposit.checked_add(b.deposit).is_some_and(|sum| sum > Amount::ZERO)
+        a.key < b.key && a.deposit.checked_add(b.deposit).is_some()
+    }
+
+    /// The total of the channel.
+    pub fn sum_deposits(&self) -> Amount {
+        self.parties.iter().map(|party| party.deposit).sum()
     }
 
     /// What each party signs.

@@ -1,4 +1,4 @@
-//! The models. `docs/conformance.md` lists their state counts.
+//! The models. `docs/promises.md` lists their state counts.
 
 use meshpay_protocol::state::Operation;
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use meshpay_conformance::{DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
-use meshpay_protocol::limits::{MAX_CHANNEL_COUNT, MAX_LOCK_COUNT};
+use meshpay_conformance::{Forgery, Kind, Setup, Status, World};
 use meshpay_protocol::state::Operation::Add;
-use meshpay_protocol::{Amount, Message, PaymentId, Proof, SecretHash, Terms};
+use meshpay_protocol::{Amount, Message, PaymentId, Proof, Terms};
 
 use crate::*;
 
@@ -16,7 +15,7 @@ pub fn reveal_secret(world: &mut World, path: &[NodeIndex], terms: &Terms, proof
     world.deliver_forged(path[0], path[path.len() - 1], message);
 }
 
-fn deliver_without(world: &mut World, node: NodeIndex) {
+pub fn deliver_without(world: &mut World, node: NodeIndex) {
     world.deliver_matching(|packet| !packet.involves(node));
 }
 
@@ -179,111 +178,6 @@ fn forged_accept_and_refusal_are_ignored() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-const KIOSK: NodeIndex = 1;
-const VENDOR: NodeIndex = 2;
-const RESIDENT: NodeIndex = 3;
-const SECOND_KIOSK: NodeIndex = 4;
-const ATTACK_PATH: [NodeIndex; 3] = [PAYER, KIOSK, VENDOR];
-
-/// The dishonest payer reaches the kiosk directly and through a second kiosk.
-fn create_kiosk() -> World {
-    let spokes = [PAYER, VENDOR, RESIDENT, SECOND_KIOSK].map(|node| [KIOSK, node]);
-    World::new(&Setup::build_graph(&[&spokes[..], &[[PAYER, SECOND_KIOSK]]].concat()))
-}
-
-/// The dishonest payer offers one lock of `cents` per seed along `path`, and countersigns nothing.
-fn offer_locks(
-    world: &mut World,
-    path: &[NodeIndex],
-    cents: u64,
-    seeds: std::ops::Range<usize>,
-) -> Vec<(Terms, Proof)> {
-    let locks: Vec<_> = seeds.map(|seed| world.forge_lock(path, cents, seed as u8)).collect();
-    let list: Vec<_> = locks.iter().map(|(lock, ..)| Add(lock.clone())).collect();
-    world.deliver_forged_list([path[0], path[1]], Forgery::Concurrent, &list);
-    deliver_without(world, PAYER);
-    locks.into_iter().map(|(_, terms, proof)| (terms, proof)).collect()
-}
-
-#[track_caller]
-fn assert_resident_can_pay(world: &mut World) {
-    let payment = world.pay(&[RESIDENT, KIOSK, VENDOR], AMOUNT);
-    deliver_without(world, PAYER);
-    assert_eq!(world.get_status(payment), Some(Status::Saved), "{:?}", world.get_causes(payment));
-    world.assert_heals();
-}
-
-#[test]
-fn unresolved_locks_do_not_take_all_slots() {
-    let mut world = create_kiosk();
-    offer_locks(&mut world, &ATTACK_PATH, 1, 0..MAX_LOCK_COUNT);
-    assert!(count_locks(&world, KIOSK, VENDOR) >= MAX_LOCK_COUNT / 2);
-    assert_resident_can_pay(&mut world);
-}
-
-#[test]
-fn unresolved_locks_on_two_routes_do_not_take_all_slots() {
-    let mut world = create_kiosk();
-    offer_locks(&mut world, &ATTACK_PATH, 1, 0..MAX_LOCK_COUNT);
-    offer_locks(&mut world, &[PAYER, SECOND_KIOSK, KIOSK, VENDOR], 1, 100..100 + MAX_LOCK_COUNT);
-    assert_resident_can_pay(&mut world);
-}
-
-/// A settled lock keeps its slot until the upstream peer countersigns (C4).
-#[test]
-fn settlements_without_a_countersignature_do_not_take_all_slots() {
-    let mut world = create_kiosk();
-    let share_count = MAX_LOCK_COUNT * 3 / 4;
-    for seeds in [0..share_count, share_count..MAX_LOCK_COUNT] {
-        let locks = offer_locks(&mut world, &ATTACK_PATH, 1, seeds);
-        world.set_stalled(VENDOR, true);
-        for (terms, proof) in locks {
-            reveal_secret(&mut world, &ATTACK_PATH, &terms, &proof);
-        }
-        world.set_stalled(VENDOR, false);
-        deliver_without(&mut world, PAYER);
-    }
-    assert_resident_can_pay(&mut world);
-}
-
-#[test]
-fn unresolved_locks_do_not_take_all_liquidity() {
-    let mut world = create_kiosk();
-    offer_locks(&mut world, &ATTACK_PATH, DEPOSIT / 10 - 1, 0..10);
-    assert!(world.get_channel(KIOSK, VENDOR).own_balance >= Amount(DEPOSIT / 4));
-    assert_resident_can_pay(&mut world);
-}
-
-/// The engine's debug text shows all that it holds in memory.
-#[test]
-fn message_flood_leaves_nothing_in_memory() {
-    let mut world = create_kiosk();
-    let path = [PAYER, KIOSK];
-    let (terms, proof) = offer_locks(&mut world, &path, 1, 0..1).remove(0);
-    reveal_secret(&mut world, &path, &terms, &proof);
-    world.advance_time(TIMEOUT);
-    let mut measure_flood = |indices: std::ops::Range<u8>| {
-        for index in indices {
-            let (unknown_id, hash) = (PaymentId([index; 16]), SecretHash([index; 20]));
-            for payment_id in [unknown_id, terms.payment_id] {
-                let last_hop = meshpay_base::Address([index; 6]);
-                let secret = meshpay_protocol::Secret([index; 20]);
-                for message in [
-                    Message::Abort { payment_id, hash },
-                    Message::Secret { payment_id, secret, last_hop },
-                    Message::ClosePayment { payment_id, payer_locator: vec![1; 32] },
-                    Message::ChannelQuery,
-                ] {
-                    world.deliver_forged(PAYER, KIOSK, message);
-                }
-            }
-            world.drop_packets();
-        }
-        format!("{:?}", world.get_engine(KIOSK)).len()
-    };
-    assert_eq!(measure_flood(1..11), measure_flood(11..111));
-}
-
 /// Only the cipher of payer and payee authenticates the terms (P4).
 #[test]
 fn payload_of_another_payer_or_direction_is_refused() {
@@ -309,19 +203,4 @@ fn payload_of_another_payer_or_direction_is_refused() {
     assert!(world.get_packets().iter().all(|packet| packet.get_kind() == Kind::Update));
     world.deliver_forged_list([forger, payee], Forgery::Countersigning, &[]);
     assert_eq!(count_locks(&world, payee, forger), 0);
-}
-
-#[test]
-fn free_proposals_do_not_take_all_channels() {
-    let mut world = create_kiosk();
-    let mut view = world.submit_actions(KIOSK, Vec::new());
-    let engine = world.get_engine(KIOSK);
-    let strangers = meshpay_ledger::provision::derive_identities(1, MAX_CHANNEL_COUNT as u32);
-    let propose = |stranger: &meshpay_protocol::Identity| {
-        engine
-            .make_opening((stranger.key(), meshpay_base::NodeKind::Phone), Amount::ZERO, Amount(1))
-            .unwrap()
-    };
-    view.proposals = strangers.iter().map(propose).collect();
-    assert_eq!(view.channels.len() + engine.select_proposals(&view).len(), MAX_CHANNEL_COUNT / 2);
 }

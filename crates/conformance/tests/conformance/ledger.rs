@@ -1,6 +1,7 @@
 //! The ledger rules, L1 to L6.
 
 use meshpay_conformance::{DAY, Forgery, Kind, START, Status, TIMEOUT};
+use meshpay_protocol::Activity;
 use meshpay_protocol::ChannelPhase;
 use meshpay_protocol::ledger::{Action, LedgerStatus};
 use meshpay_protocol::limits::CLAIM_PERIOD;
@@ -228,4 +229,25 @@ fn wiped_payee_does_not_release_a_late_lock_whose_proof_it_filed() {
     world.visit_ledger(PAYER);
     world.visit_ledger(PAYEE);
     assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn payout_and_fee_from_the_ledger_enter_the_history_once() {
+    for restore in [|_: &mut World, _| {}, World::reboot, World::restore_store] {
+        let mut world = create_committed();
+        world.close_channel(PAYER, RELAY_1, true);
+        world.back_up(RELAY_1);
+        assert_eq!(world.assert_heals(), PAID);
+        restore(&mut world, RELAY_1);
+        world.visit_ledger(RELAY_1);
+        let (mut payout_cents, mut fee_cents) = (0, 0);
+        for activity in world.list_activities(RELAY_1) {
+            match activity {
+                Activity::ChannelPaidOut { payout, .. } => payout_cents += payout.0,
+                Activity::FeeEarned { fee } => fee_cents += fee.0,
+                _ => {}
+            }
+        }
+        assert_eq!((payout_cents, fee_cents), (meshpay_conformance::DEPOSIT + 12, 1));
+    }
 }

@@ -2,6 +2,7 @@
 
 mod channel;
 mod dishonest;
+mod exhaustion;
 mod fuzz;
 mod ledger;
 mod models;

@@ -38,7 +38,8 @@ pub(super) fn deduct_delay(request: &mut Request, delay: Duration) -> Result<(),
         if remaining + DELAY_TOLERANCE < MIN_TIMEOUT {
             let message = format!(
                 "the request took {delay:.1?} to reach the node, which leaves less than \
-                 {MIN_TIMEOUT:?} of its timeout; nothing was paid"
+                 {MIN_TIMEOUT:?} of its timeout; this request had no effect, but an earlier one \
+                 with the same payment id may have paid, so query that id"
             );
             return Err(ErrorBody::new(ErrorCode::Expired, message));
         }

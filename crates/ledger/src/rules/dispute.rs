@@ -9,7 +9,6 @@ use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState,
 use meshpay_protocol::{Amount, Condition, Lock, Proof};
 use serde::{Deserialize, Serialize};
 
-use super::open::sum_deposits;
 use crate::error::ActionError;
 
 /// A close in its dispute window.
@@ -84,14 +83,12 @@ pub(super) fn check_evidence(
     evidence: &SignedState,
     offered: &OfferedLocks,
 ) -> Result<(), ActionError> {
-    let is_bounded = |locks: &Vec<Arc<Lock>>| {
-        locks.len() <= MAX_LOCK_COUNT && locks.iter().all(|lock| is_well_formed(lock))
-    };
     let state = &evidence.state;
     if state.version == u64::MAX
         || !state.sides.iter().all(is_within_limits)
-        || !offered.iter().all(is_bounded)
-        || state.sum_total() != sum_deposits(opening)
+        || offered.iter().flatten().count() > MAX_LOCK_COUNT
+        || !offered.iter().flatten().all(|lock| is_well_formed(lock))
+        || state.sum_total() != opening.sum_deposits()
     {
         return Err(ActionError::InvalidState);
     }

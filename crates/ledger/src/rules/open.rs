@@ -13,11 +13,6 @@ use crate::error::{ActionError, RequestError};
 use crate::limits::{MAX_AGREEMENT_COUNT, MAX_LISTED_PROPOSAL_COUNT, MAX_PROPOSAL_COUNT};
 use crate::wire::Provisioned;
 
-/// The total of the channel of `opening`.
-pub(super) fn sum_deposits(opening: &Opening) -> Amount {
-    opening.parties.iter().map(|party| party.deposit).sum()
-}
-
 impl Ledger {
     /// Funds both deposits of each agreement with new money and opens its channel, unless it
     /// exists. The caller authenticates the operator. Signatures are processed in parallel.
@@ -38,7 +33,7 @@ impl Ledger {
             let opening = &certificate.body.opening;
             if !self.has_channel(opening) {
                 self.check_opening(opening).map_err(reject)?;
-                self.increase_supply(sum_deposits(opening))?;
+                self.increase_supply(opening.sum_deposits())?;
                 self.insert_channel(certificate.clone());
             }
             certificates.push(certificate);
@@ -68,6 +63,9 @@ impl Ledger {
             return Ok(());
         }
         self.check_opening(opening)?;
+        if opening.sum_deposits() == Amount::ZERO {
+            return Err(ActionError::InvalidOpening);
+        }
         if !visitor.verify(&opening.to_digest(), &signature) {
             return Err(ActionError::InvalidSignature);
         }

@@ -12,11 +12,8 @@ use tokio::time::timeout;
 
 use super::worker::Job;
 use crate::RequestError;
-use crate::limits::{MAX_REQUEST_BYTES, TRANSFER_TIMEOUT};
+use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, TRANSFER_TIMEOUT};
 use crate::wire::{Request, Response, WIRE_VERSION};
-
-/// A request up to this size needs no share of the byte budget, so large ones cannot starve it.
-const CHUNK_BYTES: usize = 256 << 10;
 
 /// Serves `stream`. An error only means that the client is gone, or that the server is stopping.
 pub(super) async fn serve(
@@ -37,8 +34,10 @@ pub(super) async fn serve(
     drop(permits);
     let bytes = encode_versioned(WIRE_VERSION, &response);
     drop(response);
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        timeout(TRANSFER_TIMEOUT, stream.write_all(chunk)).await??;
+    }
     timeout(TRANSFER_TIMEOUT, async {
-        stream.write_all(&bytes).await?;
         stream.shutdown().await?;
         // Closing with unread input would reset the connection and discard the response.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)

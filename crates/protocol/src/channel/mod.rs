@@ -241,7 +241,12 @@ impl Channel {
 
     /// Moves the waiting operations into a list that is valid on the committed state. The settled
     /// locks in `droppable` are dropped only along with other operations, which saves an exchange.
-    pub fn take_list(&mut self, droppable: &BTreeSet<u64>, nonce: BootNonce) -> OperationList {
+    pub fn take_list(
+        &mut self,
+        droppable: &BTreeSet<u64>,
+        slot_count: usize,
+        nonce: BootNonce,
+    ) -> OperationList {
         let mut list = Vec::new();
         for (index, (condition, resolution)) in std::mem::take(&mut self.resolutions) {
             if self
@@ -255,7 +260,7 @@ impl Channel {
                 });
             }
         }
-        list.extend(self.take_addable_locks(droppable).into_iter().map(Operation::Add));
+        list.extend(self.take_addable_locks(droppable, slot_count).into_iter().map(Operation::Add));
         if self.needs_fence && self.own_state().fence != Some(nonce) {
             list.push(Operation::Fence(nonce));
         }
@@ -270,12 +275,17 @@ impl Channel {
 
     /// Removes the queued locks that get a slot. A settled lock keeps its slot until it is in
     /// `droppable` (C4), and the locks from one incoming channel get only a share of the slots.
-    fn take_addable_locks(&mut self, droppable: &BTreeSet<u64>) -> Vec<Arc<Lock>> {
+    fn take_addable_locks(
+        &mut self,
+        droppable: &BTreeSet<u64>,
+        slot_count: usize,
+    ) -> Vec<Arc<Lock>> {
         if self.queued_locks.is_empty() {
             return Vec::new();
         }
         let locks = &self.own_state().locks;
-        let mut free_count = (MAX_LOCK_COUNT - (locks.len() - droppable.len())) as u64;
+        let used_count = locks.len() - droppable.len();
+        let mut free_count = slot_count.min(MAX_LOCK_COUNT).saturating_sub(used_count) as u64;
         let mut held_counts = BTreeMap::<Option<ChannelId>, u64>::new();
         for (_, entry) in locks.iter().filter(|(index, _)| !droppable.contains(index)) {
             *held_counts.entry(entry.lock.get_source()).or_default() += 1;

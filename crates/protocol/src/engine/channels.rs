@@ -56,6 +56,7 @@ impl Engine {
         self.channels.insert(id, channel);
         self.trace_state(id, StateCause::Loaded);
         self.touch(id).is_resumed = self.config.has_defect(Defect::NoResume);
+        self.record_payout(context, id)?;
         Ok(id)
     }
 
@@ -273,8 +274,9 @@ impl Engine {
             return;
         }
         let (droppable, nonce) = (self.find_droppable_locks(id), self.boot_nonce);
+        let slot_count = self.config.slot_count;
         let channel = self.touch(id);
-        let list = channel.take_list(&droppable, nonce);
+        let list = channel.take_list(&droppable, slot_count, nonce);
         if list.is_empty() {
             return;
         }

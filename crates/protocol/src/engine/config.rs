@@ -10,6 +10,8 @@ use crate::amount::FeePolicy;
 pub struct EngineConfig {
     pub kind: NodeKind,
     pub fees: FeePolicy,
+    /// How many of its [lock slots](crate::limits::MAX_LOCK_COUNT) this node fills on a channel.
+    pub slot_count: usize,
     /// Whether the engine emits [`Effect::History`](crate::Effect::History).
     pub record_history: bool,
     pub experiments: Experiments,

@@ -4,25 +4,21 @@ use std::sync::Arc;
 
 use meshpay_base::{Address, NodeKind};
 
+use super::outbox::Key;
 use super::{Context, Effect, Engine, Outgoing, Topic};
 use crate::amount::Amount;
 use crate::channel::{Channel, CloseIntent, Resolution};
 use crate::keys::NodeKey;
 use crate::ledger::{
-    AccountView, Action, Certificate, ChannelList, LedgerStatus, ListedChannel, Signed, Visit,
-    VisitNonce,
+    AccountView, Certificate, ChannelList, LedgerStatus, ListedChannel, Signed, VisitNonce,
 };
-use crate::limits::{MAX_CHANNEL_COUNT, OFF_LEDGER_MARGIN};
+use crate::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::message::Message;
 use crate::records::Activity;
 use crate::state::{Opening, Party};
 use crate::store::StoreError;
 use crate::view::Refusal;
-
-/// The number of channels from which on a node agrees to no proposal by itself, so that strangers
-/// cannot use up [`MAX_CHANNEL_COUNT`].
-const MAX_AUTOMATIC_CHANNEL_COUNT: usize = MAX_CHANNEL_COUNT / 2;
 
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,7 +56,11 @@ impl Engine {
             Party { key: peer, kind: peer_kind, deposit: peer_deposit },
             newest.map_or(0, |channel| channel.replica.opening.generation + 1),
         );
-        if opening.is_valid() { Ok(opening) } else { Err(Refusal::InvalidDeposits) }
+        if opening.is_valid() && opening.sum_deposits() > Amount::ZERO {
+            Ok(opening)
+        } else {
+            Err(Refusal::InvalidDeposits)
+        }
     }
 
     /// The proposals in `view` that this node agrees to by itself: those that cost it nothing.
@@ -88,25 +88,6 @@ impl Engine {
             self.outbox.push(Effect::LedgerVisitNeeded);
         }
         Ok(())
-    }
-
-    /// A visit that agrees to `openings`, in its first actions, and does all that the channels
-    /// need. Send it only after a barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_visit(&mut self, openings: &[Opening]) -> Signed<Visit> {
-        let opens = openings.iter().map(|opening| Action::Open {
-            opening: opening.clone(),
-            signature: self.identity.sign(&opening.to_digest()),
-        });
-        let mut actions =
-            Vec::from_iter(opens.chain(self.channels.values().flat_map(list_actions)));
-        // The incoming lock of such a proof may be missing from an old copy of its channel (L3).
-        let needed = self.channels.values().flat_map(|channel| self.iter_needed_proofs(channel));
-        actions.extend(needed.map(|(lock, proof)| Action::FileProof {
-            condition: lock.condition,
-            proof: proof.clone(),
-        }));
-        let nonce = VisitNonce(self.draw_random());
-        Signed::sign(&self.identity, Visit { nonce, actions })
     }
 
     /// Applies the ledger's answer to the visit with `nonce`.
@@ -139,13 +120,7 @@ impl Engine {
             self.review_relayed_locks();
         }
         self.close_expiring_channels();
-        if self
-            .channels
-            .values()
-            .any(|channel| channel.is_frozen() && !list_actions(channel).is_empty())
-        {
-            self.outbox.push(Effect::LedgerVisitNeeded);
-        }
+        self.finish_visit(view);
         Ok(())
     }
 
@@ -156,27 +131,50 @@ impl Engine {
         listing: &ListedChannel,
     ) -> Result<Option<ChannelId>, StoreError> {
         let id = listing.certificate.body.opening.to_channel_id();
-        let known = self.channels.get(&id).map(|channel| channel.listing.status.clone());
-        match &known {
-            Some(status) if *status == listing.status => return Ok(None),
-            Some(_) => self.touch(id).listing = Arc::new(listing.clone()),
+        match self.channels.get(&id) {
+            Some(channel) if channel.listing.status == listing.status => return Ok(None),
+            Some(channel) => {
+                self.outbox.push(Effect::ChannelChanged(channel.peer_address));
+                self.touch(id).listing = Arc::new(listing.clone());
+                self.record_payout(context, id)?;
+            }
             None => {
                 self.load_channel(context, listing.clone())?;
             }
         }
-        let channel = &self.channels[&id];
-        let get_payout = |status: &LedgerStatus| match status {
-            LedgerStatus::Closed(outcome) => Some(outcome.payouts[channel.replica.side]),
-            _ => None,
-        };
-        let (before, after) = (known.as_ref().and_then(get_payout), get_payout(&listing.status));
-        let peer = channel.peer().key;
-        self.outbox.push(Effect::ChannelChanged(channel.peer_address));
-        if let Some(after) = after.filter(|after| Some(*after) != before) {
-            let payout = after.saturating_sub(before.unwrap_or_default());
-            self.append_history(context, Activity::ChannelPaidOut { channel: id, peer, payout });
-        }
         Ok(Some(id))
+    }
+
+    /// Adds to the history what the ledger has paid of channel `id` since the last such entry. The
+    /// store keeps the sum, because the channel list may be older or newer than the history.
+    pub(super) fn record_payout(
+        &mut self,
+        context: Context<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        let channel = &self.channels[&id];
+        let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
+        let (total, peer) = (outcome.payouts[channel.replica.side], channel.peer().key);
+        let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
+            known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()
+        });
+        let fees: Amount =
+            paid_by_ledger.filter_map(|known| Some(known.lock.route.first()?.fee)).sum();
+        let recorded = self.outbox.get(context.store, Key::Payout(id))?;
+        if recorded >= Some((total, fees)) {
+            return Ok(());
+        }
+        self.outbox.put(Key::Payout(id), &(total, fees));
+        let (recorded_total, recorded_fees) = recorded.unwrap_or_default();
+        if fees > recorded_fees {
+            self.append_history(
+                context,
+                Activity::FeeEarned { fee: fees.saturating_sub(recorded_fees) },
+            );
+        }
+        let payout = total.saturating_sub(recorded_total);
+        self.append_history(context, Activity::ChannelPaidOut { channel: id, peer, payout });
+        Ok(())
     }
 
     /// Closes each channel with a lock that nears its claim expiry, by the ledger's time (L4). A
@@ -259,43 +257,4 @@ impl Engine {
         self.review_relayed_locks();
         Ok(())
     }
-}
-
-/// What `channel` needs at the ledger: its newest evidence in a close, and the resolutions that
-/// the peer has not countersigned (L3).
-fn list_actions(channel: &Channel) -> Vec<Action> {
-    let mut actions = Vec::new();
-    let evidence = &channel.replica.record.evidence;
-    let must_submit = match &channel.listing.status {
-        LedgerStatus::Open => channel.is_frozen() || is_final_evidence(channel),
-        LedgerStatus::Disputed { submitted, .. } => {
-            submitted[channel.replica.side] < Some(evidence.get_rank())
-        }
-        LedgerStatus::Closed(_) => false,
-    };
-    if must_submit {
-        let (evidence, offered) = (evidence.clone(), channel.replica.list_offered_locks());
-        actions.push(Action::Submit { channel: channel.id, evidence, offered });
-    }
-    for known in channel.iter_locks(channel.peer_side()) {
-        if channel.is_resolution_countersigned(known.index) {
-            continue;
-        }
-        let committed = known.proof.cloned().map(Resolution::Settle);
-        match committed.or_else(|| channel.get_resolution(known.index)) {
-            Some(Resolution::Settle(proof)) => {
-                actions.push(Action::FileProof { condition: known.lock.condition, proof });
-            }
-            Some(Resolution::Release(_)) if channel.is_closed() => {
-                actions.push(Action::Release { channel: channel.id, index: known.index });
-            }
-            _ => {}
-        }
-    }
-    actions
-}
-
-/// Whether the peer's signature alone shows the final balances (C5).
-fn is_final_evidence(channel: &Channel) -> bool {
-    channel.replica.state.is_final() && !channel.replica.is_pending()
 }

@@ -8,6 +8,7 @@ mod channels;
 mod config;
 mod invoices;
 mod io;
+mod ledger_actions;
 mod ledger_client;
 mod outbox;
 mod payee;
@@ -50,6 +51,7 @@ pub struct Engine {
     /// The channels that the next flush looks at. A channel with queued locks stays in it.
     touched: BTreeSet<ChannelId>,
     ledger: LedgerKnowledge,
+    visits: ledger_actions::VisitProgress,
     payer: payer::Payer,
     payee: payee::Payee,
     invoices: invoices::OpenInvoices,
@@ -96,6 +98,7 @@ impl Engine {
                 account_balance: list.account_balance,
                 is_synchronized: false,
             },
+            visits: ledger_actions::VisitProgress::default(),
             payer: payer::Payer::default(),
             payee: payee::Payee::default(),
             invoices: invoices::OpenInvoices::default(),

@@ -28,6 +28,8 @@ pub(crate) enum Key {
     Sale(NodeKey, PaymentId),
     /// The sequence number in big-endian order, so that keys sort by it.
     History([u8; 8]),
+    /// What the history shows of a closed channel's payout.
+    Payout(ChannelId),
 }
 
 impl Key {

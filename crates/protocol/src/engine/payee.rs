@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Key;
@@ -17,6 +17,10 @@ use crate::message::{CompactReceipt, Message, hash_accept, hash_refusal};
 use crate::records::Activity;
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
+
+/// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
+/// permanent record.
+const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(2, 256);
 
 /// The payer's key and the payment id.
 pub(super) type SaleKey = (NodeKey, PaymentId);
@@ -37,6 +41,7 @@ pub(super) enum SaleRecord {
 pub(super) struct Payee {
     sales: BTreeMap<SaleKey, Sale>,
     locks: BTreeMap<LockReference, SaleLock>,
+    unknown_closures: TokenBucket,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -320,6 +325,14 @@ impl Engine {
             .iter_locks(key)
             .any(|(_, tracked)| matches!(tracked.phase, Phase::Settling(_)));
         if !is_settling && self.load_sale(context, key)?.is_none() {
+            let (now, Payee { sales, unknown_closures, .. }) =
+                (context.now.monotonic, &mut self.payee);
+            if !sales.contains_key(&key)
+                && !unknown_closures.try_consume(now, UNKNOWN_CLOSURE_RATE, 1)
+            {
+                // The payer asks again.
+                return Ok(());
+            }
             self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Closed);
         }
         self.release_accepted(key, None);

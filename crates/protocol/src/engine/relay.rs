@@ -32,6 +32,9 @@ impl Engine {
     ) {
         let amount = incoming.amount.saturating_sub(hop.fee);
         let result = self.check_deadline(context, incoming).and_then(|()| {
+            if self.has_loop(reference.channel, &incoming.route) {
+                return Err(ReleaseCause::InvalidTerms);
+            }
             if amount.0 == 0 || hop.fee < self.config.fees.compute_fee(amount) {
                 return Err(ReleaseCause::Fee(self.config.fees));
             }
@@ -42,6 +45,15 @@ impl Engine {
         if let Err(cause) = result {
             self.release_lock(reference, incoming, cause);
         }
+    }
+
+    /// Whether `route`, in a lock that arrived on channel `source`, visits a node twice. One such
+    /// lock would freeze its amount on several channels of that node.
+    fn has_loop(&self, source: ChannelId, route: &[Hop]) -> bool {
+        let visited = [self.channels[&source].peer_address, self.identity.address()];
+        route.iter().enumerate().any(|(index, hop)| {
+            visited.contains(&hop.node) || route[..index].iter().any(|other| other.node == hop.node)
+        })
     }
 
     /// Bounds the deadline of a new lock on both sides (P3, L5).

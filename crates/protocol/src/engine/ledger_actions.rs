@@ -1,0 +1,127 @@
+//! What a node submits and files at the ledger, and in which order (L3).
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::{Effect, Engine};
+use crate::amount::Amount;
+use crate::channel::{Channel, Resolution};
+use crate::codec::encode;
+use crate::ledger::{AccountView, Action, LedgerStatus, Signed, Visit, VisitNonce};
+use crate::limits::MAX_VISIT_BYTES;
+use crate::lock::Lock;
+use crate::state::Opening;
+use crate::terms::{Condition, Proof};
+
+/// The progress of this boot's visits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct VisitProgress {
+    /// The proofs that the ledger has confirmed and that a channel would otherwise file again.
+    filed: BTreeSet<Condition>,
+    /// Whether the last visit had no room for some action.
+    has_backlog: bool,
+}
+
+impl VisitProgress {
+    fn is_done(&self, due: &DueAction) -> bool {
+        due.action.get_filed_condition().is_some_and(|condition| self.filed.contains(&condition))
+    }
+}
+
+/// An action, and the money that depends on it.
+struct DueAction {
+    stake: Amount,
+    action: Action,
+}
+
+impl DueAction {
+    fn file_proof(lock: &Lock, proof: Proof) -> Self {
+        Self { stake: lock.amount, action: Action::FileProof { condition: lock.condition, proof } }
+    }
+}
+
+impl Engine {
+    /// A visit that agrees to `openings`, in its first actions, and does what the channels need,
+    /// the largest stake first: many small disputes cannot displace a large one. Send it only after
+    /// a barrier, since it may depend on state that is not durable yet.
+    pub fn prepare_visit(&mut self, openings: &[Opening]) -> Signed<Visit> {
+        let mut actions = Vec::from_iter(openings.iter().map(|opening| Action::Open {
+            opening: opening.clone(),
+            signature: self.identity.sign(&opening.to_digest()),
+        }));
+        let mut due = self.list_due_actions();
+        due.retain(|due| !self.visits.is_done(due));
+        due.sort_by_key(|due| Reverse(due.stake));
+        let (due_count, mut byte_count) = (due.len(), 0);
+        for (index, DueAction { action, .. }) in due.into_iter().enumerate() {
+            byte_count += encode(&action).len();
+            if index > 0 && byte_count > MAX_VISIT_BYTES {
+                break;
+            }
+            actions.push(action);
+        }
+        self.visits.has_backlog = actions.len() < openings.len() + due_count;
+        let nonce = VisitNonce(self.draw_random());
+        Signed::sign(&self.identity, Visit { nonce, actions })
+    }
+
+    /// Notes what the visit that `view` answers has filed, and asks for another if work is left.
+    pub(super) fn finish_visit(&mut self, view: &AccountView) {
+        self.visits.filed.extend(&view.filed);
+        let due = self.list_due_actions();
+        let conditions = due.iter().filter_map(|due| due.action.get_filed_condition());
+        self.visits.filed = conditions.filter(|it| self.visits.filed.contains(it)).collect();
+        let frozen = self.channels.values().filter(|channel| channel.is_frozen());
+        let is_urgent = frozen.flat_map(list_actions).any(|due| !self.visits.is_done(&due));
+        if is_urgent || self.visits.has_backlog {
+            self.outbox.push(Effect::LedgerVisitNeeded);
+        }
+    }
+
+    fn list_due_actions(&self) -> Vec<DueAction> {
+        // The incoming lock of such a proof may be missing from an old copy of its channel.
+        let needed = self.channels.values().flat_map(|channel| self.iter_needed_proofs(channel));
+        let needed = needed.map(|(lock, proof)| DueAction::file_proof(lock, proof.clone()));
+        self.channels.values().flat_map(list_actions).chain(needed).collect()
+    }
+}
+
+/// What `channel` needs at the ledger: its newest evidence in a close, and the resolutions that
+/// the peer has not countersigned.
+fn list_actions(channel: &Channel) -> Vec<DueAction> {
+    let mut actions = Vec::new();
+    let (id, replica) = (channel.id, &channel.replica);
+    let evidence = &replica.record.evidence;
+    let must_submit = match &channel.listing.status {
+        // In a final state the peer's signature alone shows the balances (C5).
+        LedgerStatus::Open => {
+            channel.is_frozen() || replica.state.is_final() && !replica.is_pending()
+        }
+        LedgerStatus::Disputed { submitted, .. } => {
+            submitted[replica.side] < Some(evidence.get_rank())
+        }
+        LedgerStatus::Closed(_) => false,
+    };
+    if must_submit {
+        let (evidence, offered) = (evidence.clone(), replica.list_offered_locks());
+        let action = Action::Submit { channel: id, evidence, offered };
+        actions.push(DueAction { stake: replica.opening.sum_deposits(), action });
+    }
+    for known in channel.iter_locks(channel.peer_side()) {
+        if channel.is_resolution_countersigned(known.index) {
+            continue;
+        }
+        let committed = known.proof.cloned().map(Resolution::Settle);
+        match committed.or_else(|| channel.get_resolution(known.index)) {
+            Some(Resolution::Settle(proof)) => {
+                actions.push(DueAction::file_proof(known.lock, proof))
+            }
+            Some(Resolution::Release(_)) if channel.is_closed() => {
+                let action = Action::Release { channel: id, index: known.index };
+                actions.push(DueAction { stake: known.lock.amount, action });
+            }
+            _ => {}
+        }
+    }
+    actions
+}
