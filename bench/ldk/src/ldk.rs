@@ -32,7 +32,7 @@ pub const MSAT_PER_CENT: u64 = 10_000;
 /// The least value of a channel with an output above the dust limit, whatever its balances.
 const MIN_CHANNEL_SAT: u64 = 1000;
 /// The protocol's limit for channels with zero-fee commitments.
-const MAX_HTLC_COUNT: u16 = 114;
+pub const MAX_HTLC_COUNT: u16 = 114;
 
 type Keys = Arc<KeysManager>;
 type Monitors = ChainMonitor<

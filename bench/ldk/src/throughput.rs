@@ -21,6 +21,7 @@ use self::ldk_network::LdkNetwork;
 use self::meshpay_network::MeshpayNetwork;
 use crate::chart::Chart;
 use crate::comparison::System;
+use crate::ldk::MAX_HTLC_COUNT;
 use crate::table::{Better, Figure, publish_figures, write_rows};
 
 const RELAY: NodeId = 0;
@@ -41,8 +42,8 @@ pub struct Args {
     /// The number of payers, and of payees
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..=32))]
     pair_count: u32,
-    /// The payments that each payer keeps in flight. Every value is tried on both systems
-    #[arg(long, value_delimiter = ',', default_value = "1,8,32,64,110", value_parser = value_parser!(u32).range(1..=500))]
+    /// The payments that each payer keeps in flight. LDK skips values above its 114 HTLCs
+    #[arg(long, value_delimiter = ',', default_value = "1,8,32,64,110,200", value_parser = value_parser!(u32).range(1..=500))]
     windows: Vec<u32>,
     /// The amount of each payment. Below 36, LDK's HTLCs are dust and need no signatures
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..=10_000))]
@@ -103,7 +104,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mut measurements = Vec::new();
     for &window in (0..args.repeat_count).flat_map(|_| &args.windows) {
-        for system in System::BOTH.into_iter().filter(|s| args.only.is_none_or(|only| only == *s)) {
+        let is_selected = |system: &System| {
+            args.only.is_none_or(|only| only == *system)
+                && (*system == System::Meshpay || window <= MAX_HTLC_COUNT.into())
+        };
+        for system in System::BOTH.into_iter().filter(is_selected) {
             let result = match system {
                 System::Meshpay => {
                     runtime.block_on(measure::<MeshpayNetwork>(args, system, window))

@@ -3,7 +3,6 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -12,8 +11,7 @@ use meshpay_daemon::model::{PayRequest, PaymentStatus, Wait};
 use meshpay_daemon::{Client, Config, Home, LogLevel};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{self, ChannelPlan};
-use meshpay_protocol::{Amount, Identity};
-use meshpay_sim::plan::build_payment_id;
+use meshpay_protocol::{Amount, Identity, PaymentId};
 use tokio::process::{Child, Command};
 
 use super::{Args, BALANCE_CENTS, Network, RELAY, get_pair_nodes};
@@ -25,7 +23,6 @@ pub struct MeshpayNetwork {
     /// By pair: the payer, the payee and the payee's static address.
     pairs: Vec<(Client, Client, String)>,
     amount_cents: u64,
-    next_payment_index: AtomicU32,
 }
 
 /// Creates the homes of a relay and its `node_count - 1` channel peers.
@@ -64,7 +61,7 @@ fn create_homes(directory: &Path, node_count: u32) -> anyhow::Result<Vec<Home>> 
 
 /// Returns a client once the node can send.
 async fn wait_for_node(home: &Home) -> Client {
-    let client = Client::from_home(home);
+    let client = Client::from_home(home).with_keep_alive();
     while !client.get_info().await.is_ok_and(|info| {
         info.balance.max_sendable_cents > 0 && info.statistics.busy_channel_count == 0
     }) {
@@ -93,8 +90,7 @@ impl Network for MeshpayNetwork {
             let address = payee.get_info().await?.address;
             pairs.push((payer, payee, address));
         }
-        let next_payment_index = AtomicU32::new(0);
-        Ok(Self { processes, pairs, amount_cents: args.amount_cents, next_payment_index })
+        Ok(Self { processes, pairs, amount_cents: args.amount_cents })
     }
 
     fn get_processes(&self) -> &[Child] {
@@ -103,7 +99,8 @@ impl Network for MeshpayNetwork {
 
     async fn send_payment(&self, index: u32) -> anyhow::Result<bool> {
         let (payer, _, address) = &self.pairs[index as usize];
-        let id = build_payment_id(self.next_payment_index.fetch_add(1, Ordering::Relaxed));
+        // Sequential ids would touch fewer pages of the store than a wallet's random ids do.
+        let id = PaymentId(rand::random());
         let request = PayRequest {
             amount_cents: Some(self.amount_cents),
             wait: Some(Wait::Final),

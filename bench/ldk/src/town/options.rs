@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::{Parser, value_parser};
 
-/// The defaults are the measured best for LDK. journal/ldk-tuning.md has what each one gains.
+/// The defaults are the measured best for LDK. journal/ldk-benchmark.md has what each one gains.
 #[derive(Clone, Copy, Debug, Parser)]
 #[command(next_help_heading = "LDK tuning", about = None, long_about = None)]
 pub struct Tuning {
@@ -22,21 +22,18 @@ pub struct Tuning {
     #[arg(long, default_value_t = 1000)]
     pub ack_delay_ms: u32,
     /// The least retransmission timeout
-    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(1..))]
     pub min_retransmit_ms: u32,
     /// How long a peer may owe an acknowledgement before counter payments avoid it
-    #[arg(long, default_value_t = 3000)]
+    #[arg(long, default_value_t = 2000)]
     pub stall_ms: u32,
     /// How often every payer learns, for free, the balances and radio delays of all channels. With
     /// 0 it knows only the graph, its own channels and those of a payee at the counter
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = 2)]
     pub survey_interval_s: u32,
     /// What a route pays per hop besides radio delay
-    #[arg(long, default_value_t = 15)]
+    #[arg(long, default_value_t = 40)]
     pub hop_cost_ms: u16,
-    /// What a route pays per phone among a hop's ends
-    #[arg(long, default_value_t = 15)]
-    pub phone_cost_ms: u16,
     /// What a route pays for sending a channel's whole balance, and in proportion for less
     #[arg(long, default_value_t = 300)]
     pub depletion_cost_ms: u16,

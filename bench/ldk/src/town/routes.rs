@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use meshpay_mesh::PathEstimate;
-use meshpay_scenario::{NodeId, NodeKind, Scenario};
+use meshpay_scenario::{NodeId, Scenario};
 
 use super::options::Tuning;
 
@@ -32,8 +32,8 @@ struct Edge {
     is_usable: bool,
     /// The sender's estimate of the radio path.
     path: PathEstimate,
-    /// Whether the receiver has no power or no path back.
-    is_receiver_unreachable: bool,
+    /// The receiver's estimate of the path back, which is `Unreachable` if it has no power.
+    return_path: PathEstimate,
     /// As the sender and the receiver estimate it. An HTLC needs both directions.
     carry_delays_ms: [u32; 2],
 }
@@ -54,7 +54,6 @@ pub struct Query<'a> {
 pub struct TownMap {
     /// By sender.
     edges: Vec<Vec<Edge>>,
-    is_phone: Vec<bool>,
     max_hop_count: u8,
     tuning: Tuning,
 }
@@ -71,13 +70,12 @@ impl TownMap {
                     available_cents: channel.get_total_cents(),
                     is_usable: true,
                     path: PathEstimate::Unknown,
-                    is_receiver_unreachable: false,
+                    return_path: PathEstimate::Unknown,
                     carry_delays_ms: [0; 2],
                 });
             }
         }
-        let is_phone = scenario.nodes.iter().map(|node| node.kind == NodeKind::Phone).collect();
-        Self { edges, is_phone, max_hop_count: scenario.settings.max_hop_count, tuning }
+        Self { edges, max_hop_count: scenario.settings.max_hop_count, tuning }
     }
 
     /// Records the `views` of `node`, which are absent if it has no power.
@@ -92,8 +90,7 @@ impl TownMap {
                 edge.carry_delays_ms[0] = view.carry_delay_ms;
             }
             for reverse in self.edges[peer as usize].iter_mut().filter(|e| e.receiver == node) {
-                reverse.is_receiver_unreachable =
-                    view.is_none_or(|view| view.path == PathEstimate::Unreachable);
+                reverse.return_path = view.map_or(PathEstimate::Unreachable, |view| view.path);
                 if let Some(view) = view {
                     reverse.available_cents = view.inbound_cents;
                     reverse.carry_delays_ms[1] = view.carry_delay_ms;
@@ -142,23 +139,23 @@ impl TownMap {
         if edge.available_cents < query.amount_cents || (sender == query.payer && is_blocked) {
             return None;
         }
-        let delay_ms = match edge.path {
-            PathEstimate::Live { latency, .. } => latency.as_millis() as u64,
-            _ => DEFAULT_DELAY_MS,
-        };
+        // A phone has no map and assumes a long path, so the lower estimate is the better one.
+        let delays_ms = [edge.path, edge.return_path].into_iter().filter_map(|path| match path {
+            PathEstimate::Live { latency, .. } => Some(latency.as_millis() as u64),
+            _ => None,
+        });
+        let delay_ms = delays_ms.min().unwrap_or(DEFAULT_DELAY_MS);
         let ends = [sender, edge.receiver];
         let failure_count = query.failed_hops.iter().filter(|hop| **hop == ends).count() as u64
             + 4 * u64::from(!edge.is_usable);
-        let outage_ms =
-            UNREACHABLE_COST_MS * u64::from(is_unreachable || edge.is_receiver_unreachable);
+        let outage_ms = UNREACHABLE_COST_MS
+            * u64::from(is_unreachable || edge.return_path == PathEstimate::Unreachable);
         let carry_ms: u64 = edge.carry_delays_ms.map(u64::from).iter().sum();
-        let phone_count = ends.iter().filter(|node| self.is_phone[**node as usize]).count() as u64;
         let depletion_ms =
             u64::from(self.tuning.depletion_cost_ms) * query.amount_cents / edge.available_cents;
         Some(
             delay_ms
                 + u64::from(self.tuning.hop_cost_ms)
-                + u64::from(self.tuning.phone_cost_ms) * phone_count
                 + outage_ms
                 + carry_ms
                 + (UNREACHABLE_COST_MS + 2 * carry_ms) * failure_count
