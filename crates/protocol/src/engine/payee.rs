@@ -1,6 +1,9 @@
 //! The payee, the only arbiter of a payment (P4, P6, P10, S4, S6). A sale is a payment as its
 //! payee sees it.
 
+mod outcome;
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,13 +11,12 @@ use meshpay_base::{Address, Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Key;
-use super::{Context, Effect, Engine, Topic};
+use super::{Context, Engine, Topic};
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
-use crate::message::{CompactReceipt, Message, hash_accept, hash_refusal};
-use crate::records::Activity;
+use crate::message::{Message, hash_accept};
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 
@@ -67,7 +69,7 @@ enum Phase {
         is_recovered: bool,
     },
     Settling(Proof),
-    Releasing,
+    Releasing(ReleaseCause),
 }
 
 impl Payee {
@@ -130,24 +132,18 @@ impl Engine {
         let record = self.load_sale(context, key)?;
         let is_paid = matches!(record, Some(SaleRecord::Paid(_)));
         let phase = match self.find_earlier_resolution(reference, lock, record.as_ref()) {
-            Some(resolution) => Err(resolution),
-            None if record.is_some() => Ok(Err(ReleaseCause::Aborted)),
-            None => Ok(self.judge_lock(context, lock, &terms, is_recovered)?),
+            Some(Resolution::Settle(proof)) => Phase::Settling(proof),
+            Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
+            None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
+            None => self.judge_lock(context, lock, &terms, is_recovered)?,
         };
-        let phase = match phase {
-            Ok(Ok(accepted)) => accepted,
-            Ok(Err(cause)) => {
-                self.release_lock(reference, lock, cause);
-                Phase::Releasing
+        match &phase {
+            Phase::Accepted { .. } => {}
+            Phase::Settling(proof) => {
+                self.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
             }
-            Err(resolution) => {
-                self.resolve_lock(reference, lock, resolution.clone());
-                match resolution {
-                    Resolution::Settle(proof) => Phase::Settling(proof),
-                    Resolution::Release(_) => Phase::Releasing,
-                }
-            }
-        };
+            Phase::Releasing(cause) => self.release_lock(reference, lock, *cause),
+        }
         let sale = self.payee.sales.entry(key).or_default();
         sale.payer_locator = payer_locator;
         sale.locks.insert(reference);
@@ -163,45 +159,22 @@ impl Engine {
         Ok(())
     }
 
-    /// How an earlier boot resolved `lock`, by the channel or by the sale's `record`.
-    fn find_earlier_resolution(
-        &self,
-        reference: LockReference,
-        lock: &Lock,
-        record: Option<&SaleRecord>,
-    ) -> Option<Resolution> {
-        let channel = &self.channels[&reference.channel];
-        let mut known = channel.iter_locks(channel.peer_side());
-        let proof =
-            known.find(|known| known.index == reference.index).and_then(|known| known.proof);
-        let stored = || match record {
-            Some(SaleRecord::Settling { reference: settling, hash, proof })
-                if (*settling, *hash) == (reference, lock.condition.hash) =>
-            {
-                Some(Resolution::Settle(proof.clone()))
-            }
-            _ => None,
-        };
-        let committed = proof.cloned().map(Resolution::Settle);
-        committed.or_else(|| channel.get_resolution(reference.index)).or_else(stored)
-    }
-
     fn judge_lock(
         &mut self,
         context: Context<'_>,
         lock: &Lock,
         terms: &Terms,
         is_recovered: bool,
-    ) -> Result<Result<Phase, ReleaseCause>, StoreError> {
+    ) -> Result<Phase, StoreError> {
         if let Some(cause) = self.check_stored_invoice(context, terms)? {
-            return Ok(Err(cause));
+            return Ok(Phase::Releasing(cause));
         }
         if is_recovered && !self.has_open_invoice(context, terms) {
-            return Ok(Ok(Phase::Accepted { is_recovered: terms.invoice_id.is_some() }));
+            return Ok(Phase::Accepted { is_recovered: terms.invoice_id.is_some() });
         }
         let result =
             self.check_deadline(context, lock).and_then(|()| self.reserve_invoice(context, terms));
-        Ok(result.map(|()| Phase::Accepted { is_recovered: false }))
+        Ok(result.map_or_else(Phase::Releasing, |()| Phase::Accepted { is_recovered: false }))
     }
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
@@ -294,7 +267,7 @@ impl Engine {
     fn release_accepted(&mut self, key: SaleKey, attempt: Option<SecretHash>) {
         for reference in self.payee.list_accepted(key, attempt) {
             let tracked = self.payee.locks.get_mut(&reference).expect("the lock is tracked");
-            tracked.phase = Phase::Releasing;
+            tracked.phase = Phase::Releasing(ReleaseCause::Aborted);
             let lock = tracked.lock.clone();
             self.release_lock(reference, &lock, ReleaseCause::Aborted);
         }
@@ -338,162 +311,5 @@ impl Engine {
         self.release_accepted(key, None);
         self.payee.sales.entry(key).or_default().payer_locator = payer_locator;
         self.ask_outcome(context, key, None)
-    }
-
-    /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
-    fn ask_outcome(
-        &mut self,
-        context: Context<'_>,
-        key: SaleKey,
-        attempt: Option<SecretHash>,
-    ) -> Result<(), StoreError> {
-        self.payee.sales.entry(key).or_default().questions.insert(attempt);
-        self.answer_questions(context, key)
-    }
-
-    /// Sends the receipt, or the refusals whose releases the last hop has countersigned (P10).
-    fn answer_questions(&mut self, context: Context<'_>, key: SaleKey) -> Result<(), StoreError> {
-        let Some(mut sale) = self.payee.sales.get(&key).cloned() else { return Ok(()) };
-        let record = self.load_sale(context, key)?;
-        let (payer, payment_id) = key;
-        if let Some(SaleRecord::Paid(receipt)) = &record
-            && !std::mem::take(&mut sale.questions).is_empty()
-        {
-            let message = Message::Receipt(CompactReceipt::new(receipt));
-            self.send_to(payer, &sale.payer_locator, message, None);
-        }
-        for hash in std::mem::take(&mut sale.questions) {
-            let covers = |other: &SecretHash| hash.is_none_or(|hash| hash == *other);
-            if self.payee.iter_locks(key).any(|(_, tracked)| covers(&tracked.terms.hash)) {
-                sale.questions.insert(hash);
-                continue;
-            }
-            let is_refused = match &record {
-                Some(SaleRecord::Settling { hash: settling, .. }) => !covers(settling),
-                None => hash.is_some(),
-                _ => true,
-            };
-            if is_refused {
-                let signature =
-                    self.identity.sign(&hash_refusal(&payer, &payment_id, hash.as_ref()));
-                self.send_to(
-                    payer,
-                    &sale.payer_locator,
-                    Message::Refusal { payment_id, hash, signature },
-                    None,
-                );
-            }
-        }
-        if sale.locks.is_empty() {
-            self.payee.sales.remove(&key);
-        } else {
-            self.payee.sales.insert(key, sale);
-        }
-        Ok(())
-    }
-
-    /// Shows the sale of `receipt` as paid, once.
-    fn confirm_sale(&mut self, context: Context<'_>, receipt: Receipt) -> Result<(), StoreError> {
-        let key = (receipt.terms.payer, receipt.terms.payment_id);
-        if matches!(self.load_sale(context, key)?, Some(SaleRecord::Paid(_))) {
-            return Ok(());
-        }
-        let (memo, receipt) = (self.take_invoice(context, &receipt.terms)?, Box::new(receipt));
-        self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Paid(receipt.clone()));
-        self.append_history(context, Activity::Received { receipt: receipt.clone(), memo });
-        self.outbox.push(Effect::Received(receipt));
-        self.release_accepted(key, None);
-        Ok(())
-    }
-
-    /// Finishes the tracked locks on channel `id` whose resolution is countersigned (P10, L6).
-    pub(super) fn review_sales_on(
-        &mut self,
-        context: Context<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        for reference in self.payee.list_locks_on(id) {
-            let channel = &self.channels[&id];
-            if !channel.is_resolution_countersigned(reference.index) {
-                continue;
-            }
-            // Off the ledger only this node resolves the lock. The ledger may also refund it.
-            let is_refunded = channel.is_closed()
-                && !channel
-                    .iter_locks(channel.peer_side())
-                    .any(|known| known.index == reference.index);
-            let has_expired = channel.has_refunded(reference.index);
-            let SaleLock { terms, phase, .. } = self.payee.remove_lock(reference);
-            let key = (terms.payer, terms.payment_id);
-            match phase {
-                Phase::Settling(proof) if !is_refunded => {
-                    self.confirm_sale(context, Receipt { terms, signature: proof.receipt })?;
-                }
-                Phase::Settling(_) if has_expired => {
-                    self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Closed);
-                }
-                _ => {}
-            }
-            self.answer_questions(context, key)?;
-        }
-        Ok(())
-    }
-
-    /// Tracks the last-hop locks on channel `id` that this boot has not seen arrive (S4).
-    pub(super) fn recover_sales_on(
-        &mut self,
-        context: Context<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        let channel = &self.channels[&id];
-        let last_hop =
-            channel.iter_locks(channel.peer_side()).filter(|known| known.lock.route.is_empty());
-        let locks: Vec<_> =
-            last_hop.map(|known| (known.index, known.lock.clone(), known.proof.cloned())).collect();
-        for (index, lock, proof) in locks {
-            let reference = LockReference { channel: id, index };
-            match (self.payee.locks.get_mut(&reference), proof) {
-                (None, _) => self.track_lock(context, reference, &lock, true)?,
-                // The ledger paid it, by a proof that an earlier boot filed.
-                (Some(tracked), Some(proof)) => tracked.phase = Phase::Settling(proof),
-                (Some(_), None) => {}
-            }
-        }
-        self.confirm_dropped_sales_on(context, id)
-    }
-
-    /// Shows as paid the settled locks that the peer's list in the resume dropped from channel `id`.
-    fn confirm_dropped_sales_on(
-        &mut self,
-        context: Context<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        let channel = &self.channels[&id];
-        let signed = &channel.replica.record.evidence.state.sides[channel.peer_side()].locks;
-        let dropped =
-            signed.iter().filter(|(index, _)| !channel.peer_state().locks.contains_key(index));
-        let receipts: Vec<_> = dropped
-            .filter_map(|(_, entry)| {
-                let signature = entry.proof.as_ref()?.receipt;
-                Some(Receipt { terms: entry.lock.open_terms(&self.identity)?.0, signature })
-            })
-            .collect();
-        receipts.into_iter().try_for_each(|receipt| self.confirm_sale(context, receipt))
-    }
-
-    /// Stops tracking the locks of channel `id`, whose copy turned out to be old.
-    pub(super) fn forget_sales_on(
-        &mut self,
-        context: Context<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        for reference in self.payee.list_locks_on(id) {
-            let SaleLock { terms, .. } = self.payee.remove_lock(reference);
-            let key = (terms.payer, terms.payment_id);
-            // The payer asks again, after the locks of the new copy are tracked.
-            self.payee.sales.entry(key).and_modify(|sale| sale.questions.clear());
-            self.answer_questions(context, key)?;
-        }
-        Ok(())
     }
 }

@@ -1,20 +1,21 @@
-//! The payer: attempts, the one durable decision, and recovery after a boot (P2, P5, P9, S6, S8).
+//! The payer's payments: their status, their deadline and their recovery after a boot (P5, S6, S8).
+
+mod attempts;
+mod outcome;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::Instant;
 
 use super::outbox::{Key, scan_records};
 use super::{Context, Defect, Effect, Engine, RequestError, Topic};
-use crate::keys::{NodeKey, Signature};
-use crate::limits::{MAX_ACTIVE_PAYMENT_COUNT, MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT};
-use crate::lock::{ChannelId, Hop, Lock, ReleaseCause, ReleaseReason};
-use crate::message::{Message, hash_accept, hash_refusal};
+use crate::keys::NodeKey;
+use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
+use crate::message::Message;
 use crate::records::{Activity, FailureReason, Order, Path, Payment, PaymentStatus};
 use crate::store::{Store, StoreError};
-use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{PaymentId, Secret, SecretHash, Terms};
 use crate::view::Refusal;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -106,37 +107,6 @@ impl Engine {
         Ok(is_pending)
     }
 
-    /// Offers a lock along `route`, which runs from the first hop to the payee. The fee of a hop
-    /// goes to the node before it, so that of the first is ignored. If the payment is pending and
-    /// the attempt cannot start, [`Effect::AttemptFailed`] follows.
-    pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[Hop]) {
-        let Some(active) = self.payer.active.get(&id) else { return };
-        let Some((first, rest)) = route.split_first() else { return };
-        if active.payment.status != PaymentStatus::Pending {
-            return;
-        }
-        let (payment, attempt_count) = (active.payment.clone(), active.attempts.len());
-        let secret = Secret(self.draw_random());
-        let terms = payment.make_terms(self.identity.key(), secret.to_hash());
-        let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
-        let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum() };
-        self.trace_attempt(id, &terms.hash, &path);
-        let result = match Lock::new(&self.identity, &terms, rest.to_vec(), &self.payer.locator) {
-            _ if attempt_count >= MAX_PARALLEL_ATTEMPT_COUNT => Err(ReleaseCause::TooManyLocks),
-            Some(lock) if route.len() <= MAX_HOP_COUNT => {
-                self.offer_lock(context, first.node, Arc::new(lock))
-            }
-            _ => Err(ReleaseCause::UnknownPeer),
-        };
-        if let Err(cause) = result {
-            return self.report_failed_attempt(id, &terms.hash, path.nodes, 0, cause);
-        }
-        if let Some(active) = self.payer.active.get_mut(&id) {
-            active.attempts.insert(terms.hash);
-        }
-        self.payer.attempts.insert(terms.hash, Attempt { id, secret, path });
-    }
-
     /// Fails the payment `id` if it is pending (P5).
     pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
@@ -221,16 +191,6 @@ impl Engine {
         self.send_payer_message(id);
     }
 
-    /// Forgets the secret of an attempt, and its lock if that is not signed yet.
-    fn cancel_attempt(&mut self, hash: SecretHash) {
-        let Some(attempt) = self.payer.attempts.remove(&hash) else { return };
-        if let Some(id) = self.get_newest_channel(attempt.path.nodes[0]).map(|channel| channel.id) {
-            let is_cancelled =
-                |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
-            self.touch(id).queued_locks.retain(|queued| !is_cancelled(&queued.lock));
-        }
-    }
-
     /// Sends the secret of a committed payment, or the request to close a recovering one.
     pub(super) fn send_payer_message(&mut self, payment_id: PaymentId) -> bool {
         let Some(ActivePayment { payment, .. }) = self.payer.active.get(&payment_id) else {
@@ -260,194 +220,7 @@ impl Engine {
         }
     }
 
-    /// Commits the attempt if it still can, and otherwise aborts it (P5).
-    pub(super) fn handle_accept(
-        &mut self,
-        context: Context<'_>,
-        (payee, id): (NodeKey, PaymentId),
-        hash: SecretHash,
-        is_recovered: bool,
-        signature: &Signature,
-    ) {
-        self.expire_payments(context);
-        if let Some(active) = self.get_payment_to((payee, id)) {
-            if self.is_committed_hash(id, hash) {
-                self.send_payer_message(id);
-                return;
-            }
-            if active.attempts.contains(&hash) {
-                let terms = active.payment.make_terms(self.identity.key(), hash);
-                if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
-                    self.rejected_message_count += 1;
-                    return;
-                }
-                if !is_recovered || self.config.has_defect(Defect::CommitOnRecoveredAccept) {
-                    return self.commit_attempt(context, terms);
-                }
-                // The payee may have forgotten that another payment paid the invoice.
-                self.fail_attempt(hash, 0, ReleaseCause::InvalidInvoice);
-            }
-        }
-        self.send_to(payee, &[], Message::Abort { payment_id: id, hash }, None);
-    }
-
     fn is_committed_hash(&self, id: PaymentId, hash: SecretHash) -> bool {
         matches!(self.get_active_status(id), Some(PaymentStatus::Committed { secret, .. }) if secret.to_hash() == hash)
-    }
-
-    fn commit_attempt(&mut self, context: Context<'_>, terms: Terms) {
-        let Attempt { id, secret, path } = self.payer.attempts[&terms.hash].clone();
-        self.trace_commit(id, &terms.hash);
-        self.set_status(context, id, PaymentStatus::Committed { secret, path });
-        if self.config.has_defect(Defect::SaveWithoutReceipt) {
-            self.save_payment(context, Receipt::sign(&self.identity, terms));
-        }
-    }
-
-    pub(super) fn handle_attempt_released(
-        &mut self,
-        context: Context<'_>,
-        lock: &Lock,
-        reason: ReleaseReason,
-    ) {
-        self.fail_attempt(lock.condition.hash, reason.remaining_hop_count.into(), reason.cause);
-        self.review_refused_payments(context);
-    }
-
-    fn fail_attempt(&mut self, hash: SecretHash, remaining_hop_count: usize, cause: ReleaseCause) {
-        let Some(Attempt { id, path, .. }) = self.payer.attempts.remove(&hash) else { return };
-        if let Some(active) = self.payer.active.get_mut(&id) {
-            active.attempts.remove(&hash);
-        }
-        let hop_index = path.nodes.len().saturating_sub(remaining_hop_count);
-        self.report_failed_attempt(id, &hash, path.nodes, hop_index, cause);
-    }
-
-    fn report_failed_attempt(
-        &mut self,
-        id: PaymentId,
-        hash: &SecretHash,
-        route: Vec<Address>,
-        hop_index: usize,
-        cause: ReleaseCause,
-    ) {
-        self.trace_failed_attempt(id, hash, hop_index.min(route.len() - 1), cause);
-        self.outbox.push(Effect::AttemptFailed { id, route, hop_index, cause });
-    }
-
-    pub(super) fn handle_receipt(&mut self, context: Context<'_>, receipt: Receipt) {
-        let terms = &receipt.terms;
-        let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
-        let payment = &active.payment;
-        let is_expected = match &payment.status {
-            PaymentStatus::Committed { secret, .. } => {
-                *terms == payment.make_terms(terms.payer, secret.to_hash())
-            }
-            // Only an attempt from before a disk loss can be paid.
-            _ => {
-                !active.attempts.contains(&terms.hash)
-                    && payment.order.is_for(terms.payee, terms.invoice_id, terms.amount)
-            }
-        };
-        if is_expected && receipt.verify() {
-            self.save_payment(context, receipt);
-        } else {
-            self.rejected_message_count += 1;
-        }
-    }
-
-    /// Saves the payment of a settled first-hop lock, also one of which the store has no record.
-    pub(super) fn save_settled_payment(
-        &mut self,
-        context: Context<'_>,
-        lock: &Lock,
-        proof: &Proof,
-    ) -> Result<(), StoreError> {
-        let Some(terms) = lock.open_own_terms(&self.identity) else { return Ok(()) };
-        match self.get_payment(context.store, terms.payment_id)? {
-            Some(payment) if payment.status.is_final() => return Ok(()),
-            Some(_) => {}
-            None => {
-                let Terms { payment_id: id, payee, invoice_id, amount, deadline, .. } = terms;
-                let (payee_locator, memo) = Default::default();
-                let order = Order { id, payee, payee_locator, invoice_id, amount, memo };
-                let (created_at, status) = (context.now.wall, PaymentStatus::Recovering);
-                self.insert_payment(
-                    Payment { order, created_at, deadline, status },
-                    context.now.monotonic,
-                );
-            }
-        }
-        self.save_payment(context, Receipt { terms, signature: proof.receipt });
-        Ok(())
-    }
-
-    fn save_payment(&mut self, context: Context<'_>, receipt: Receipt) {
-        let id = receipt.terms.payment_id;
-        let path = match self.get_active_status(id) {
-            Some(PaymentStatus::Committed { path, .. }) => Some(path.clone()),
-            _ => None,
-        };
-        self.set_status(context, id, PaymentStatus::Saved { receipt: Box::new(receipt), path });
-    }
-
-    pub(super) fn handle_refusal(
-        &mut self,
-        context: Context<'_>,
-        (payee, id): (NodeKey, PaymentId),
-        hash: Option<SecretHash>,
-        signature: &Signature,
-    ) {
-        let Some(active) = self.get_payment_to((payee, id)) else { return };
-        let is_recovering = active.payment.status == PaymentStatus::Recovering;
-        if !hash.map_or(is_recovering, |hash| self.is_committed_hash(id, hash)) {
-            return;
-        }
-        if !payee.verify(&hash_refusal(&self.identity.key(), &id, hash.as_ref()), signature) {
-            self.rejected_message_count += 1;
-        } else if is_recovering {
-            self.set_status(context, id, PaymentStatus::Failed(FailureReason::Interrupted));
-        } else {
-            self.payer.refused.insert(id);
-            self.review_refused_payments(context);
-        }
-    }
-
-    /// Fails each committed payment that the payee refused, once its first-hop lock is gone (P9).
-    fn review_refused_payments(&mut self, context: Context<'_>) {
-        for id in self.payer.refused.clone() {
-            let Some(PaymentStatus::Committed { secret, path }) = self.get_active_status(id) else {
-                continue;
-            };
-            let hash = secret.to_hash();
-            let is_own = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
-            let peer = path.nodes[0];
-            let is_gone = self.get_newest_channel(peer).is_some()
-                && self.iter_channels_with(peer).all(|channel| {
-                    (channel.is_resumed || channel.is_closed())
-                        && channel.find_outgoing(is_own).is_none()
-                });
-            if is_gone {
-                self.set_status(context, id, PaymentStatus::Failed(FailureReason::Refused));
-            }
-        }
-    }
-
-    /// Saves the payments whose first-hop lock on channel `id` is settled.
-    pub(super) fn review_purchases_on(
-        &mut self,
-        context: Context<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        let channel = &self.channels[&id];
-        let own =
-            channel.iter_locks(channel.replica.side).filter(|known| known.lock.reference.is_none());
-        let settled: Vec<_> =
-            own.filter_map(|known| Some((known.lock.clone(), known.proof?.clone()))).collect();
-        for (lock, proof) in settled {
-            self.save_settled_payment(context, &lock, &proof)?;
-        }
-        self.review_refused_payments(context);
-        Ok(())
     }
 }
