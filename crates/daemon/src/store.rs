@@ -16,8 +16,8 @@ pub const STORE_VERSION: u64 = 1;
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 const VERSION_KEY: &str = "version";
-/// The node keeps its live state in memory, and the kernel caches the file.
-const CACHE_BYTES: usize = 64 << 10;
+/// Holds the branch pages of a busy kiosk. A phone's whole store is smaller.
+const CACHE_BYTES: usize = 1 << 20;
 
 /// Why the store cannot be opened or written.
 #[derive(Debug, thiserror::Error)]

@@ -1,0 +1,47 @@
+# Payments per second through one relay
+
+## Problem
+
+The first run beside LDK gave 3,650 payments a second against 876 (4.2 times), and 1.19 ms of CPU per payment
+against 3.55 (3.0 times). The target was 5 times.
+
+The roofline is the cryptography that cannot be batched: the payee signs an accept and a receipt, the payer
+verifies both, and the relay verifies the receipt. At 25 µs per signature and 50 µs per verification that is
+0.2 ms per payment. Channel signatures and fsyncs are shared by all locks of a list.
+
+The profile was flat. The redb commit took 30%, half of it in `fdatasync`; signature checks 19%; signing 5%;
+growing encoding buffers 7%; HTTP 7%. So the fixed cost per commit mattered most, and that depends on how many
+locks share a list.
+
+## Changes
+
+Each row adds one change to the row above. Three payers and three payees, 3 s runs on an idle 32-core machine.
+Each cell is the median of three rounds, with the range; the variants ran alternately.
+
+| change | payments/s, 110 in flight per payer | CPU ms per payment, 110 in flight | the same, 200 in flight |
+| --- | --- | --- | --- |
+| encodings sized before they are written | 3,499 (3,213 to 3,787) | 1.20 | 1.28 |
+| 256 lock slots, not 64 | 5,666 (5,174 to 5,815) | 0.84 | 0.79 |
+| the client reuses its HTTP connections | 5,687 (5,517 to 6,005) | 0.81 | 0.74 |
+| 8 MiB of redb cache, not 64 KiB | 5,817 (5,669 to 5,968) | 0.78 | 0.70 |
+| accepts are not signed (**rejected**) | 6,208 (5,786 to 6,249) | 0.65 | 0.63 |
+| thin link-time optimisation | 6,094 (5,965 to 6,446) | 0.66 | 0.56 |
+| fat link-time optimisation, one code unit | 6,662 (6,428 to 6,847) | 0.61 | 0.57 |
+| LDK in the same rounds | 832 (753 to 881) | 3.52 | |
+
+- **Slots** were the bottleneck, which the profile did not show. A settled lock keeps its slot until it is
+  dropped, and a relay gives one sender three quarters of the slots, so lists stayed short.
+- **The cache** was set to 1 MiB in the end, to bound a node's memory.
+- **Unsigned accepts** would be safe, since the envelope already authenticates the payee and nobody else reads an
+  accept. They gain 10 to 17% here and nothing on the radio, which did not justify changing rule P4.
+- **One-phase commits** would halve the fsyncs. They were not tried: redb would then take a damaged last commit
+  for a torn one and roll it back silently, and a node would forget a signature.
+
+## What 256 slots broke
+
+With 256 slots everywhere, the independent check wedged a channel on the radio. After a burst and a reboot the
+state held about 500 locks, and the resume message of 100 kB could not cross a link that was up for 4 s in every
+5. Of 1,200 payments 193 were saved, against 901 with 64 slots.
+
+So 256 is the limit of a valid state, which both ends and the ledger must agree on, and how many slots a node
+*fills* is its own policy: 64 over the radio, and all of them when its neighbours are on a local network.
