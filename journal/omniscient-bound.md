@@ -32,6 +32,25 @@ time. For that symmetry, a message needs the link for its whole flight.
 The three exact variants gave the same shares, and 10,000 random small scenarios agreed with the
 brute-force solver, for the bound and for the roofline.
 
+## A queue without a heap
+
+Of all commands, `bound` grew worst with its input: ten times the nodes and payments of an imported
+trace took 73 times the CPU, since each search floods a larger town. A profile of `port-halder` put 27%
+in the heap's `pop`. All links have one flight time, so an arrival over a link that is already up is
+never earlier than the previous one. Those arrivals now go into a FIFO queue, and only arrivals that
+wait for a link go into the heap. CPU seconds, one run each, side by side on a busy machine; the
+outputs were identical:
+
+| scenario | heap | heap and FIFO (chosen) |
+| --- | --- | --- |
+| `port-halder` | 21.1 | 14.6 |
+| `islands --node-count 1260` | 14.5 | 12.1 |
+| 5,000 random walkers, 15,000 payments | 15.6 | 15.0 |
+
+The gain shrinks as more arrivals wait for a link, and the growth is unchanged. Half of the walkers'
+payments cannot finish, and proving that takes a search over the whole timeout. `--from-s` and `--to-s`
+used to filter after solving every payment; they now solve only the window.
+
 ## A roofline that was not one
 
 The first simulator runs on imported traces finished counter payments in 0.84 times the roofline. Most of

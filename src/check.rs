@@ -23,7 +23,8 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (verdict, run) = check_directory(&args.directory)?;
+    let (verdict, run) = check_directory(&args.directory)
+        .context("cannot read the history of a `sim` or `cluster run`")?;
     for &index in &args.payment_indices {
         let timeline = format_timeline(&run, index)
             .with_context(|| format!("the history has no payment with index {index}"))?;

@@ -68,13 +68,13 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
             has_crashed = true;
             cluster.crash_node(town::MARKET_KIOSK, RELAY_DOWNTIME).await?;
         }
-        narrator.print_news(cluster.get_time(), &history)?;
+        narrator.print_new_events(cluster.get_time(), &history)?;
     }
     cluster.start_drain().await?;
     cluster.finish_drain(|_, _, _| {}).await?;
     cluster.close_channels().await?;
     let history = cluster.read_history().await?;
-    narrator.print_news(cluster.get_time(), &history)?;
+    narrator.print_new_events(cluster.get_time(), &history)?;
     narrator.print_channels(&history)?;
     let outcome = cluster.write_results().await?;
     print_line(&outcome.report.verdict)?;

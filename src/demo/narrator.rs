@@ -23,7 +23,7 @@ impl<'a> Narrator<'a> {
     }
 
     /// Prints what `history` and the contacts up to `now` hold, unless it was printed before.
-    pub fn print_news(&mut self, now: Time, history: &[Record]) -> anyhow::Result<()> {
+    pub fn print_new_events(&mut self, now: Time, history: &[Record]) -> anyhow::Result<()> {
         let mut lines = self.describe_contacts();
         lines.extend(
             history.iter().filter_map(|it| Some((it.time, self.describe_entry(&it.entry)?))),

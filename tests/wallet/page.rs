@@ -2,6 +2,7 @@
 //! receives a picture of each step.
 
 use std::io::Cursor;
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -35,14 +36,13 @@ impl Drop for Browser {
 
 impl Browser {
     async fn open_wallet(node: &Node) -> Self {
-        const READY: &str = "started successfully on port ";
+        // With port 0, chromedriver picks a free IPv6 port and exits if IPv4 has it in use.
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let profile = tempfile::tempdir().unwrap();
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("TMPDIR", profile.path()).process_group(0);
+        command.arg(format!("--port={port}")).env("TMPDIR", profile.path()).process_group(0);
         let driver = Process::spawn(command);
-        driver.wait_for_log(READY);
-        let log = driver.get_log();
-        let port = log.split_once(READY).unwrap().1.split('.').next().unwrap();
+        driver.wait_for_log("started successfully");
         let mut arguments =
             vec!["headless", "disable-gpu", "disable-quic", "disable-component-update"];
         arguments.extend(rustix::process::geteuid().is_root().then_some("no-sandbox"));

@@ -39,6 +39,7 @@ fn restore_recovers_balances_from_the_peers() {
     run_with_input(node, &arguments, "one two").expect_error(1, "has 2 words");
     assert!(!node.home.is_initialized());
     run_with_input(node, &arguments, &phrase).expect_code(0);
+    assert_eq!(node.home.read_config().unwrap().kind, config.kind);
     node.edit_config(|restored| *restored = config);
     node.start();
 

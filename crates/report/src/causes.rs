@@ -106,7 +106,7 @@ fn find_longest_wait<'a>(run: &'a Run, row: &Row<'a>, end_time: Time) -> Option<
         .find(|(_, attempt)| attempt.commit_time.is_some_and(|time| time <= end_time));
     let waits = list_waits(run, payment).into_iter().filter(|wait| wait.stage != Stage::Settle);
     waits.max_by_key(|wait| {
-        let other = committed.filter(|(position, _)| Some(*position) != wait.attempt_position);
+        let other = committed.filter(|(index, _)| Some(*index) != wait.attempt_index);
         let limit = other.map_or(end_time, |(_, attempt)| attempt.start_time);
         let duration_us = wait.end.map_or(limit, |end| end.min(limit)).get_elapsed_us(wait.start);
         (duration_us, std::cmp::Reverse(wait.start))

@@ -88,7 +88,7 @@ impl Topology<'_> {
         node
     }
 
-    fn note_link_end(&mut self, nodes: [NodeId; 2], end_us: u64) {
+    fn record_link_end(&mut self, nodes: [NodeId; 2], end_us: u64) {
         let kinds = nodes.map(|node| self.scenario.nodes[node as usize].kind);
         if kinds[0] != kinds[1] {
             let phone = nodes[usize::from(kinds[1] == NodeKind::Phone)];
@@ -103,7 +103,7 @@ impl Topology<'_> {
         let mut links = std::mem::take(&mut self.links);
         links.retain(|&(interval, nodes)| {
             if interval.end_us <= time_us {
-                self.note_link_end(nodes, interval.end_us);
+                self.record_link_end(nodes, interval.end_us);
                 return false;
             }
             let is_paused = nodes.iter().any(|&node| self.faults.is_paused(node, time_us));
@@ -143,7 +143,7 @@ pub(crate) fn run_probes(scenario: &Scenario, probes: &mut [Probe]) {
             let nodes = [contact.node_a, contact.node_b];
             for interval in faults.iter_link_intervals(contact, scenario.settings.link.setup_us) {
                 if interval.end_us <= time_us {
-                    topology.note_link_end(nodes, interval.end_us);
+                    topology.record_link_end(nodes, interval.end_us);
                 } else {
                     topology.links.push((interval, nodes));
                 }

@@ -42,8 +42,8 @@ impl fmt::Display for Stage {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Wait<'a> {
     pub stage: Stage,
-    /// Its position among the payment's attempts; absent for the search.
-    pub attempt_position: Option<usize>,
+    /// Its index among the payment's attempts; absent for the search.
+    pub attempt_index: Option<usize>,
     /// Who sends and who receives what is waited for.
     pub nodes: [NodeId; 2],
     pub start: Time,
@@ -62,11 +62,11 @@ pub(crate) fn list_waits<'a>(run: &'a Run, payment: &'a Payment) -> Vec<Wait<'a>
         let starts = attempts.iter().map(|attempt| attempt.start_time).chain(decision_time);
         starts.filter(|&start| start >= time).min()
     };
-    let mut list = WaitList { waits: Vec::new(), attempt_position: None };
+    let mut list = WaitList { waits: Vec::new(), attempt_index: None };
     let ends = [request.payer, request.payee];
     list.add_wait(Stage::Search, ends, request.time, find_next_start(Time(i64::MIN)));
-    for (position, attempt) in attempts.iter().enumerate() {
-        list.attempt_position = Some(position);
+    for (index, attempt) in attempts.iter().enumerate() {
+        list.attempt_index = Some(index);
         let chain = run.list_chain(attempt);
         list.add_hops(attempt, &chain);
         list.add_decision(attempt, payment, &chain, ends);
@@ -82,7 +82,7 @@ pub(crate) fn list_waits<'a>(run: &'a Run, payment: &'a Payment) -> Vec<Wait<'a>
 
 struct WaitList<'a> {
     waits: Vec<Wait<'a>>,
-    attempt_position: Option<usize>,
+    attempt_index: Option<usize>,
 }
 
 impl<'a> WaitList<'a> {
@@ -93,8 +93,8 @@ impl<'a> WaitList<'a> {
         start: Time,
         end: Option<Time>,
     ) -> &mut Wait<'a> {
-        let (attempt_position, end) = (self.attempt_position, end.map(|end| end.max(start)));
-        self.waits.push_mut(Wait { stage, attempt_position, nodes, start, end, failure: None })
+        let (attempt_index, end) = (self.attempt_index, end.map(|end| end.max(start)));
+        self.waits.push_mut(Wait { stage, attempt_index, nodes, start, end, failure: None })
     }
 
     /// Adds the way of the locks toward the payee, and of their resolutions back.

@@ -46,8 +46,8 @@ pub(crate) const TABLE_ROWS: [TableRow; 16] = [
         )
     }),
     ("Ceiling by the deadline", |group| format_percent(group.ceiling.by_deadline)),
-    ("Committed by then, of it", |group| format_percent(group.committed_of_ceiling)),
-    ("Saved by then, of it", |group| format_percent(group.by_deadline_of_ceiling)),
+    ("Committed, of that ceiling", |group| format_percent(group.committed_of_ceiling)),
+    ("Saved, of that ceiling", |group| format_percent(group.by_deadline_of_ceiling)),
     ("Committed by the deadline", |group| format_percent(group.committed_by_deadline)),
     ("Answered within 15 s", |group| format_percent(group.decided_within_15_s)),
     ("Answer, s: p50 / p99 / max", |group| format_times(&group.decision_time_s)),
@@ -84,81 +84,96 @@ impl Report {
 
     /// Returns the figures that are not per payment method, one titled line each.
     pub(crate) fn list_lines(&self) -> Vec<(&'static str, String)> {
-        let Self { load, traffic, state, lock_bound, .. } = self;
-        let format_count = |value: Option<f64>| format_number(value, 0);
-        let format_fine = |share: Option<f64>| format_number(share.map(|s| 100.0 * s), 3) + "%";
-        let mut lines = vec![
-            (
-                "Load",
-                format!(
-                    "at most {:.0} payments in flight and {} of the channel capacity locked",
-                    load.peak_in_flight_count,
-                    format_percent(load.peak_locked_share)
-                ),
-            ),
-            (
-                "Lock bound",
-                format!(
-                    "{} in path order; in any order {} over direct links and {} over the mesh",
-                    format_fine(lock_bound.path_order),
-                    format_fine(lock_bound.any_order_direct),
-                    format_fine(lock_bound.any_order_mesh)
-                ),
-            ),
-            (
-                "Overhead",
-                format!(
-                    "at most 5% of the link in {} of the 10 s windows (p99 {})",
-                    format_percent(traffic.windows_within_5_percent),
-                    format_percent(traffic.window_overhead_share.p99)
-                ),
-            ),
-            (
-                "Bytes",
-                format!(
-                    "{} an hour from the median phone, {} per channel hop, {} on the radio per saved payment",
-                    format_count(traffic.phone_bytes_per_hour.p50),
-                    format_count(traffic.payment_bytes_per_channel_hop),
-                    format_count(traffic.radio_bytes_per_saved_payment)
-                ),
-            ),
+        let lines = [
+            ("Load", Some(self.describe_load())),
+            ("Lock bound", Some(self.describe_lock_bound())),
+            ("Overhead", Some(self.describe_overhead())),
+            ("Bytes", Some(self.describe_bytes())),
+            ("Priority", self.describe_priority()),
+            ("Routing state", self.describe_routing_state()),
+            ("Burst", self.describe_burst()),
+            ("Outage", self.describe_outage()),
         ];
-        lines.extend(state.max_resolve_wait_frame_count.map(|frame_count| {
-("Priority", format!("a lock-ending message waited for at most {frame_count} discovery or upkeep frames on a link"))
-}));
-        lines.extend(state.max_known_channel_count.map(|known_count| {
-            let [phone, kiosk] = [state.phone_routing_state_bytes, state.kiosk_routing_state_bytes]
-                .map(|bytes| format_count(bytes.p50));
-            let limit = state.known_channel_limit;
-            (
-                "Routing state",
-                format!(
-                    "{phone} bytes in the median phone, {kiosk} in the median kiosk; at most \
-                 {known_count} known channels (limit {limit})"
-                ),
-            )
-        }));
-        lines.extend(self.burst.iter().map(|burst| {
-            let [before, during, after] = [burst.counter_before, burst.counter_during, burst.counter_after]
+        lines.into_iter().filter_map(|(title, line)| Some((title, line?))).collect()
+    }
+
+    fn describe_load(&self) -> String {
+        format!(
+            "at most {:.0} payments in flight and {} of the channel capacity locked",
+            self.load.peak_in_flight_count,
+            format_percent(self.load.peak_locked_share)
+        )
+    }
+
+    fn describe_lock_bound(&self) -> String {
+        let bound = &self.lock_bound;
+        let [path_order, direct, mesh] =
+            [bound.path_order, bound.any_order_direct, bound.any_order_mesh]
+                .map(|share| format_number(share.map(|share| 100.0 * share), 3));
+        format!(
+            "{path_order}% in path order; in any order {direct}% over direct links and {mesh}% \
+             over the mesh"
+        )
+    }
+
+    fn describe_overhead(&self) -> String {
+        format!(
+            "at most 5% of the link in {} of the 10 s windows (p99 {})",
+            format_percent(self.traffic.windows_within_5_percent),
+            format_percent(self.traffic.window_overhead_share.p99)
+        )
+    }
+
+    fn describe_bytes(&self) -> String {
+        format!(
+            "{} an hour from the median phone, {} per channel hop, {} on the radio per saved \
+             payment",
+            format_number(self.traffic.phone_bytes_per_hour.p50, 0),
+            format_number(self.traffic.payment_bytes_per_channel_hop, 0),
+            format_number(self.traffic.radio_bytes_per_saved_payment, 0)
+        )
+    }
+
+    fn describe_priority(&self) -> Option<String> {
+        Some(format!(
+            "a lock-ending message waited for at most {} discovery or upkeep frames on a link",
+            self.state.max_resolve_wait_frame_count?
+        ))
+    }
+
+    fn describe_routing_state(&self) -> Option<String> {
+        Some(format!(
+            "{} bytes in the median phone, {} in the median kiosk; at most {} known channels \
+             (limit {})",
+            format_number(self.state.phone_routing_state_bytes.p50, 0),
+            format_number(self.state.kiosk_routing_state_bytes.p50, 0),
+            self.state.max_known_channel_count?,
+            self.state.known_channel_limit
+        ))
+    }
+
+    fn describe_burst(&self) -> Option<String> {
+        let burst = self.burst.as_ref()?;
+        let [before, during, after] =
+            [burst.counter_before, burst.counter_during, burst.counter_after]
                 .map(|period| format_percent(period.on_time));
-            ("Burst", format!(
-                "{} of the ceiling of {} payments saved within 2 minutes; counter payments on time: \
-                 {before} before, {during} during, {after} after",
-                format_percent(burst.within_120_s_of_ceiling),
-                burst.payments.offered_count
-            ))
-        }));
-        lines.extend(self.outage.iter().map(|outage| {
-            let [before, during, after] =
-                [outage.before, outage.during, outage.after].map(|period| format_percent(period.counter.on_time));
-            let line = format!(
-                "{} kiosks; counter payments on time: {before} before, {during} during, {after} from \
-                 a minute after their restart",
-                outage.kiosk_count
-            );
-            ("Outage", line)
-        }));
-        lines
+        Some(format!(
+            "{} of the ceiling of {} payments saved within 2 minutes; counter payments on time: \
+             {before} before, {during} during, {after} after",
+            format_percent(burst.within_120_s_of_ceiling),
+            burst.payments.offered_count
+        ))
+    }
+
+    fn describe_outage(&self) -> Option<String> {
+        let outage = self.outage.as_ref()?;
+        let [before, during, after] = [outage.before, outage.during, outage.after]
+            .map(|period| format_percent(period.counter.on_time));
+        Some(format!(
+            "{} kiosks; counter payments on time: {before} before, {during} during, {after} from \
+             a minute after their restart",
+            outage.kiosk_count
+        ))
     }
 }
 

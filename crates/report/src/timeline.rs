@@ -30,7 +30,7 @@ pub fn format_timeline(run: &Run, index: u32) -> Option<String> {
         }));
     }
     for wait in list_waits(run, payment) {
-        let attempt = wait.attempt_position.map(|position| format!("attempt {}: ", position + 1));
+        let attempt = wait.attempt_index.map(|index| format!("attempt {}: ", index + 1));
         let duration = wait.end.map_or("never ended".to_owned(), |end| {
             format!("took {}", Time::from_us(end.get_elapsed_us(wait.start)))
         });

@@ -299,8 +299,9 @@ zoomInput.addEventListener("change", redrawMap);
 canvas.addEventListener("click", selectClickedPayment);
 addEventListener("resize", redrawMap);
 // `report.html#7` opens payment 7. The default is an on-time payment over four channels.
-const linked = payments.find(({ index }) => `#${index}` === location.hash);
+const findLinkedPayment = () => payments.find(({ index }) => `#${index}` === location.hash);
+addEventListener("hashchange", () => replayPayment(findLinkedPayment()));
 const typical = payments.findLast(
   ({ outcome, points }) => outcome === ON_TIME && Object.keys(points).length === 5,
 );
-selectPayment(linked ?? typical ?? payment);
+selectPayment(findLinkedPayment() ?? typical ?? payment);

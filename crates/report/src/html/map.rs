@@ -14,6 +14,8 @@ use crate::{Cause, Stage};
 /// A run with more payments shows an evenly spaced sample, which bounds the page at about 15 MB.
 const MAX_PAYMENT_COUNT: usize = 30_000;
 const MAX_WAIT_COUNT: usize = 60;
+/// A node that signs within this time, a few commits, did not wait.
+const MAX_SIGNING_TIME_MS: u64 = 50;
 /// The most positions in all snapshots of the town together, and the most snapshots.
 const MAX_POSITION_COUNT: usize = 80_000;
 const MAX_SNAPSHOT_COUNT: usize = 12;
@@ -62,7 +64,7 @@ fn build_payment<'a>(analysis: &'a Analysis, index: usize) -> Payment<'a> {
     let waits = row.payment.map(|payment| list_waits(analysis.run, payment)).unwrap_or_default();
     let waits: Vec<Wait> = (waits.into_iter())
         .map(|wait| {
-            let number = wait.attempt_position.map_or(0, |position| position + 1);
+            let number = wait.attempt_index.map_or(0, |index| index + 1);
             let [sender, receiver] = wait.nodes;
             (
                 wait.stage,
@@ -73,9 +75,8 @@ fn build_payment<'a>(analysis: &'a Analysis, index: usize) -> Payment<'a> {
                 wait.end.map(to_milliseconds),
             )
         })
-        // A node that signs within a commit or two did not wait.
         .filter(|&(stage, .., start, end)| {
-            stage != Stage::Sign || end.is_none_or(|end| end - start > 50)
+            stage != Stage::Sign || end.is_none_or(|end| end - start > MAX_SIGNING_TIME_MS)
         })
         .take(MAX_WAIT_COUNT)
         .collect();

@@ -1,6 +1,7 @@
 //! `report.html`: one page that loads nothing else. The tables and charts need no script.
 
 mod chart;
+mod glossary;
 mod map;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -54,6 +55,10 @@ pub(crate) fn render_page(analysis: &Analysis, report: &Report) -> String {
                         h2 { "Network" }
                         dl { @for (title, line) in report.list_lines() { dt { (title) } dd { (line) } } }
                     }
+                }
+                section {
+                    h2 { "Terms" }
+                    dl { @for (term, meaning) in glossary::TERMS { dt { (term) } dd { (meaning) } } }
                 }
             }
         }
@@ -117,6 +122,7 @@ fn render_causes(report: &Report) -> Markup {
                     td.count { (count) }
                     td.bar {
                         div style={ "width:" (100 * count / max_count) "%;background:var(--" (cause) ")" } {}
+                        small.note { (glossary::explain_cause(*cause)) }
                     }
                 }
             }
