@@ -46,6 +46,20 @@ fn write_chain(payments: &str, faults: &str) -> TempDir {
     directory
 }
 
+/// Replaces `old` with `new` in `town/NAME`.
+fn edit_scenario(directory: &TempDir, name: &str, old: &str, new: &str) {
+    let path = directory.path().join("town").join(name);
+    let content = std::fs::read_to_string(&path).unwrap();
+    assert!(content.contains(old), "{name} has no {old:?}");
+    std::fs::write(path, content.replace(old, new)).unwrap();
+}
+
+/// Runs `town`, and returns the cells of `columns` in `results.csv`.
+fn simulate_town(directory: &TempDir, columns: &[&str]) -> Vec<String> {
+    run_meshpay(directory.path(), "sim town --out out", 0);
+    read_columns(directory, "results.csv", columns)
+}
+
 /// Returns the cells of `columns` in each row of `out/NAME`, joined by spaces.
 fn read_columns(directory: &TempDir, name: &str, columns: &[&str]) -> Vec<String> {
     let mut reader = csv::Reader::from_path(directory.path().join("out").join(name)).unwrap();
@@ -88,6 +102,99 @@ fn request_whose_deadline_passes_in_a_pause_pays_nothing() {
     let directory = write_chain("20,0,4,100,10,address\n", "19,0,pause,30,0\n");
     run_meshpay(directory.path(), "sim town --out out", 0);
     assert_eq!(read_columns(&directory, "results.csv", &["status", "reason"]), ["failed timeout"]);
+}
+
+#[test]
+fn results_follow_the_row_order_and_each_channel_keeps_its_orientation() {
+    let directory = write_chain("90,0,4,5000,30,address\n0,0,4,100,30,invoice\n", "");
+    edit_scenario(&directory, "channels.csv", "3,4,1000,0", "4,3,0,1000");
+    assert_eq!(simulate_town(&directory, &["index", "status"]), ["0 failed", "1 saved"]);
+    let columns = [
+        "node_a",
+        "node_b",
+        "balance_a_at_a",
+        "balance_b_at_a",
+        "balance_a_at_b",
+        "balance_b_at_b",
+        "open_lock_count",
+        "payout_a",
+        "payout_b",
+    ];
+    let channels = read_columns(&directory, "final_channels.csv", &columns);
+    assert_eq!(channels[3], "4 3 100 900 100 900 0 100 900");
+}
+
+#[test]
+fn town_without_payments_pays_its_deposits_out() {
+    let directory = write_chain("", "");
+    assert!(simulate_town(&directory, &["status"]).is_empty());
+    assert_eq!(read_columns(&directory, "final_channels.csv", &["payout_a"]), ["1000"; 4]);
+}
+
+#[test]
+fn town_without_kiosks_pays_and_a_node_without_channels_has_no_route() {
+    let directory =
+        write_chain("20,0,4,9,30,invoice\n20,0,5,9,30,address\n20,5,0,9,30,address\n", "");
+    edit_scenario(&directory, "nodes.csv", "kiosk", "phone");
+    edit_scenario(&directory, "nodes.csv", "4,phone", "5,phone\n4,phone");
+    let results = simulate_town(&directory, &["status", "reason"]);
+    assert_eq!(results, ["saved", "failed no_route", "failed no_route"]);
+}
+
+#[test]
+fn max_hops_limits_the_route() {
+    for (max_hop_count, expected) in [(3, "failed no_route"), (4, "saved")] {
+        let directory = write_chain("20,0,4,100,30,invoice\n", "");
+        let setting = format!("max_hops = {max_hop_count}\n[fees]");
+        edit_scenario(&directory, "scenario.toml", "[fees]", &setting);
+        assert_eq!(simulate_town(&directory, &["status", "reason"]), [expected]);
+    }
+}
+
+#[test]
+fn each_relay_charges_its_rate_on_the_outgoing_amount() {
+    let directory = write_chain("20,0,4,100,30,invoice\n", "");
+    edit_scenario(&directory, "scenario.toml", "[fees]", "[fees]\nrate_ppm = 100000");
+    assert_eq!(simulate_town(&directory, &["fee"]), ["39"]);
+    let payouts = read_columns(&directory, "final_channels.csv", &["payout_b"]);
+    assert_eq!(payouts, ["139", "125", "112", "100"]);
+}
+
+#[test]
+fn payments_cross_links_with_extreme_settings() {
+    for settings in [
+        "[link]\nlatency_ms = 0\nsetup_ms = 0\nframe_overhead_bytes = 0\n[disk]\nfsync_ms = 0",
+        "[link]\nmtu_bytes = 16",
+        "[link]\nmtu_bytes = 65000\nrate_bps = 1000000000",
+        "pre_storm_s = 0",
+    ] {
+        let directory = write_chain("20,0,4,100,30,invoice\n", "");
+        edit_scenario(&directory, "scenario.toml", "[fees]", &format!("{settings}\n[fees]"));
+        assert_eq!(simulate_town(&directory, &["status", "on_time"]), ["saved true"], "{settings}");
+    }
+}
+
+#[test]
+fn mtu_that_no_node_can_use_is_refused() {
+    let directory = write_chain("", "");
+    edit_scenario(&directory, "scenario.toml", "[fees]", "[link]\nmtu_bytes = 15\n[fees]");
+    let output = run_meshpay(directory.path(), "sim town --out out", 1);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("link.mtu_bytes is 15"), "{output:?}");
+}
+
+#[test]
+fn payment_that_needs_the_drain_is_late_and_is_unfinished_without_it() {
+    // The two reboots overlap, and the second outlasts the storm.
+    let faults = "170,2,reboot,15,0\n180,2,reboot,9999,0\n";
+    let directory = write_chain("20,0,4,9,30,invoice\n175,0,4,9,600,address\n", faults);
+    assert_eq!(simulate_town(&directory, &["status", "on_time"]), ["saved true", "saved false"]);
+    let finish_times = read_columns(&directory, "results.csv", &["finished_s"]);
+    assert!(finish_times[1].parse::<f64>().unwrap() > 200.0);
+
+    run_meshpay(directory.path(), "sim town --out out --skip-drain", 0);
+    let results = read_columns(&directory, "results.csv", &["finished_s", "reason"]);
+    assert_eq!(results, [finish_times[0].as_str(), "unfinished"]);
+    assert!(!directory.path().join("out/final_channels.csv").exists());
 }
 
 #[test]

@@ -18,5 +18,6 @@ mod wallet;
 pub use admission::AdmissionOptions;
 pub use config::NodeConfig;
 pub use io::{Input, Output, RequestId};
+pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
 pub use retransmit::Path as DeliveryPath;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use meshpay_history::{Entry, PaymentName};
-use meshpay_node::NodeConfig;
+use meshpay_node::{MIN_MTU_BYTES, NodeConfig};
 use meshpay_protocol::{Amount, FeePolicy, PaymentId};
 use meshpay_scenario::{Contacts, Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
 use serde_json::Value;
@@ -19,7 +19,7 @@ pub const DRAIN_QUIET_US: u64 = 2 * SECOND_US;
 /// The drain gives up when every deadline has passed and nothing changed for this long.
 pub const DRAIN_TIMEOUT_US: u64 = 900 * SECOND_US;
 
-/// Why a [`Setting`] is unusable.
+/// Why a [`Setting`], or a setting of the scenario, is unusable.
 #[derive(Debug, thiserror::Error)]
 pub enum SettingError {
     /// The text has no `=`.
@@ -41,6 +41,9 @@ pub enum SettingError {
         /// What the field expects.
         cause: serde_json::Error,
     },
+    /// Nodes would ignore every radio link of the scenario.
+    #[error("link.mtu_bytes is {0}; a node needs at least {MIN_MTU_BYTES}")]
+    MtuTooSmall(u32),
 }
 
 /// A value for one field of [`NodeConfig`], written `dotted.path=VALUE`. The value is JSON, or a
@@ -96,6 +99,10 @@ pub fn build_node_config(
     scenario: &Scenario,
     settings: &[Setting],
 ) -> Result<NodeConfig, SettingError> {
+    let mtu_bytes = scenario.settings.link.mtu_bytes;
+    if (mtu_bytes as usize) < MIN_MTU_BYTES {
+        return Err(SettingError::MtuTooSmall(mtu_bytes));
+    }
     let config = NodeConfig {
         fees: build_fee_policy(scenario),
         max_hop_count: scenario.settings.max_hop_count.into(),
