@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use meshpay_cluster::{Cluster, Directories, Options, Outcome, Placement, Share};
+use meshpay_emulator::process::LATE_FRAME_LAG_US;
 use meshpay_history::Time;
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use tokio::net::TcpListener;
@@ -256,6 +257,13 @@ pub fn print_process_figures(outcome: &Outcome) -> Result<ExitCode> {
         "Emulator: {} frames, at most {} a second; lag p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, max {max_ms:.1} ms",
         performance.frame_count, performance.peak_frames_per_s
     ))?;
+    if performance.lag_p99_us >= LATE_FRAME_LAG_US {
+        print_diagnostic(format!(
+            "warning: the p99 lag is at least {} ms, so the processors or the network delayed the \
+             radio; lag_windows in report.json shows when",
+            LATE_FRAME_LAG_US / 1000
+        ));
+    }
     if let Some(failure) = outcome.failures.first() {
         print_diagnostic(format!(
             "error: {} process failures; the first: {failure}",

@@ -7,12 +7,16 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
+use meshpay_scenario::NodeKind;
 use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 
 /// Holds the runner's process id in the environment of its children.
 const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
 /// The increase of niceness that halves a thread's scheduling weight on Linux.
 const NICENESS_PER_HALVING: i32 = 3;
+const MAX_NICENESS: i32 = 19;
+/// A kiosk relays for many phones, so it gets 8 times a phone's weight.
+const KIOSK_NICENESS_OFFSET: i32 = -3 * NICENESS_PER_HALVING;
 
 /// If a cluster runner started this process, makes the kernel kill it when that runner dies. This
 /// also ends a stopped process. It has no effect outside Linux.
@@ -33,13 +37,19 @@ pub(crate) fn raise_file_limit() {
     let _ = rustix::process::setrlimit(Resource::Nofile, limit);
 }
 
-/// Returns the niceness at which `node_count` runnable nodes weigh as much with the scheduler as one
-/// thread of this process on each core. Nodes that are all busy then cannot starve the emulator, the
+/// Returns the niceness of one of `node_count` nodes. Together they weigh about as much with the
+/// scheduler as one thread of this process on each core, so that they cannot starve the emulator, the
 /// gateways and the clients (`journal/emulator-process.md`).
-pub(crate) fn compute_node_niceness(node_count: usize) -> i32 {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let halving_count = (node_count / core_count).max(1).ilog2().cast_signed();
-    rustix::process::getpriority_process(None).unwrap_or(0) + halving_count * NICENESS_PER_HALVING
+pub(crate) fn compute_node_niceness(kind: NodeKind, node_count: usize) -> i32 {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let own_niceness = rustix::process::getpriority_process(None).unwrap_or(0);
+    let halving_count = (node_count / *CORE_COUNT).max(1).ilog2().cast_signed();
+    let phone_niceness = MAX_NICENESS.min(own_niceness + halving_count * NICENESS_PER_HALVING);
+    match kind {
+        NodeKind::Phone => phone_niceness,
+        NodeKind::Kiosk => own_niceness.max(phone_niceness + KIOSK_NICENESS_OFFSET),
+    }
 }
 
 /// Returns a command that runs `subcommand` of this executable and appends its diagnostics to

@@ -251,7 +251,10 @@ impl Cluster {
         };
         let cut_off_ledger = async {
             self.clock.sleep_until(Time(0)).await;
-            self.ledger.set_reachable(false).await
+            let result = self.ledger.set_reachable(false).await;
+            result.context(
+                "cannot start the storm; the disk of the output directory may be saturated",
+            )
         };
         tokio::try_join!(refresh_addresses, cut_off_ledger).map(drop)
     }

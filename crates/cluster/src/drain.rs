@@ -15,6 +15,10 @@ use crate::Cluster;
 use crate::control::{Activity, Progress, Request};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The drain starts 400 contacts a second. All 11,400 of a large town at once saturate 8 cores for
+/// longer than the checker allows for one exchange (`journal/cluster-runner.md`).
+const CONTACT_BATCH_PAIR_COUNT: usize = 40;
+const CONTACT_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// A payment that finds no liquidity is retried until its deadline, which may be an hour away. The
 /// drain does not wait for that in real time.
 const SAVE_TIMEOUT_US: u64 = 30 * SECOND_US;
@@ -54,12 +58,15 @@ impl Cluster {
         let mut open_payments = self.get_full_progress().await?.open_payments;
         open_payments.retain(|index| (*index as usize) < self.scenario.payments.len());
         let pairs = Vec::from_iter(list_drain_pairs(&self.scenario, open_payments));
-        self.emulator.send_command(&Command::AddContacts { pairs: pairs.clone() })?;
-        let time = self.clock.get_time();
-        self.records.extend(pairs.into_iter().map(|(node_a, node_b)| Record {
-            time,
-            entry: Entry::Contact { node_a, node_b, end: None },
-        }));
+        for pairs in pairs.chunks(CONTACT_BATCH_PAIR_COUNT) {
+            self.emulator.send_command(&Command::AddContacts { pairs: pairs.to_vec() })?;
+            let time = self.clock.get_time();
+            self.records.extend(pairs.iter().map(|&(node_a, node_b)| Record {
+                time,
+                entry: Entry::Contact { node_a, node_b, end: None },
+            }));
+            sleep(CONTACT_BATCH_INTERVAL).await;
+        }
         Ok(())
     }
 

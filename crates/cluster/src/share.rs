@@ -35,6 +35,7 @@ use self::log::{Line, Log};
 use self::node::Node;
 pub(crate) use self::node::remove_path;
 use self::run::Run;
+use crate::child::compute_node_niceness;
 use crate::clock::Clock;
 use crate::control::{self, Assignment, Request, encode_response};
 
@@ -106,10 +107,14 @@ impl Site {
         log: Log,
     ) -> Result<Arc<Self>> {
         let share_count = assignment.share_addresses.len();
-        let niceness = crate::child::compute_node_niceness(scenario.nodes.len() / share_count);
+        let build_node = |id: NodeId| {
+            let kind = scenario.nodes[id as usize].kind;
+            let niceness = compute_node_niceness(kind, scenario.nodes.len() / share_count);
+            (id, Arc::new(Node::new(id, &directories, niceness)))
+        };
         let nodes: BTreeMap<_, _> = (0..scenario.nodes.len() as NodeId)
             .filter(|id| control::get_share_index(*id, share_count) == assignment.share_index)
-            .map(|id| (id, Arc::new(Node::new(id, &directories, niceness))))
+            .map(build_node)
             .collect();
         let emulator_address = resolve_address(&assignment.emulator_address).await?;
         let gateways = (0..nodes.len().div_ceil(NODES_PER_GATEWAY))

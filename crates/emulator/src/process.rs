@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::gateway::Gateway;
 use self::hub::Hub;
-pub use self::lag::LagWindow;
+pub use self::lag::{LATE_FRAME_LAG_US, LagWindow};
 
 /// The longest that a command waits.
 const MAX_SLEEP: Duration = Duration::from_millis(20);

@@ -15,11 +15,15 @@ use crate::time_queue::TimeQueue;
 
 /// The model's time at [`Instant`] 0 until the clock starts: before every contact.
 const UNSTARTED_US: i64 = i64::MIN / 2;
+/// The nodes get their pre-storm links one after another at this interval. Thousands of channels
+/// that resume at once stall a disk that their nodes share (`journal/cluster-runner.md`).
+const JOIN_INTERVAL_US: u64 = 4_000;
 
 pub(super) struct Hub<'a> {
     model: LinkModel<'a>,
     faults: FaultTimeline,
     duration_us: u64,
+    pre_storm_us: u64,
     /// The model's time at [`Instant`] 0.
     origin_us: i64,
     nodes: Vec<NodeSlot>,
@@ -50,6 +54,7 @@ impl<'a> Hub<'a> {
             model: LinkModel::new(scenario, seed),
             faults: scenario.build_fault_timeline(),
             duration_us,
+            pre_storm_us: scenario.settings.pre_storm_us,
             origin_us: UNSTARTED_US,
             nodes: scenario.nodes.iter().map(|_| NodeSlot::default()).collect(),
             peers: Peers::new(),
@@ -70,6 +75,21 @@ impl<'a> Hub<'a> {
         if self.origin_us == UNSTARTED_US {
             self.origin_us =
                 time_us.clamp(UNSTARTED_US / 2, -UNSTARTED_US / 2) - now.0.cast_signed();
+            self.stagger_nodes(now);
+        }
+    }
+
+    /// Keeps each node without links until its turn, within the first half of the pre-storm period.
+    fn stagger_nodes(&mut self, now: Instant) {
+        let node_count = self.nodes.len() as NodeId;
+        let interval_us =
+            JOIN_INTERVAL_US.min(self.pre_storm_us / 2 / u64::from(node_count.max(1)));
+        for node in 0..node_count {
+            let join_us = -(self.pre_storm_us - u64::from(node) * interval_us).cast_signed();
+            if self.nodes[node as usize].session.is_some() && self.get_time_us(now) < join_us {
+                self.set_node_running(now, node, false);
+                self.model.set_node_running(join_us, node, true);
+            }
         }
     }
 

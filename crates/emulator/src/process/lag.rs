@@ -5,7 +5,7 @@ use meshpay_scenario::SECOND_US;
 use serde::{Deserialize, Serialize};
 
 /// A frame with at least this lag counts as late.
-const LATE_FRAME_LAG_US: u64 = 10_000;
+pub const LATE_FRAME_LAG_US: u64 = 10_000;
 const WINDOW_US: u64 = 10 * SECOND_US;
 
 /// The frames that the model delivered in 10 s of the storm, and whose lag was measured.

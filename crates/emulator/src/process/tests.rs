@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId};
 use meshpay_emulator_client::{Client, Event, wire};
 use meshpay_scenario::{
-    Contact, Contacts, Fault, FaultKind, Node, NodeKind, SECOND_US, Scenario, Settings,
+    Channel, Contact, Contacts, Fault, FaultKind, Node, NodeKind, SECOND_US, Scenario, Settings,
 };
 
 use super::hub::Hub;
@@ -36,19 +36,22 @@ fn get_address(index: usize) -> SocketAddr {
 }
 
 impl<'a> Network<'a> {
-    /// Returns the network at time 1 s, and the link between the nodes.
-    fn connect(scenario: &'a Scenario) -> (Self, LinkId) {
+    fn new(scenario: &'a Scenario) -> Self {
         let now = Instant(0);
         let mut hub = Hub::new(scenario, 1);
-        hub.start_clock(now, -100_000);
         for index in 0..2 {
             let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
             hub.handle_datagram(now, get_address(index), &announcement);
         }
         let clients = [0, 1].map(|node| Client::new(node, 10, now));
         let (is_paused, is_partitioned) = Default::default();
-        let mut network =
-            Self { hub, now, clients, events: Default::default(), is_paused, is_partitioned };
+        Self { hub, now, clients, events: Default::default(), is_paused, is_partitioned }
+    }
+
+    /// Returns the network at time 1 s, and the link between the nodes.
+    fn connect(scenario: &'a Scenario) -> (Self, LinkId) {
+        let mut network = Self::new(scenario);
+        network.hub.start_clock(network.now, -100_000);
         network.advance_ms(1100);
         let [Event::LinkUp { link, .. }] = network.take_events(0)[..] else { panic!("no link") };
         assert_eq!(network.take_events(1).len(), 1);
@@ -109,6 +112,25 @@ fn frame_is_delivered_once_and_returns_its_credit() {
     let performance = network.hub.into_summary(network.now).performance;
     assert_eq!((performance.frame_count, performance.retransmission_count), (1, 0));
     assert!((1..=1000).contains(&performance.lag_max_us), "the clock advances in steps of 1 ms");
+}
+
+#[test]
+fn pre_storm_link_starts_when_its_later_node_joins() {
+    let mut scenario = build_scenario();
+    scenario.settings.pre_storm_us = 10 * SECOND_US;
+    scenario.channels.push(Channel {
+        node_a: 0,
+        node_b: 1,
+        balance_a_cents: 1,
+        balance_b_cents: 1,
+    });
+    let mut network = Network::new(&scenario);
+    network.advance_ms(10);
+    network.hub.start_clock(network.now, -10_001_000);
+    network.advance_ms(4);
+    assert_eq!(network.events, [[], []]);
+    network.advance_ms(2);
+    assert!(network.events.iter().all(|events| matches!(events[..], [Event::LinkUp { .. }])));
 }
 
 #[test]
