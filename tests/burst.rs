@@ -1,0 +1,52 @@
+//! A channel with every lock slot in use must still resume over short contacts.
+
+use std::fmt::Write;
+use std::process::Command;
+
+const DURATION_S: usize = 300;
+const BURST_PAYMENT_COUNT: usize = 1200;
+
+/// Returns the files of a row of nine kiosks. Nodes 0, 4 and 8 have channels, and each channel
+/// crosses a link that is up for 4 s of every 5. Node 4 reboots during a burst.
+fn build_scenario() -> [(&'static str, String); 6] {
+    let mut nodes = String::from("id,kind\n");
+    (0..9).for_each(|node| writeln!(nodes, "{node},kiosk").unwrap());
+    let mut contacts = String::from("start_s,end_s,node_a,node_b\n");
+    for node in 0..8 {
+        let up_s = if [1, 6].contains(&node) { 4 } else { DURATION_S };
+        for start_s in (0..DURATION_S).step_by(up_s + 1) {
+            writeln!(contacts, "{start_s},{},{node},{}", start_s + up_s, node + 1).unwrap();
+        }
+    }
+    let mut payments = String::from("time_s,payer,payee,amount,timeout_s,method\n");
+    for ends in ["0,8", "8,0", "4,8"].iter().cycle().take(BURST_PAYMENT_COUNT) {
+        writeln!(payments, "20,{ends},5,200,address").unwrap();
+    }
+    payments += "240,0,8,5,30,address\n260,8,0,5,30,address\n";
+    let channels = "node_a,node_b,balance_a,balance_b\n0,4,90000,90000\n4,8,90000,90000\n";
+    [
+        ("scenario.toml", format!("name = \"burst\"\nduration_s = {DURATION_S}\n")),
+        ("nodes.csv", nodes),
+        ("channels.csv", channels.into()),
+        ("contacts.csv", contacts),
+        ("payments.csv", payments),
+        ("faults.csv", "time_s,node,kind,duration_s,value\n45,4,reboot,2,0\n".into()),
+    ]
+}
+
+/// It fails with `--set slot_count=256`, where the state takes longer to send than a contact lasts.
+#[test]
+fn full_channels_resume_over_short_contacts() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in build_scenario() {
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    command.current_dir(&directory).env("XDG_CACHE_HOME", directory.path());
+    let output = command.args(["sim", ".", "--out", "out"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let results = csv::Reader::from_path(directory.path().join("out/results.csv"));
+    let rows = results.unwrap().into_records();
+    let statuses = rows.skip(BURST_PAYMENT_COUNT).map(|row| row.unwrap()[1].to_owned());
+    assert_eq!(Vec::from_iter(statuses), ["saved"; 2], "the payments after the burst");
+}
