@@ -126,10 +126,11 @@ fn commands_explain_a_missing_wallet_node_or_setting() {
         Exit::run(create_command(&[command, "--home"]).arg(&path)).expect_error(1, "meshpay init");
     }
     let mut node = Node::initialize(&path, &[]);
-    node.run(&["balance"]).expect_error(5, "start it with `meshpay node`");
+    node.run(&["balance"]).expect_error(5, "start it with `meshpay node --home ");
     node.start();
+    assert_contains(&node.run(&["balance"]).stdout, "warning: No channel can carry");
     node.kill();
-    node.run(&["wallet"]).expect_error(5, "start it with `meshpay node`");
+    node.run(&["wallet"]).expect_error(5, "start it with `meshpay node --home ");
     std::fs::write(node.home.get_config_path(), "version = 1\nneighbours = []\n").unwrap();
     node.run(&["node"]).expect_error(1, "config.toml: TOML parse error at line 2");
 }

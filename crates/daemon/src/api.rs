@@ -17,10 +17,10 @@ use axum::{Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use meshpay_base::{Rate, TokenBucket};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
 use crate::model::{ErrorBody, ErrorCode};
 use crate::runtime::NodeHandle;
@@ -75,8 +75,12 @@ pub(crate) async fn serve_api(
 }
 
 fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: ApiLimits) -> Router {
-    let rate_limiter = RateLimiter::new(limits.max_requests_per_s.get(), Instant::now());
-    let admission = Arc::new(Admission { token, rate_limiter: Mutex::new(rate_limiter) });
+    let admission = Arc::new(Admission {
+        token,
+        max_requests_per_s: limits.max_requests_per_s.get(),
+        bucket: Mutex::default(),
+        handle: handle.clone(),
+    });
     routes::build_routes()
         .merge(payees::build_routes(AddressBook::new(home)))
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
@@ -85,32 +89,25 @@ fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: Api
         .layer(middleware::map_response(finish_response))
 }
 
-/// A token bucket that holds one second of requests, kept as the time at which it is full again.
-struct RateLimiter {
-    requests_per_s: u32,
-    full_at: Instant,
-}
-
-impl RateLimiter {
-    fn new(requests_per_s: u32, now: Instant) -> Self {
-        Self { requests_per_s, full_at: now }
-    }
-
-    fn admit_request(&mut self, now: Instant) -> Result<(), ErrorBody> {
-        let (window, rate) = (Duration::from_secs(1), self.requests_per_s);
-        let full_at = self.full_at.max(now) + window / rate;
-        if full_at > now + window {
-            let message = format!("api_limits.max_requests_per_s = {rate} is exceeded");
-            return Err(ErrorBody::new(ErrorCode::LimitReached, message));
-        }
-        self.full_at = full_at;
-        Ok(())
-    }
-}
-
 struct Admission {
     token: String,
-    rate_limiter: Mutex<RateLimiter>,
+    max_requests_per_s: u32,
+    bucket: Mutex<TokenBucket>,
+    handle: Arc<NodeHandle>,
+}
+
+impl Admission {
+    /// Admits one second of requests as a burst, of which the bucket lends the last.
+    fn check_rate(&self) -> Result<(), ErrorBody> {
+        let limit = self.max_requests_per_s;
+        let (now, rate) =
+            (self.handle.clock.get_now().monotonic, Rate::per_second(limit, limit - 1));
+        if self.bucket.lock().unwrap_or_else(PoisonError::into_inner).try_consume(now, rate, 1) {
+            return Ok(());
+        }
+        let message = format!("api_limits.max_requests_per_s = {limit} is exceeded");
+        Err(ErrorBody::new(ErrorCode::LimitReached, message))
+    }
 }
 
 /// Checks the token, the rate and the size of the body, in that order: a client without the token
@@ -132,8 +129,7 @@ async fn admit_request(
             "expected the header `Authorization: Bearer TOKEN`, with the token in api.token";
         return Err(ErrorBody::new(ErrorCode::Unauthorized, message));
     }
-    let now = Instant::now();
-    admission.rate_limiter.lock().unwrap_or_else(PoisonError::into_inner).admit_request(now)?;
+    admission.check_rate()?;
     let body = read_body(body).await?;
     Ok(next.run(Request::from_parts(head, body)).await)
 }
@@ -191,21 +187,5 @@ impl IntoResponse for ErrorBody {
         let challenge = (self.code == ErrorCode::Unauthorized)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (status, challenge, axum::Extension(self.code), Json(self)).into_response()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rate_limiter_admits_one_burst_and_then_the_rate() {
-        let start = Instant::now();
-        let mut limiter = RateLimiter::new(10, start);
-        let mut count_admitted = |elapsed_ms| {
-            let now = start + Duration::from_millis(elapsed_ms);
-            (0..100).filter(|_| limiter.admit_request(now).is_ok()).count()
-        };
-        assert_eq!([0, 50, 300, 60_000].map(&mut count_admitted), [10, 0, 3, 10]);
     }
 }

@@ -33,7 +33,7 @@ pub enum ClientError {
     #[error(transparent)]
     Home(#[from] HomeError),
     /// No node is listening. The request was not sent.
-    #[error("no node is running for {0}: start it with `meshpay node`")]
+    #[error("no node is running: start it with `meshpay node --home {0}`")]
     NotRunning(String),
     /// The connection ended before the answer. The request may have taken effect.
     #[error("the connection to the node was lost: {0}")]

@@ -86,6 +86,9 @@ impl Info {
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }
+        if info.max_sendable.0 == 0 && info.max_receivable.0 == 0 {
+            warnings.push("No channel can carry a payment now. Check yours, or open one.".into());
+        }
         Self {
             address: info.contact,
             short_address: info.address,
