@@ -11,6 +11,7 @@ use meshpay_protocol::{
 };
 use meshpay_routing::{
     ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, Router, SearchId,
+    SearchRequest,
 };
 
 use crate::transport::pack_routing;
@@ -80,6 +81,7 @@ pub(crate) struct Search {
     pub amount: Amount,
     pub max_fee: Amount,
     pub deadline: Instant,
+    pub is_invoice: bool,
     /// A cause of failure that the router cannot name, and the user can remove.
     pub obstacle: Option<FailureReason>,
 }
@@ -123,15 +125,9 @@ impl Pathfinder {
     ) {
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
-        self.router.start_search(
-            radio.now,
-            search_id,
-            payee,
-            hints,
-            search.amount.0,
-            search.deadline,
-            radio,
-        );
+        let Search { amount: Amount(amount_cents), deadline, is_invoice, .. } = search;
+        let request = SearchRequest { payee, hints, amount_cents, deadline, is_invoice };
+        self.router.start_search(radio.now, search_id, request, radio);
         self.search_ids.insert(search.id, search_id);
         self.searches.insert(search_id, search);
     }

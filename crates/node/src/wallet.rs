@@ -136,6 +136,7 @@ impl Node {
         let timeout = request.timeout.min(MAX_TIMEOUT);
         let timeout = timeout - MAX_DECISION_MARGIN.min(timeout / 8);
         let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
+        let is_invoice = order.invoice_id.is_some();
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
         self.mesh.expect_message(
             now.monotonic,
@@ -153,7 +154,7 @@ impl Node {
         if needs_attempts {
             let max_fee =
                 request.max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT));
-            let search = Search { id, amount, max_fee, deadline, obstacle: None };
+            let search = Search { id, amount, max_fee, deadline, is_invoice, obstacle: None };
             let (address, radio) =
                 (payee.key.to_address(), MeshRadio { mesh: &self.mesh, now: now.monotonic });
             self.transport.remember_key(address, payee.key);

@@ -2,11 +2,27 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, NodeKind};
+use meshpay_base::{Address, Instant, NodeKind};
 
 /// Names one payment's search. The node chooses the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SearchId(pub u64);
+
+/// The payment that a search finds routes for.
+#[derive(Clone, Copy, Debug)]
+pub struct SearchRequest<'a> {
+    /// The last node of every route.
+    pub payee: Address,
+    /// From the payee's [`Router::get_hints`](crate::Router::get_hints). If they are empty or
+    /// malformed, the search relies on the table and on queries.
+    pub hints: &'a [u8],
+    /// What the payee receives.
+    pub amount_cents: u64,
+    /// When the search ends at the latest.
+    pub deadline: Instant,
+    /// Whether the payment is for an invoice, so that the payee waits for it.
+    pub is_invoice: bool,
+}
 
 /// One of this node's own channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,6 +150,13 @@ pub enum Output {
         /// The argument of the destination's `handle_message`.
         payload: Vec<u8>,
     },
+}
+
+impl ChannelInfo {
+    /// Whether this node could sign a lock of `amount_cents`.
+    pub(crate) fn can_send(&self, amount_cents: u64) -> bool {
+        self.is_usable && self.outbound_cents >= amount_cents
+    }
 }
 
 impl PathEstimate {

@@ -28,6 +28,8 @@ pub struct RouterOptions {
     pub bridge_percent: usize,
     /// The time over which payments with a distant deadline start when a kiosk sees a burst.
     pub burst_spread_seconds: u64,
+    /// Probes several routes when the best one has a relay of unknown position, or has failed.
+    pub probe_risky_routes: bool,
     /// Sends a probe along each route and locks only after it has returned.
     pub probe_first: bool,
     /// Replaces tables and queries by one flood per search.
@@ -45,6 +47,7 @@ impl Default for RouterOptions {
             burst_spread_seconds: 90,
             bridge_percent: 30,
             ask_kiosk_first: true,
+            probe_risky_routes: true,
             probe_first: false,
             flood_search: false,
             refresh_from_neighbours: true,

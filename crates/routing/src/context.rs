@@ -41,6 +41,7 @@ impl Shared {
                 | Message::TableReply(_)
                 | Message::TableUpdate(_)
                 | Message::Report(_)
+                | Message::Sketch(_)
         );
         let graph = self.table.get_graph();
         let is_to_kiosk = graph

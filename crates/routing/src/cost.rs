@@ -67,10 +67,14 @@ impl CostModel {
         cost >= self.scale * UNREACHABLE_MS / 2
     }
 
+    /// The delay of `edge`, if its report is recent.
+    pub fn get_reported_delay_ms(&self, graph: &Graph, edge: &Edge) -> Option<u32> {
+        edge.state.delay.get_ms().filter(|_| self.get_age(graph, edge) < REPORT_LIFETIME)
+    }
+
     /// The expected delay of a lock between the ends of `edge`, if it arrives.
     pub fn get_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
-        let reported_ms =
-            edge.state.delay.get_ms().filter(|_| self.get_age(graph, edge) < REPORT_LIFETIME);
+        let reported_ms = self.get_reported_delay_ms(graph, edge);
         self.scale * PROCESSING_MS + reported_ms.unwrap_or_else(|| self.guess_delay_ms(graph, edge))
     }
 

@@ -16,16 +16,18 @@ mod pacing;
 mod path;
 mod probe;
 mod query;
-mod rate_limit;
 mod router;
 mod search;
 mod selection;
+mod sketch;
 mod table;
 mod units;
 mod upkeep;
 mod wire;
 
-pub use api::{ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, SearchId};
+pub use api::{
+    ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, SearchId, SearchRequest,
+};
 pub use config::{RouterConfig, RouterOptions};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;

@@ -126,7 +126,7 @@ impl Neighbours {
                 let since = since.map(|since| since.subtract_seconds(SPREAD_SECONDS));
                 self.request_table(shared, kiosk, Scope::Backbone, since, tick);
             }
-            None if is_due && !shared.table.has_backbone() => {
+            None if is_due && !shared.table.is_sufficient() => {
                 self.pull_from_phone(shared, tick, radio)
             }
             _ => {}

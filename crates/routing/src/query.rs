@@ -14,6 +14,9 @@ use crate::wire::{DecodeError, Message, Query, encode_value};
 /// The most edges in a payee's hints.
 const MAX_HINT_EDGE_COUNT: usize = 12;
 const ANSWER_PATH_COUNT: usize = 3;
+/// A query with this many edges holds the path tree of a payer whose known paths are poor.
+const MIN_TREE_EDGE_COUNT: usize = 32;
+const TREE_ANSWER_PATH_COUNT: usize = 8;
 /// The responder's own ways in or out that an answer adds, to meet the payer's table.
 const ANSWER_VICINITY_EDGE_COUNT: usize = 8;
 pub const MAX_EXCLUDED_HOP_COUNT: usize = 8;
@@ -73,7 +76,10 @@ pub fn answer_query(
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
-    let mut graph = shared.create_snapshot(&query.graph.to_graph(tick)?, now, radio);
+    let known = query.graph.to_graph(tick)?;
+    let has_tree = known.get_edge_count() >= MIN_TREE_EDGE_COUNT && !radio.is_partitioned();
+    let path_count = if has_tree { TREE_ANSWER_PATH_COUNT } else { ANSWER_PATH_COUNT };
+    let mut graph = shared.create_snapshot(&known, now, radio);
     if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
         estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
@@ -87,14 +93,7 @@ pub fn answer_query(
     let mut edges = match (graph.find_vertex(payer), graph.find_vertex(query.payee)) {
         (Some(source), Some(target)) => {
             let max_hop_count = shared.config.max_hop_count.into();
-            find_diverse_edges(
-                &graph,
-                costs,
-                &model,
-                [source, target],
-                max_hop_count,
-                ANSWER_PATH_COUNT,
-            )
+            find_diverse_edges(&graph, costs, &model, [source, target], max_hop_count, path_count)
         }
         _ => Vec::new(),
     };

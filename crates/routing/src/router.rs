@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -14,20 +14,20 @@ use crate::neighbours::Neighbours;
 use crate::pacing::Pacer;
 use crate::probe::{FloodFilter, forward_probe};
 use crate::query::{answer_query, encode_hints};
-use crate::rate_limit::RateLimit;
-use crate::search::{Schedule, Search};
+use crate::search::Search;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::upkeep::Upkeep;
 use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
-use crate::{ChannelInfo, FailureCause, Output, Radio, RouterConfig, SearchId};
+use crate::{ChannelInfo, FailureCause, Output, Radio, RouterConfig, SearchId, SearchRequest};
 
-const QUERIES_PER_SECOND: u32 = 50;
-const QUERY_BURST_COUNT: u32 = 200;
-const EXPORTED_EDGES_PER_SECOND: u32 = 1000;
-const EXPORTED_EDGE_BURST_COUNT: u32 = 8000;
+const QUERY_RATE: Rate = Rate::per_second(50, 200);
+const PROBE_RATE: Rate = Rate::per_second(200, 400);
+const EXPORTED_EDGE_RATE: Rate = Rate::per_second(1000, 8000);
 /// What a table request costs beyond the edges of its reply.
-const TABLE_REQUEST_EDGE_COUNT: u32 = 20;
+const TABLE_REQUEST_EDGE_COUNT: usize = 20;
+/// The edges that take as many bytes as a sketch.
+const SKETCH_EDGE_COUNT: usize = 16;
 
 /// Finds channel paths and decides when to try them.
 ///
@@ -39,8 +39,9 @@ pub struct Router {
     searches: BTreeMap<SearchId, Search>,
     flood_filter: FloodFilter,
     pacer: Pacer,
-    query_limit: RateLimit,
-    export_limit: RateLimit,
+    query_limit: TokenBucket,
+    probe_limit: TokenBucket,
+    export_limit: TokenBucket,
 }
 
 impl Router {
@@ -61,8 +62,9 @@ impl Router {
             searches: BTreeMap::new(),
             flood_filter: FloodFilter::default(),
             pacer: Pacer::default(),
-            query_limit: RateLimit::new(QUERIES_PER_SECOND, QUERY_BURST_COUNT),
-            export_limit: RateLimit::new(EXPORTED_EDGES_PER_SECOND, EXPORTED_EDGE_BURST_COUNT),
+            query_limit: TokenBucket::default(),
+            probe_limit: TokenBucket::default(),
+            export_limit: TokenBucket::default(),
         }
     }
 
@@ -111,10 +113,10 @@ impl Router {
             }
             Message::TableReply(graph) => self.import_table(now, source, &graph, true, radio)?,
             Message::TableUpdate(graph) => self.import_table(now, source, &graph, false, radio)?,
-            Message::Report(report) if self.query_limit.take_tokens(now, 1) => {
+            Message::Report(report) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
-            Message::Query(query) if self.query_limit.take_tokens(now, 1) => {
+            Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
                 let is_burst = query.is_deferrable && self.pacer.add_payer(now, source);
                 answer_query(&mut self.shared, now, source, &query, is_burst, radio)?;
             }
@@ -124,7 +126,9 @@ impl Router {
                     search.handle_answer(shared, now, &graph, is_burst)
                 });
             }
-            Message::Probe(probe) if is_peer && self.query_limit.take_tokens(now, 1) => {
+            Message::Probe(probe)
+                if is_peer && self.probe_limit.try_consume(now, PROBE_RATE, 1) =>
+            {
                 forward_probe(&mut self.shared, probe, radio);
             }
             Message::Flood(flood) if is_peer && self.shared.config.options.flood_search => {
@@ -135,7 +139,14 @@ impl Router {
                     search.handle_probe_result(shared, now, route, failed_hop, radio);
                 });
             }
-            Message::Report(_) | Message::Query(_) | Message::Probe(_) | Message::Flood(_) => {}
+            Message::Sketch(sketch) if is_peer => {
+                self.upkeep.handle_sketch(&mut self.shared, now, &sketch)
+            }
+            Message::Sketch(_)
+            | Message::Report(_)
+            | Message::Query(_)
+            | Message::Probe(_)
+            | Message::Flood(_) => {}
         }
         Ok(())
     }
@@ -148,13 +159,17 @@ impl Router {
         since: Tick,
         radio: &dyn Radio,
     ) {
-        if !self.export_limit.take_tokens(now, TABLE_REQUEST_EDGE_COUNT) {
+        if !self.export_limit.try_consume(now, EXPORTED_EDGE_RATE, TABLE_REQUEST_EDGE_COUNT) {
             return;
         }
         let shared = &mut self.shared;
         shared.table.publish_opened_channels(shared.get_tick(now), radio);
         let graph = shared.table.export_edges(source, scope, since);
-        self.export_limit.take_tokens(now, graph.get_edge_count() as u32);
+        self.export_limit.consume(now, EXPORTED_EDGE_RATE, graph.get_edge_count());
+        if scope == Scope::Full {
+            self.export_limit.consume(now, EXPORTED_EDGE_RATE, SKETCH_EDGE_COUNT);
+            shared.send_message(source, &Message::Sketch(*shared.table.get_sketch()));
+        }
         shared.send_message(source, &Message::TableReply(shared.encode_graph(&graph, now)));
     }
 
@@ -231,26 +246,19 @@ impl Router {
         encode_hints(&self.shared, now, max_byte_count, amount_cents.unwrap_or(0), radio)
     }
 
-    /// Starts the attempts of one payment. `hints` comes from the payee's [`Self::get_hints`];
-    /// if they are empty or malformed, the search relies on the table and on queries.
-    #[expect(clippy::too_many_arguments, reason = "the arguments are independent")]
+    /// Starts the attempts of one payment.
     pub fn start_search(
         &mut self,
         now: Instant,
         search: SearchId,
-        payee: Address,
-        hints: &[u8],
-        amount_cents: u64,
-        deadline: Instant,
+        request: SearchRequest<'_>,
         radio: &dyn Radio,
     ) {
         let tick = self.shared.get_tick(now);
-        let hints: Graph = decode_value(hints)
+        let hints: Graph = decode_value(request.hints)
             .and_then(|graph: WireGraph| graph.to_graph(tick))
             .unwrap_or_default();
-        let schedule = Schedule::from_timeout(deadline - now, radio.is_partitioned());
-        self.searches
-            .insert(search, Search::new(search, payee, hints, amount_cents, now, schedule));
+        self.searches.insert(search, Search::new(search, request, hints, now, radio));
         self.update_search(now, search, radio, |_, _| {});
     }
 

@@ -10,6 +10,7 @@ use crate::cost::CostModel;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
+use crate::sketch::Sketch;
 use crate::units::{Delay, Liquidity, Tick};
 use crate::wire::Scope;
 use crate::{ChannelInfo, PathEstimate, Radio, RouterConfig};
@@ -45,6 +46,7 @@ pub struct Table {
     foreign_edge_count: usize,
     /// A lower bound of the number of channels in the town.
     town_channel_count: usize,
+    sketch: Sketch,
     /// The part of the limit that is held outside the table.
     reserved_count: usize,
 }
@@ -64,6 +66,7 @@ impl Table {
             delegated_shares: BTreeMap::new(),
             foreign_edge_count: 0,
             town_channel_count: 0,
+            sketch: Sketch::default(),
             reserved_count: SEARCH_RESERVE_COUNT,
         }
     }
@@ -80,16 +83,34 @@ impl Table {
         self.own_channels.get(&peer).is_some_and(|own| own.peer_kind == NodeKind::Kiosk)
     }
 
-    /// Whether there are enough backbone edges to need only the vicinity of distant peers.
-    pub fn has_backbone(&self) -> bool {
-        let mut backbone =
-            self.graph.get_edges().iter().filter(|edge| self.graph.is_backbone(edge));
-        backbone.nth(SUFFICIENT_BACKBONE_EDGE_COUNT - 1).is_some()
+    /// Whether the table needs no more than the vicinity of each distant peer: it holds a backbone
+    /// that joins its kiosks, or it is nearly full.
+    pub fn is_sufficient(&self) -> bool {
+        let capacity = self.get_channel_limit() - SEARCH_RESERVE_COUNT;
+        if 8 * self.get_foreign_edge_count() >= 7 * capacity {
+            return true;
+        }
+        let backbone = self.graph.filter_edges(|_, edge| self.graph.is_backbone(edge));
+        // A tree has about one edge per vertex, and unrelated channels have half an edge.
+        backbone.get_edge_count() >= SUFFICIENT_BACKBONE_EDGE_COUNT
+            && 4 * backbone.get_edge_count() >= 3 * backbone.get_vertices().len()
     }
 
     /// The most channels of other nodes that the router may hold: a tenth of the town's.
     pub fn get_channel_limit(&self) -> usize {
         (self.town_channel_count / 10).clamp(MIN_CHANNEL_LIMIT, self.max_channel_limit)
+    }
+
+    pub fn get_sketch(&self) -> &Sketch {
+        &self.sketch
+    }
+
+    /// Returns whether the table's sketch changed.
+    pub fn merge_sketch(&mut self, sketch: &Sketch) -> bool {
+        let has_changed = self.sketch.merge(sketch);
+        self.town_channel_count =
+            self.town_channel_count.max(self.sketch.estimate_min_channel_count());
+        has_changed
     }
 
     pub fn get_foreign_edge_count(&self) -> usize {
@@ -188,6 +209,8 @@ impl Table {
     pub fn publish_opened_channels(&mut self, now: Tick, radio: &dyn Radio) {
         let unpublished = std::mem::take(&mut self.unpublished_peers);
         if !unpublished.is_empty() {
+            let key = Vertex::new(self.address, self.kind).get_key();
+            self.merge_sketch(&Sketch::from_node(key, self.own_channels.len()));
             self.graph.overwrite(&self.measure_channels(unpublished.into_iter(), now, radio));
         }
     }

@@ -10,6 +10,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 
 use crate::context::Shared;
 use crate::graph::Graph;
+use crate::sketch::Sketch;
 use crate::units::Tick;
 use crate::wire::{Message, Scope};
 use crate::{PathEstimate, Radio};
@@ -33,6 +34,7 @@ struct Cursor {
     exchanged_at: Option<Tick>,
     has_answered: bool,
     pushed_at: Option<Tick>,
+    pushed_sketch_version: u16,
 }
 
 pub struct Upkeep {
@@ -64,7 +66,8 @@ impl Upkeep {
     pub fn reset_peer(&mut self, shared: &mut Shared, now: Instant, peer: Address) {
         if shared.table.get_own_channels().contains_key(&peer) {
             let is_new = !self.peers.contains_key(&peer);
-            self.peers.entry(peer).or_default().pushed_at = None;
+            let cursor = self.peers.entry(peer).or_default();
+            (cursor.pushed_at, cursor.pushed_sketch_version) = (None, 0);
             self.schedule_push(shared, now);
             if is_new {
                 self.pull_interval = MIN_PULL_INTERVAL;
@@ -96,11 +99,18 @@ impl Upkeep {
 
     fn push_changes(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
         let tick = shared.get_tick(now);
+        let sketch = *shared.table.get_sketch();
+        let sketch_version = sketch.get_version();
         // Peers that are equally up to date get the same bytes.
         let mut previous: Option<((Tick, bool), Option<Message>)> = None;
         for (&peer, cursor) in &mut self.peers {
             if radio.estimate_path(peer) != PathEstimate::Internet {
                 continue;
+            }
+            if std::mem::replace(&mut cursor.pushed_sketch_version, sketch_version)
+                != sketch_version
+            {
+                shared.send_message(peer, &Message::Sketch(sketch));
             }
             let is_phone = !shared.table.is_kiosk_peer(peer);
             if is_phone && cursor.pushed_at.is_some_and(|at| at.get_age(tick) < PHONE_PUSH_INTERVAL)
@@ -125,14 +135,14 @@ impl Upkeep {
     /// Pulls from the channel peer that was asked longest ago.
     fn pull_from_peer(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
         let table = &shared.table;
-        let has_backbone = table.has_backbone();
-        let needs_full_table = !has_backbone && now - shared.created_at > BACKBONE_TIMEOUT;
+        let is_sufficient = table.is_sufficient();
+        let needs_full_table = !is_sufficient && now - shared.created_at > BACKBONE_TIMEOUT;
         // The neighbours serve a node with a kiosk channel first, at a tenth of the radio time.
         let is_due = needs_full_table
             || self.pull_interval >= BACKGROUND_PULL_INTERVAL
             || !self.peers.keys().any(|&peer| table.is_kiosk_peer(peer));
         let next_peer = (self.peers.iter_mut())
-            .filter(|(_, cursor)| !has_backbone || !cursor.has_answered)
+            .filter(|(_, cursor)| !is_sufficient || !cursor.has_answered)
             .map(|(peer, cursor)| (*peer, radio.estimate_path(*peer), cursor))
             .filter(|(_, estimate, _)| estimate.is_direct() || (is_due && estimate.may_be_live()))
             .min_by_key(|(peer, _, cursor)| (cursor.exchanged_at, !table.is_kiosk_peer(*peer)));
@@ -151,6 +161,13 @@ impl Upkeep {
         self.pull_at = now + shared.add_jitter(self.pull_interval);
     }
 
+    /// Merges the sketch of a channel peer, and passes a change on.
+    pub fn handle_sketch(&mut self, shared: &mut Shared, now: Instant, sketch: &Sketch) {
+        if shared.table.merge_sketch(sketch) {
+            self.schedule_push(shared, now);
+        }
+    }
+
     /// Imports a table from `source`, if that is a channel peer.
     pub fn handle_table(
         &mut self,
@@ -167,7 +184,7 @@ impl Upkeep {
         if shared.table.import_edges(source, graph, tick, radio) {
             self.schedule_push(shared, now);
         }
-        if shared.table.get_foreign_edge_count() > previous_count && !shared.table.has_backbone() {
+        if shared.table.get_foreign_edge_count() > previous_count && !shared.table.is_sufficient() {
             self.pull_interval = MIN_PULL_INTERVAL.max(self.pull_interval / 2);
         }
     }

@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
+use crate::sketch::Sketch;
 use crate::units::Tick;
 
 const FORMAT_VERSION: u8 = 1;
@@ -99,6 +100,8 @@ pub enum Message {
         route: Vec<Address>,
         failed_hop: Option<(u8, bool)>,
     },
+    /// What a channel peer knows about the size of the town.
+    Sketch(Sketch),
 }
 
 /// A [`Graph`] with ages in place of local times.

@@ -7,6 +7,7 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
 use meshpay_routing::{
     ChannelInfo, Output, PathEstimate, Radio, Router, RouterConfig, RouterOptions, SearchId,
+    SearchRequest,
 };
 
 use super::{Target, encode_record, iter_records};
@@ -129,7 +130,12 @@ fn create_router(node: u8) -> Router {
         };
         router.update_channel(Instant(0), channel);
     }
-    router.start_search(Instant(0), SearchId(0), get_address(9), &[], 100, DEADLINE, &LiveRadio);
+    router.start_search(
+        Instant(0),
+        SearchId(0),
+        create_request(get_address(9), &[], 100),
+        &LiveRadio,
+    );
     router
 }
 
@@ -162,7 +168,12 @@ pub(super) const ROUTING: Target = Target {
             now = now + TICK * u32::from(tick_count);
             run_router(&mut router, now, 2);
             is_accepted |= router.handle_message(now, get_address(2), bytes, &LiveRadio).is_ok();
-            router.start_search(now, search, get_address(4), bytes, 100, DEADLINE, &LiveRadio);
+            router.start_search(
+                now,
+                search,
+                create_request(get_address(4), bytes, 100),
+                &LiveRadio,
+            );
         }
         run_router(&mut router, now + Duration::from_secs(60), 2);
         assert!(router.get_hints(now, 160, Some(100), &LiveRadio).len() <= 160);
@@ -185,3 +196,7 @@ pub(super) const ROUTING: Target = Target {
         vec![seed]
     },
 };
+
+fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequest<'_> {
+    SearchRequest { payee, hints, amount_cents, deadline: DEADLINE, is_invoice: true }
+}

@@ -5,15 +5,19 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 
 use super::Search;
+use super::plan::Plan;
 use crate::Radio;
 use crate::context::Shared;
 use crate::graph::Graph;
+use crate::path::Hop;
 use crate::query::{Direction, select_access_edges};
 use crate::selection::list_own_bridges;
 use crate::wire::{Message, Query};
 
 const MAX_ROUND_COUNT: u32 = 8;
 const QUERIES_PER_ROUND: usize = 2;
+/// The same while no path to the payee is known, funded or not.
+const UNCONNECTED_QUERIES_PER_ROUND: usize = 4;
 /// The ways out, and the ways in, that a query names.
 const QUERY_EDGE_COUNT: usize = 8;
 
@@ -21,6 +25,8 @@ const QUERY_EDGE_COUNT: usize = 8;
 const KIOSK_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 const KIOSK_ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 const QUERY_BRIDGE_COUNT: usize = 24;
+/// The edges of the payer's path tree that a query names if the known paths are poor.
+const QUERY_TREE_EDGE_COUNT: usize = 128;
 
 #[derive(Default)]
 pub struct Discovery {
@@ -28,6 +34,8 @@ pub struct Discovery {
     pub next_round_at: Instant,
     /// The destination of each query so far.
     asked: Vec<Address>,
+    /// The responders that were sent more than the ways out and the ways in.
+    tree_receivers: Vec<Address>,
     pub has_answer: bool,
     /// When a nearby kiosk was last asked, and whether its answer is outstanding.
     kiosk_query: Option<(Instant, bool)>,
@@ -61,16 +69,33 @@ impl Search {
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        graph: &Graph,
+        plan: &Plan,
+        path: &[Hop],
         radio: &dyn Radio,
     ) {
-        if !self.discovery.start_round(now, self.schedule.query_delay) {
+        let mut channels = shared.table.get_own_channels().values();
+        let is_funded = channels.any(|channel| channel.outbound_cents >= self.amount_cents);
+        if !is_funded || !self.discovery.start_round(now, self.schedule.query_delay) {
             return;
         }
-        for responder in
-            self.list_responders(shared, graph, radio).into_iter().take(QUERIES_PER_ROUND)
-        {
-            self.send_query(shared, now, graph, responder, &[]);
+        let (graph, is_connected) = (&plan.graph, plan.is_connected());
+        let query_count =
+            if is_connected { QUERIES_PER_ROUND } else { UNCONNECTED_QUERIES_PER_ROUND };
+        let tree_edges = select_tree_edges(plan, path, radio);
+        let [_, ways_in] = self.select_ways(shared, graph);
+        let near_payee = graph.select_edges(ways_in);
+        for responder in self.list_responders(shared, graph, radio).into_iter().take(query_count) {
+            // The tree is large, and only a table from the payee's side of the town adds to it.
+            let needs_tree = !self.discovery.tree_receivers.contains(&responder)
+                && (responder == self.payee
+                    || (!is_connected && near_payee.find_vertex(responder).is_some()));
+            self.send_query(
+                shared,
+                now,
+                graph,
+                responder,
+                if needs_tree { &tree_edges } else { &[] },
+            );
         }
     }
 
@@ -79,7 +104,8 @@ impl Search {
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        graph: &Graph,
+        plan: &Plan,
+        path: &[Hop],
         radio: &dyn Radio,
     ) -> Option<Instant> {
         if shared.config.kind == NodeKind::Kiosk || !shared.config.options.ask_kiosk_first {
@@ -89,7 +115,7 @@ impl Search {
             .discovery
             .kiosk_query
             .is_some_and(|(asked_at, _)| now - asked_at < KIOSK_ANSWER_LIFETIME);
-        if !is_recent && self.ask_adjacent_kiosk(shared, now, graph, radio) {
+        if !is_recent && self.ask_adjacent_kiosk(shared, now, plan, path, radio) {
             self.discovery.kiosk_query = Some((now, true));
         }
         let timeout = if self.schedule.is_interactive {
@@ -107,18 +133,22 @@ impl Search {
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        graph: &Graph,
+        plan: &Plan,
+        path: &[Hop],
         radio: &dyn Radio,
     ) -> bool {
         let kiosk =
             shared.list_nearby_kiosks(radio).into_iter().min_by_key(|&kiosk| kiosk != self.payee);
+        let graph = &plan.graph;
         // A few hundred bytes more cost nothing beside a walker's minutes.
         let root = graph.find_vertex(shared.config.address).filter(|_| radio.is_partitioned());
         let bridges = root.map(|root| list_own_bridges(graph, root)).unwrap_or_default();
         let bridges = &bridges[..bridges.len().min(QUERY_BRIDGE_COUNT)];
-        kiosk
-            .inspect(|&kiosk| self.send_query(shared, now, graph, kiosk, bridges.as_flattened()))
-            .is_some()
+        let mut edges = bridges.as_flattened().to_vec();
+        if kiosk == Some(self.payee) {
+            edges.extend(select_tree_edges(plan, path, radio));
+        }
+        kiosk.inspect(|&kiosk| self.send_query(shared, now, graph, kiosk, &edges)).is_some()
     }
 
     fn select_ways(&self, shared: &Shared, graph: &Graph) -> [Vec<usize>; 2] {
@@ -140,6 +170,9 @@ impl Search {
         extra_edges: &[usize],
     ) {
         self.discovery.asked.push(responder);
+        if !extra_edges.is_empty() {
+            self.discovery.tree_receivers.push(responder);
+        }
         let [mut ways_out, ways_in] = self.select_ways(shared, graph);
         ways_out.extend(extra_edges);
         let ways_in = ways_in.into_iter().filter(|_| responder != self.payee);
@@ -182,5 +215,14 @@ impl Search {
             asked.filter(|&other| other == address && !is_repeated(address)).count()
         });
         responders
+    }
+}
+
+/// If `path` is missing or poor, the edges with which a responder can join both nodes' tables.
+fn select_tree_edges(plan: &Plan, path: &[Hop], radio: &dyn Radio) -> Vec<usize> {
+    if plan.is_poor(path) && !radio.is_partitioned() {
+        plan.list_tree_edges(QUERY_TREE_EDGE_COUNT)
+    } else {
+        Vec::new()
     }
 }

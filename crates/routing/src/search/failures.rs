@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 
+use super::iter_hops;
 use crate::FailureCause;
 use crate::cost::CostModel;
 use crate::graph::Graph;
@@ -28,13 +29,14 @@ pub struct Failures {
 }
 
 impl Failures {
-    /// Excludes `hop` for a multiple of `retry_delay` that doubles with each of its failures.
+    /// Excludes `hop` for a multiple of `retry_delay`, which doubles per failure if `has_backoff`.
     pub fn record_failure(
         &mut self,
         now: Instant,
         hop: [Address; 2],
         cause: FailureCause,
         retry_delay: Duration,
+        has_backoff: bool,
     ) {
         let position = self.entries.iter().position(|entry| entry.hop == hop);
         let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
@@ -44,7 +46,8 @@ impl Failures {
             FailureCause::NoLiquidity => 4,
             FailureCause::UnknownPeer | FailureCause::Clock | FailureCause::Fee => 1 << 16,
         };
-        let excluded_until = now + retry_delay * factor * (1 << (count - 1).min(4));
+        let backoff = if has_backoff { 1 << (count - 1).min(4) } else { 1 };
+        let excluded_until = now + retry_delay * factor * backoff;
         self.entries.push(Failure { hop, cause, count, excluded_until });
     }
 
@@ -73,6 +76,23 @@ impl Failures {
                 _ => {}
             }
         }
+    }
+
+    pub fn is_excluded(&self, now: Instant, hop: [Address; 2]) -> bool {
+        self.entries.iter().any(|entry| entry.hop == hop && now < entry.excluded_until)
+    }
+
+    /// Whether a relay would release a lock on `route`, unless something has changed. The last
+    /// relay keeps a lock for a payee that is out of reach.
+    pub fn predicts_refusal(&self, payer: Address, route: &[Address]) -> bool {
+        self.entries.iter().any(|entry| {
+            let is_refusal = match entry.cause {
+                FailureCause::NoLiquidity => true,
+                FailureCause::PeerUnreachable => route.last() != Some(&entry.hop[1]),
+                _ => false,
+            };
+            is_refusal && iter_hops(payer, route).skip(1).any(|hop| hop == entry.hop)
+        })
     }
 
     /// The end of the next exclusion.

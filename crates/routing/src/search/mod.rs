@@ -3,25 +3,28 @@
 mod discovery;
 mod failures;
 mod plan;
+mod probing;
 mod schedule;
 
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-
 use rand::RngExt;
 
 use self::discovery::Discovery;
 use self::failures::Failures;
 use self::plan::Plan;
-pub use self::schedule::{MAX_INTERACTIVE_TIMEOUT, Schedule};
+use self::probing::Probes;
+pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
+use self::schedule::{INTERACTIVE_DURATION, Schedule};
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::units::{Delay, Liquidity};
-use crate::wire::{Message, Probe};
-use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId};
+use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId, SearchRequest};
 
 const MAX_ATTEMPT_COUNT: u32 = 24;
+/// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
+const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
 /// The payee may refuse one attempt because of what a relay did to it.
 const MAX_REFUSAL_COUNT: u32 = 2;
 /// A faster route is not worth the round trip to a kiosk.
@@ -29,31 +32,35 @@ const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 /// How often a search with a distant deadline looks for a new route, since nodes move.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(90);
 /// The most edges that a search keeps from hints and answers.
-const MAX_OVERLAY_EDGE_COUNT: usize = 40;
+const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
 const MIN_DELAY_FACTOR: f32 = 0.6;
 /// The hedge delay starts after this multiple of the route's expected delay.
 const HEDGE_DELAY_FACTOR: f32 = 1.5;
+const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
 
-struct Attempt {
-    route: Vec<Address>,
-    /// True until the probe of the route has returned.
-    is_probing: bool,
-}
+/// The nodes from the first hop to the payee.
+type Route = Vec<Address>;
 
 pub struct Search {
     id: SearchId,
     payee: Address,
     amount_cents: u64,
+    is_invoice: bool,
+    started_at: Instant,
+    timeout: Duration,
     schedule: Schedule,
     give_up_at: Instant,
     /// The edges from the payee's hints and from answers.
     overlay: Graph,
-    open_attempts: Vec<Attempt>,
+    open_attempts: Vec<Route>,
     attempt_count: u32,
+    /// Whether a probe confirmed the route of the newest attempt.
+    is_last_attempt_confirmed: bool,
     refusal_count: u32,
     failures: Failures,
     discovery: Discovery,
+    probes: Probes,
     /// When an attempt may start beside the open ones.
     hedge_at: Instant,
     /// Since when no attempt has been open.
@@ -66,24 +73,31 @@ pub struct Search {
 impl Search {
     pub fn new(
         id: SearchId,
-        payee: Address,
+        request: SearchRequest<'_>,
         hints: Graph,
-        amount_cents: u64,
         now: Instant,
-        schedule: Schedule,
+        radio: &dyn Radio,
     ) -> Self {
+        let SearchRequest { payee, amount_cents, deadline, is_invoice, .. } = request;
+        let timeout = deadline - now;
+        let schedule = Schedule::new(timeout, Duration::ZERO, is_invoice, radio.is_partitioned());
         Self {
             id,
             payee,
             amount_cents,
+            is_invoice,
+            started_at: now,
+            timeout,
             schedule,
             give_up_at: now + schedule.give_up_delay,
             overlay: hints,
             open_attempts: Vec::new(),
             attempt_count: 0,
+            is_last_attempt_confirmed: false,
             refusal_count: 0,
             failures: Failures::default(),
             discovery: Discovery::default(),
+            probes: Probes::default(),
             hedge_at: now,
             idle_since: now,
             deferred_until: now,
@@ -100,10 +114,11 @@ impl Search {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let routes = self.open_attempts.iter().map(|attempt| size_of_val(attempt.route.as_slice()));
+        let routes = self.open_attempts.iter().map(|route| size_of_val(route.as_slice()));
         size_of::<Self>()
             + self.overlay.get_size_bytes()
             + self.failures.get_size_bytes()
+            + self.probes.get_size_bytes()
             + routes.sum::<usize>()
     }
 
@@ -121,7 +136,10 @@ impl Search {
 
     /// Whether this is the first word from another node about a payment that is not urgent.
     fn is_deferrable(&self) -> bool {
-        !self.schedule.is_interactive && self.attempt_count == 0 && !self.discovery.has_answer
+        !self.schedule.is_interactive
+            && self.timeout > MAX_INTERACTIVE_TIMEOUT
+            && self.attempt_count == 0
+            && !self.discovery.has_answer
     }
 
     pub fn handle_answer(
@@ -150,18 +168,34 @@ impl Search {
         cause: FailureCause,
         radio: &dyn Radio,
     ) {
-        let Some(position) = self.open_attempts.iter().position(|open| open.route == route) else {
+        let Some(position) = self.open_attempts.iter().position(|open| open == route) else {
             return;
         };
         self.open_attempts.remove(position);
-        (self.hedge_at, self.idle_since) = (now, now);
+        self.hedge_at = now;
+        self.record_failure(shared, now, route, failed_hop_index, cause, radio);
+    }
+
+    fn record_failure(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        route: &[Address],
+        failed_hop_index: usize,
+        cause: FailureCause,
+        radio: &dyn Radio,
+    ) {
+        self.idle_since = now;
         let is_refusal = cause == FailureCause::PayeeRefused;
         self.refusal_count += u32::from(is_refusal);
         let index =
             if is_refusal { route.len() - 1 } else { failed_hop_index.min(route.len() - 1) };
         let from = if index == 0 { shared.config.address } else { route[index - 1] };
         let hop = [from, route[index]];
-        self.failures.record_failure(now, hop, cause, shared.add_jitter(self.schedule.retry_delay));
+        // A refusal near the payer costs little radio time, and a radio path may return in seconds.
+        let has_backoff = index > 1 || now - self.started_at > INTERACTIVE_DURATION;
+        let retry_delay = shared.add_jitter(self.schedule.retry_delay);
+        self.failures.record_failure(now, hop, cause, retry_delay, has_backoff);
         if index > 0 {
             self.cache_failure(shared, now, hop, cause, radio);
         }
@@ -204,44 +238,6 @@ impl Search {
         shared.cache.insert_edges(&learned);
     }
 
-    /// Handles the result of a probe or a flood.
-    pub fn handle_probe_result(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        route: Vec<Address>,
-        failed_hop: Option<(u8, bool)>,
-        radio: &dyn Radio,
-    ) {
-        let Some((index, is_balance)) = failed_hop else {
-            return self.handle_route_confirmed(shared, now, route);
-        };
-        if self.open_attempts.iter().any(|open| open.is_probing && open.route == route) {
-            let cause =
-                if is_balance { FailureCause::NoLiquidity } else { FailureCause::PeerUnreachable };
-            self.handle_attempt_failed(shared, now, &route, index.into(), cause, radio);
-        }
-    }
-
-    fn handle_route_confirmed(&mut self, shared: &mut Shared, now: Instant, route: Vec<Address>) {
-        let is_attempt_allowed = self.is_attempt_allowed(shared, now);
-        match self.open_attempts.iter_mut().find(|open| open.route == route) {
-            Some(attempt) if attempt.is_probing => {
-                attempt.is_probing = false;
-                self.hedge_at = now + self.schedule.hedge_delay * 2;
-                shared.outputs.push_back(Output::Attempt { search: self.id, route });
-            }
-            None if shared.config.options.flood_search
-                && is_attempt_allowed
-                && route.last() == Some(&self.payee)
-                && route.len() <= shared.config.max_hop_count.into() =>
-            {
-                self.start_attempt(shared, now, route, self.schedule.hedge_delay);
-            }
-            _ => {}
-        }
-    }
-
     /// Does what is due. Afterwards the search holds at most `max_edge_count` edges. An error ends
     /// the search.
     pub fn advance(
@@ -254,7 +250,10 @@ impl Search {
         if self.refusal_count >= MAX_REFUSAL_COUNT {
             return Err(GiveUpReason::Refused);
         }
-        let plan = self.create_plan(shared, now, radio);
+        let elapsed = now - self.started_at;
+        self.schedule =
+            Schedule::new(self.timeout, elapsed, self.is_invoice, radio.is_partitioned());
+        let mut plan = self.create_plan(shared, now, radio);
         let has_no_channel = shared.table.get_own_channels().is_empty();
         if now >= self.give_up_at || has_no_channel || self.payee == shared.config.address {
             return Err(self.diagnose_failure(shared, &plan));
@@ -263,8 +262,9 @@ impl Search {
         if now < self.deferred_until {
             self.wake_at = self.deferred_until;
         } else if self.is_attempt_allowed(shared, now) {
-            self.try_next_route(shared, now, &plan, radio);
+            self.try_next_route(shared, now, &mut plan, radio);
         }
+        self.send_probes(shared, now, &plan, radio);
         if self.open_attempts.is_empty() {
             let idle_until = self.idle_since + self.schedule.idle_timeout;
             if now >= idle_until || self.attempt_count >= MAX_ATTEMPT_COUNT {
@@ -279,11 +279,13 @@ impl Search {
     }
 
     fn is_attempt_allowed(&self, shared: &Shared, now: Instant) -> bool {
-        let lock_count = self.open_attempts.iter().filter(|open| !open.is_probing).count();
-        let max_lock_count =
-            if shared.config.options.hedge { self.schedule.max_parallel_count } else { 1 };
+        let max_count = match (shared.config.options.hedge, self.probes.has_confirmed_route(now)) {
+            (false, _) => 1,
+            (true, false) => self.schedule.max_parallel_count,
+            (true, true) => self.schedule.max_parallel_count + CONFIRMED_EXTRA_ATTEMPT_COUNT,
+        };
         self.attempt_count < MAX_ATTEMPT_COUNT
-            && lock_count < max_lock_count
+            && self.open_attempts.len() < max_count
             && (self.open_attempts.is_empty() || now >= self.hedge_at)
     }
 
@@ -291,83 +293,78 @@ impl Search {
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        plan: &Plan,
+        plan: &mut Plan,
         radio: &dyn Radio,
     ) {
+        if let Some((route, delay)) = self.take_confirmed_route(shared, now) {
+            self.start_attempt(shared, now, route, delay, HEDGE_DELAY_FACTOR);
+            self.is_last_attempt_confirmed = true;
+            return self.probes.schedule_round(self.hedge_at);
+        }
+        if self.open_attempts.len() >= self.schedule.max_parallel_count {
+            return;
+        }
         if shared.config.options.flood_search {
             return self.send_flood(shared, now);
         }
         let path = plan.find_path(&plan.costs).unwrap_or_default();
         let delay = plan.get_delay(&path);
         let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
-        if can_improve && let Some(time) = self.wait_for_kiosk(shared, now, &plan.graph, radio) {
-            self.wake_at = self.wake_at.min(time);
-            return;
+        if can_improve && let Some(time) = self.wait_for_kiosk(shared, now, plan, &path, radio) {
+            return self.schedule_wake(now, [Some(time)]);
         }
         let route = plan.get_route(&path);
-        let is_new = !route.is_empty() && self.open_attempts.iter().all(|open| open.route != route);
-        let is_doubtful =
-            path.iter().any(|hop| plan.model.is_doubtful(plan.costs[hop.edge][hop.side]));
+        let is_new = !route.is_empty() && !self.open_attempts.contains(&route);
+        let is_doubtful = plan.is_doubtful(&path);
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
-            self.send_queries(shared, now, &plan.graph, radio);
+            self.send_queries(shared, now, plan, &path, radio);
         }
         let is_in_time =
             self.schedule.is_interactive || now + delay.mul_f32(MIN_DELAY_FACTOR) < self.give_up_at;
-        if is_new && is_in_time {
-            self.start_attempt(shared, now, route, delay.mul_f32(HEDGE_DELAY_FACTOR));
+        if !is_new || !is_in_time {
+            let times = [
+                self.discovery.get_next_round(),
+                self.failures.get_next_expiry(now),
+                Some(now + REVIEW_INTERVAL),
+            ];
+            self.schedule_wake(now, times);
+        } else if let Some(time) = self.wait_for_probes(shared, now, plan, &path, radio) {
+            self.schedule_wake(now, [Some(time)]);
         } else {
-            let times = [self.discovery.get_next_round(), self.failures.get_next_expiry(now)];
-            let review_at = (!self.schedule.is_interactive).then(|| now + REVIEW_INTERVAL);
-            self.wake_at = times
-                .into_iter()
-                .chain([review_at])
-                .flatten()
-                .filter(|&time| time > now)
-                .fold(self.wake_at, Instant::min);
+            let is_urgent = self.schedule.is_interactive && plan.is_poor(&path);
+            let hedge_factor =
+                if is_urgent { POOR_PATH_HEDGE_DELAY_FACTOR } else { HEDGE_DELAY_FACTOR };
+            plan.penalize_route(&route);
+            self.start_attempt(shared, now, route, delay, hedge_factor);
         }
     }
 
-    fn create_probe(&self, shared: &Shared, route: &[Address]) -> Probe {
-        let path = std::iter::once(&shared.config.address).chain(route).copied().collect();
-        Probe {
-            search: self.id.0,
-            round: self.discovery.round_count,
-            payee: self.payee,
-            amount_cents: self.amount_cents,
-            path,
-        }
-    }
-
-    fn send_flood(&mut self, shared: &mut Shared, now: Instant) {
-        if self.discovery.start_round(now, 5 * self.schedule.query_delay) {
-            let flood = self.create_probe(shared, &[]);
-            let peers: Vec<Address> = (shared.table.get_own_channels().values())
-                .filter(|channel| channel.is_usable && channel.outbound_cents >= self.amount_cents)
-                .map(|channel| channel.peer)
-                .collect();
-            let message = Message::Flood(flood);
-            peers.into_iter().for_each(|peer| shared.send_message(peer, &message));
-        }
-        self.wake_at =
-            self.discovery.get_next_round().map_or(self.wake_at, |at| at.min(self.wake_at));
+    /// Makes the search due at the first of `times` that is after `now`.
+    fn schedule_wake(&mut self, now: Instant, times: impl IntoIterator<Item = Option<Instant>>) {
+        let times = times.into_iter().flatten().filter(|&time| time > now);
+        self.wake_at = times.fold(self.wake_at, Instant::min);
     }
 
     fn start_attempt(
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        route: Vec<Address>,
+        route: Route,
         delay: Duration,
+        hedge_factor: f32,
     ) {
-        let options = &shared.config.options;
-        let is_probing = options.probe_first && !options.flood_search && route.len() > 1;
-        if is_probing {
-            shared.send_message(route[0], &Message::Probe(self.create_probe(shared, &route)));
-        } else {
-            shared.outputs.push_back(Output::Attempt { search: self.id, route: route.clone() });
-        }
-        self.open_attempts.push(Attempt { route, is_probing });
+        shared.outputs.push_back(Output::Attempt { search: self.id, route: route.clone() });
+        self.probes.handle_attempt_started(now + delay);
+        self.open_attempts.push(route);
         self.attempt_count += 1;
-        self.hedge_at = now + delay + self.schedule.get_hedge_delay(self.open_attempts.len());
+        self.is_last_attempt_confirmed = false;
+        self.hedge_at = now
+            + delay.mul_f32(hedge_factor)
+            + self.schedule.get_hedge_delay(self.open_attempts.len());
     }
+}
+
+/// The sender and the receiver of each hop of `route`.
+fn iter_hops(payer: Address, route: &[Address]) -> impl Iterator<Item = [Address; 2]> {
+    route.iter().scan(payer, |from, &to| Some([std::mem::replace(from, to), to]))
 }

@@ -4,26 +4,30 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 
-use super::Search;
 use super::failures::penalize_vertex;
+use super::{Search, iter_hops};
 use crate::context::Shared;
 use crate::cost::CostModel;
 use crate::graph::Graph;
-use crate::path::{BLOCKED, Costs, Hop, find_diverse_edges, find_path};
+use crate::path::{BLOCKED, Costs, Hop, PathTree, find_diverse_edges, find_path};
 use crate::query::{Direction, select_access_edges};
 use crate::{FailureCause, GiveUpReason, Radio};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
+/// Added to each phone on the route of a probe that has not returned in time.
+const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
 /// Added to the hops that no answer names, since the responder may know better why not.
 const UNCONFIRMED_PENALTY_MS: u32 = 100;
+const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths whose edges a search prefers to keep.
-const KEPT_PATH_COUNT: usize = 3;
+const KEPT_PATH_COUNT: usize = 8;
 
 pub struct Plan {
     pub graph: Graph,
     pub model: CostModel,
     pub costs: Costs,
+    payer: Address,
     /// The payer and the payee, if `graph` has both.
     ends: Option<[usize; 2]>,
     max_hop_count: usize,
@@ -34,10 +38,74 @@ impl Plan {
         find_path(&self.graph, costs, self.ends?, self.max_hop_count)
     }
 
+    /// Whether a path to the payee is known, funded or not.
+    pub fn is_connected(&self) -> bool {
+        self.find_path(&self.model.compute_radio_costs(&self.graph)).is_some()
+    }
+
     pub fn get_route(&self, path: &[Hop]) -> Vec<Address> {
         path.iter()
             .map(|hop| self.graph.get_vertices()[hop.get_target(&self.graph)].address)
             .collect()
+    }
+
+    /// Makes the next path avoid the hops and relays of `route`.
+    pub fn penalize_route(&mut self, route: &[Address]) {
+        let mut costs = std::mem::take(&mut self.costs);
+        self.add_route_penalty(&mut costs, route);
+        self.costs = costs;
+    }
+
+    pub fn add_route_penalty(&self, costs: &mut Costs, route: &[Address]) {
+        for [from, to] in iter_hops(self.payer, route) {
+            if let Some((edge, side)) = self.graph.find_edge(from, to) {
+                self.model.add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
+            }
+            penalize_vertex(&self.graph, costs, &self.model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+        }
+    }
+
+    /// The relays of `path` that are phones with no recent report: each may be flat or out of range.
+    pub fn count_unlocated_relays(&self, path: &[Hop]) -> usize {
+        let is_unlocated = |hops: &&[Hop]| {
+            let relay = &self.graph.get_vertices()[hops[0].get_target(&self.graph)];
+            let onward = &self.graph.get_edges()[hops[1].edge];
+            let inward = &self.graph.get_edges()[hops[0].edge];
+            !relay.is_kiosk()
+                && [inward, onward]
+                    .iter()
+                    .any(|edge| self.model.get_reported_delay_ms(&self.graph, edge).is_none())
+        };
+        path.windows(2).filter(is_unlocated).count()
+    }
+
+    /// Whether `path` is missing, or so risky that the search needs many alternatives.
+    pub fn is_poor(&self, path: &[Hop]) -> bool {
+        path.is_empty() || self.count_unlocated_relays(path) >= POOR_PATH_RELAY_COUNT
+    }
+
+    pub fn is_payee_phone(&self) -> bool {
+        self.ends.is_some_and(|[_, payee]| !self.graph.get_vertices()[payee].is_kiosk())
+    }
+
+    /// Whether a hop of `path` is more likely to fail than to succeed.
+    pub fn is_doubtful(&self, path: &[Hop]) -> bool {
+        path.iter().any(|hop| self.model.is_doubtful(self.costs[hop.edge][hop.side]))
+    }
+
+    /// Up to `edge_count` edges of the payer's shortest funded paths, nearest first.
+    pub fn list_tree_edges(&self, edge_count: usize) -> Vec<usize> {
+        let Some(root) = self.graph.find_vertex(self.payer) else { return Vec::new() };
+        let tree =
+            PathTree::compute(&self.graph, &self.costs, root, self.max_hop_count.saturating_sub(1));
+        let mut hops: Vec<(usize, usize)> = (0..self.graph.get_vertices().len())
+            .filter_map(|vertex| {
+                let hop_count = tree.get_hop_count(vertex)?;
+                Some((hop_count, tree.trace_path(vertex, hop_count).next()?.edge))
+            })
+            .collect();
+        hops.sort_unstable();
+        hops.into_iter().take(edge_count).map(|(_, edge)| edge).collect()
     }
 
     /// The time that a lock is expected to take along `path`.
@@ -56,7 +124,7 @@ impl Search {
         let model = CostModel::new(&graph, address, shared.get_tick(now), radio);
         let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
         for channel in shared.table.get_own_channels().values() {
-            if (!channel.is_usable || channel.outbound_cents < self.amount_cents)
+            if !channel.can_send(self.amount_cents)
                 && let Some((edge, side)) = graph.find_edge(address, channel.peer)
             {
                 costs[edge][side] = BLOCKED;
@@ -66,17 +134,17 @@ impl Search {
             self.prefer_overlay(&graph, &mut costs, &model);
         }
         self.failures.apply_penalties(&graph, &mut costs, &model, now);
-        for attempt in &self.open_attempts {
-            for (&from, &to) in std::iter::once(&address).chain(&attempt.route).zip(&attempt.route)
+        for relay in self.probes.iter_overdue_relays(now) {
+            if graph.find_vertex(relay).is_some_and(|index| !graph.get_vertices()[index].is_kiosk())
             {
-                if let Some((edge, side)) = graph.find_edge(from, to) {
-                    model.add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
-                }
-                penalize_vertex(&graph, &mut costs, &model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+                penalize_vertex(&graph, &mut costs, &model, relay, OVERDUE_PROBE_PENALTY_MS);
             }
         }
         let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
-        Plan { graph, model, costs, ends, max_hop_count: shared.config.max_hop_count.into() }
+        let max_hop_count = shared.config.max_hop_count.into();
+        let mut plan = Plan { graph, model, costs, payer: address, ends, max_hop_count };
+        self.open_attempts.iter().for_each(|route| plan.penalize_route(route));
+        plan
     }
 
     fn prefer_overlay(&self, graph: &Graph, costs: &mut Costs, model: &CostModel) {
@@ -136,9 +204,7 @@ impl Search {
                 GiveUpReason::NoRoute
             }
             Some(_) => GiveUpReason::Timeout,
-            None if plan.find_path(&plan.model.compute_radio_costs(&plan.graph)).is_none() => {
-                GiveUpReason::NoRoute
-            }
+            None if !plan.is_connected() => GiveUpReason::NoRoute,
             None if is_resuming || plan.find_path(&plan.costs).is_some() => GiveUpReason::Timeout,
             None => GiveUpReason::NoLiquidity,
         }

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-/// A payment with at most this timeout has somebody waiting for the answer.
+/// A payment with at most this timeout needs live radio paths, and is never deferred.
 pub const MAX_INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// When an interactive payment fails if no attempt has been accepted.
 const INTERACTIVE_GIVE_UP_DELAY: Duration = Duration::from_secs(14);
+/// How long the payee of an invoice is expected to wait.
+pub const INTERACTIVE_DURATION: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(700);
+const MIN_QUERY_DELAY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
@@ -24,28 +28,44 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn from_timeout(timeout: Duration, is_partitioned: bool) -> Self {
-        if timeout <= MAX_INTERACTIVE_TIMEOUT {
+    /// The schedule that applies `elapsed` after the start. An invoice with a distant deadline is
+    /// interactive at first, and is then treated like a payment to an address.
+    pub fn new(
+        timeout: Duration,
+        elapsed: Duration,
+        is_invoice: bool,
+        is_partitioned: bool,
+    ) -> Self {
+        let is_short = timeout <= MAX_INTERACTIVE_TIMEOUT;
+        if is_invoice && (is_short || (!is_partitioned && elapsed < INTERACTIVE_DURATION)) {
             return Self {
                 is_interactive: true,
-                give_up_delay: timeout.min(INTERACTIVE_GIVE_UP_DELAY),
-                hedge_delay: Duration::from_millis(700),
-                retry_delay: Duration::from_millis(700),
-                query_delay: Duration::from_millis(600),
-                idle_timeout: Duration::from_secs(5),
+                give_up_delay: if is_short {
+                    timeout.min(INTERACTIVE_GIVE_UP_DELAY)
+                } else {
+                    timeout
+                },
+                hedge_delay: MIN_RETRY_DELAY,
+                retry_delay: MIN_RETRY_DELAY,
+                query_delay: MIN_QUERY_DELAY,
+                idle_timeout: INTERACTIVE_DURATION,
                 max_parallel_count: 4,
             };
         }
         Self {
             is_interactive: false,
             give_up_delay: timeout,
-            hedge_delay: if is_partitioned { timeout / 16 } else { Duration::from_secs(6) },
+            hedge_delay: if is_partitioned {
+                timeout / 16
+            } else {
+                (timeout / 20).clamp(MIN_RETRY_DELAY, Duration::from_secs(6))
+            },
             retry_delay: if is_partitioned {
                 timeout / 50
             } else {
-                (timeout / 100).min(Duration::from_secs(10))
+                (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(10))
             },
-            query_delay: (timeout / 100).min(Duration::from_secs(5)),
+            query_delay: (timeout / 100).clamp(MIN_QUERY_DELAY, Duration::from_secs(5)),
             idle_timeout: timeout / 2,
             max_parallel_count: 3,
         }
@@ -53,7 +73,6 @@ impl Schedule {
 
     /// The delay before an attempt starts beside `open_attempt_count` others.
     pub fn get_hedge_delay(&self, open_attempt_count: usize) -> Duration {
-        let exponent = if self.is_interactive { 1 } else { 2 };
-        self.hedge_delay * (open_attempt_count as u32).pow(exponent)
+        self.hedge_delay * if self.is_interactive { 1 } else { open_attempt_count.pow(2) as u32 }
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use meshpay_routing::{GiveUpReason, RouterOptions};
 
-use crate::towns::{BALANCE_CENTS, create_detour};
+use crate::network::Network;
+use crate::towns::{BALANCE_CENTS, create_detour, create_network};
 
 const DIRECT_ROUTE: [usize; 3] = [0, 1, 4];
 const DETOUR_ROUTE: [usize; 4] = [0, 2, 5, 4];
@@ -83,7 +84,64 @@ fn flood_finds_a_route_without_tables() {
     let mut network =
         create_detour(RouterOptions { flood_search: true, ..RouterOptions::default() });
     assert_eq!(network.upkeep_byte_count, 0);
-    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(30));
+    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(30), true);
     assert_eq!(payment.result, Some(Ok(DIRECT_ROUTE.into())));
     assert_eq!(network.max_known_channel_count, 0);
+}
+
+/// Phone 0 pays phone 1 through one of eight phones, of which only `live_relay` answers.
+fn create_fan(live_relay: usize) -> Network {
+    let pairs: Vec<_> = (2..10).flat_map(|relay| [[0, relay], [relay, 1]]).collect();
+    let mut network = create_network(0, &pairs, RouterOptions::default());
+    network.run_before_storm();
+    network.mesh.silent_nodes.extend((2..10).filter(|&relay| relay != live_relay));
+    network
+}
+
+#[test]
+fn probes_find_the_only_live_phone_relay_in_time() {
+    for live_relay in 2..10 {
+        let payment = create_fan(live_relay).pay_invoice(0, 1, 100);
+        assert_eq!(payment.result, Some(Ok(vec![live_relay, 1])));
+        assert!(payment.duration < Duration::from_secs(5), "{payment:?}");
+    }
+}
+
+#[test]
+fn payment_to_an_address_locks_on_a_confirmed_route() {
+    let mut network = create_detour(RouterOptions::default());
+    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
+    let payment = network.pay_address(3, 4, 600);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(DETOUR_ROUTE.into())), 1));
+}
+
+#[test]
+fn payment_to_an_address_signs_no_lock_on_a_hop_that_refused_a_probe() {
+    let mut network = create_detour(RouterOptions::default());
+    let hints = network.get_hints(4, None);
+    network.set_channel([1, 4], [0, 2 * BALANCE_CENTS]);
+    network.set_channel([5, 4], [0, 2 * BALANCE_CENTS]);
+    let payment = network.run_payment([3, 4], &hints, 100, Duration::from_secs(600), false);
+    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoLiquidity)), 0));
+}
+
+#[test]
+fn only_an_invoice_with_a_short_timeout_gives_up_early() {
+    for (is_invoice, timeout_s, expected_s) in [(true, 60, 14), (false, 60, 60), (true, 300, 300)] {
+        let mut network = create_detour(RouterOptions::default());
+        network.mesh.silent_nodes.insert(0);
+        let payment =
+            network.run_payment([3, 4], &[], 100, Duration::from_secs(timeout_s), is_invoice);
+        assert_eq!(payment.result, Some(Err(GiveUpReason::Timeout)));
+        assert_eq!(payment.duration, Duration::from_secs(expected_s));
+    }
+}
+
+#[test]
+fn invoice_with_a_long_timeout_is_hedged_within_seconds() {
+    let mut network = create_detour(RouterOptions::default());
+    network.mesh.silent_nodes.insert(1);
+    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(600), true);
+    assert_eq!(payment.result, Some(Ok(DETOUR_ROUTE.into())));
+    assert!(payment.duration < Duration::from_secs(5));
 }

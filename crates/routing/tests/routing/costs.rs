@@ -38,8 +38,7 @@ fn partitioned_town_routes_by_the_payers_own_carry_delays() {
             let delay_s = if kiosk == far_relay { 400 } else { 20 };
             network.mesh.delays.insert([kiosk, 5], Duration::from_secs(delay_s));
         }
-        let hints = network.get_hints(6, None);
-        let payment = network.run_payment([5, 6], &hints, 100, Duration::from_secs(3600));
+        let payment = network.pay_address(5, 6, 3600);
         assert_eq!(payment.result, Some(Ok(vec![0, expected_relay, 3, 4, 6])));
     }
 }
@@ -49,8 +48,7 @@ fn lock_that_cannot_arrive_by_its_deadline_is_not_offered() {
     let mut network = create_diamond();
     network.mesh.is_fragmented = true;
     network.mesh.delays.extend((0..5).map(|kiosk| ([kiosk, 5], Duration::from_secs(900))));
-    let hints = network.get_hints(6, None);
-    let payment = network.run_payment([5, 6], &hints, 100, Duration::from_secs(600));
+    let payment = network.pay_address(5, 6, 600);
     assert!(matches!(payment.result, Some(Err(_))));
     assert_eq!(payment.attempt_count, 0);
 }
@@ -77,11 +75,10 @@ fn settled_phone_becomes_a_relay() {
 fn burst_defers_only_payments_with_a_distant_deadline() {
     let mut network = create_town(30, 600);
     network.run_before_storm();
-    let hints = network.get_hints(555, None);
     let mut measure_duration = |other_payer_count: usize, timeout_s| {
         // Phones whose numbers differ by 30 hear the same kiosk.
         (1..=other_payer_count).for_each(|index| network.start_idle_search(100 + 30 * index, 556));
-        let payment = network.run_payment([100, 555], &hints, 10, Duration::from_secs(timeout_s));
+        let payment = network.pay_address(100, 555, timeout_s);
         assert!(matches!(payment.result, Some(Ok(_))));
         payment.duration
     };

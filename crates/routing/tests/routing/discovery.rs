@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_routing::GiveUpReason;
 
 use crate::network::{MAX_HOP_COUNT, Network};
-use crate::towns::{BALANCE_CENTS, create_line, create_town};
+use crate::towns::{BALANCE_CENTS, create_line, create_random_town, create_town};
 
 /// Pays between up to 200 pairs that have a path. Returns the share that succeeded, and the share
 /// that did so without a discovery message.
@@ -114,10 +114,11 @@ fn rebooted_payer_pays_at_once_and_refills_its_table() {
 fn payee_without_hints_is_asked_once_and_then_cached() {
     let mut network = create_town(30, 600);
     network.run_before_storm();
-    let mut run_payment = || network.run_payment([500, 555], &[], 10, Duration::from_secs(600));
+    let mut run_payment =
+        || network.run_payment([500, 555], &[], 10, Duration::from_secs(600), true);
     let (first, second) = (run_payment(), run_payment());
     assert!(matches!((first.result, second.result), (Some(Ok(_)), Some(Ok(_)))));
-    assert!((2..=4).contains(&first.discovery_message_count));
+    assert!((2..=8).contains(&first.discovery_message_count));
     assert_eq!(second.discovery_message_count, 0);
 }
 
@@ -140,4 +141,13 @@ fn concurrent_searches_stay_within_the_channel_limit() {
     network.run_before_storm();
     (100..400).for_each(|payee| network.start_idle_search(500, payee));
     assert!((170..=200).contains(&network.max_known_channel_count));
+}
+
+#[test]
+fn random_graph_learned_over_the_radio_joins_the_tables_of_payer_and_payee() {
+    let mut network = create_random_town(100, 1000);
+    network.run_for(Duration::from_secs(300));
+    let (paid_share, _) = measure_success_shares(&mut network);
+    assert!(paid_share >= 0.95, "{paid_share}");
+    assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
 }

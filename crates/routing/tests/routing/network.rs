@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_routing::{
     ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, Router, RouterConfig,
-    RouterOptions, SearchId,
+    RouterOptions, SearchId, SearchRequest,
 };
 
 pub const MAX_HOP_COUNT: u8 = 6;
@@ -96,7 +96,7 @@ pub struct Payment {
     pub result: Option<Result<Vec<usize>, GiveUpReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
-    /// Without those between radio neighbours.
+    /// The messages before the first lock, without those between radio neighbours.
     pub discovery_message_count: usize,
 }
 
@@ -215,7 +215,13 @@ impl Network {
     /// Pays an invoice with a timeout of 30 s.
     pub fn pay_invoice(&mut self, payer: usize, payee: usize, amount_cents: u64) -> Payment {
         let hints = self.get_hints(payee, Some(amount_cents));
-        self.run_payment([payer, payee], &hints, amount_cents, Duration::from_secs(30))
+        self.run_payment([payer, payee], &hints, amount_cents, Duration::from_secs(30), true)
+    }
+
+    /// Pays 100 cents to the payee's current address.
+    pub fn pay_address(&mut self, payer: usize, payee: usize, timeout_s: u64) -> Payment {
+        let hints = self.get_hints(payee, None);
+        self.run_payment([payer, payee], &hints, 100, Duration::from_secs(timeout_s), false)
     }
 
     pub fn run_payment(
@@ -224,6 +230,7 @@ impl Network {
         hints: &[u8],
         amount_cents: u64,
         timeout: Duration,
+        is_invoice: bool,
     ) -> Payment {
         self.search.0 += 1;
         self.payment = Payment { amount_cents, started_at: self.now, ..Payment::default() };
@@ -232,10 +239,7 @@ impl Network {
         self.routers[payer].start_search(
             now,
             self.search,
-            payee,
-            hints,
-            amount_cents,
-            now + timeout,
+            SearchRequest { payee, hints, amount_cents, deadline: now + timeout, is_invoice },
             &radio,
         );
         self.drain_outputs(payer);
@@ -245,7 +249,10 @@ impl Network {
         }
         self.payment.duration = self.now - self.payment.started_at;
         self.search.0 += 1;
-        std::mem::take(&mut self.payment)
+        let payment = std::mem::take(&mut self.payment);
+        // The probes that are still in flight must not count toward the next payment.
+        self.run_for(MESSAGE_DELAY * MAX_HOP_COUNT.into());
+        payment
     }
 
     /// Starts a search that nothing drives to its end.
@@ -256,10 +263,13 @@ impl Network {
         self.routers[payer].start_search(
             now,
             self.search,
-            get_address(payee),
-            &hints,
-            1,
-            deadline,
+            SearchRequest {
+                payee: get_address(payee),
+                hints: &hints,
+                amount_cents: 1,
+                deadline,
+                is_invoice: false,
+            },
             &radio,
         );
         self.search.0 += 1;
@@ -332,7 +342,8 @@ impl Network {
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
                     let target = get_node(destination);
                     let is_adjacent = self.mesh.are_neighbours(node, target);
-                    self.payment.discovery_message_count += usize::from(!is_upkeep && !is_adjacent);
+                    self.payment.discovery_message_count +=
+                        usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
                     if !self.mesh.is_fragmented && !self.is_deaf(node) && !self.is_deaf(target) {
                         self.schedule_event(
                             self.now + if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY },

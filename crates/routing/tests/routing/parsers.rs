@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_routing::{
     ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, Output, PathEstimate, Radio, Router, RouterConfig,
-    RouterOptions, SearchId,
+    RouterOptions, SearchId, SearchRequest,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -47,7 +47,7 @@ fn create_router(node: usize, options: RouterOptions) -> Router {
         router.update_channel(Instant(0), channel);
     }
     router.handle_timeout(NOW, &RADIO);
-    router.start_search(NOW, SearchId(1), get_address(node + 3), &[], 100, DEADLINE, &RADIO);
+    router.start_search(NOW, SearchId(1), create_request(get_address(node + 3), &[], 100), &RADIO);
     router
 }
 
@@ -67,7 +67,7 @@ fn collect_valid_messages() -> Vec<Vec<u8>> {
         let options = RouterOptions { probe_first, flood_search, ..RouterOptions::default() };
         let [mut first, mut second] = [1, 2].map(|node| create_router(node, options.clone()));
         let hints = second.get_hints(NOW, 160, None, &RADIO);
-        first.start_search(NOW, SearchId(2), get_address(3), &hints, 100, DEADLINE, &RADIO);
+        first.start_search(NOW, SearchId(2), create_request(get_address(3), &hints, 100), &RADIO);
         for payload in take_payloads(&mut first) {
             second.handle_message(NOW, get_address(1), &payload, &RADIO).unwrap();
             messages.push(payload);
@@ -128,7 +128,7 @@ proptest! {
         let hints = create_router(4, RouterOptions::default()).get_hints(NOW, 160, None, &RADIO);
         let mut router = create_router(2, RouterOptions::default());
         let (hints, payee) = (apply_edits(hints, &edits), get_address(4));
-        router.start_search(NOW, SearchId(2), payee, &hints, amount >> shift, DEADLINE, &RADIO);
+        router.start_search(NOW, SearchId(2), create_request(payee, &hints, amount >> shift), &RADIO);
         while let Some(output) = router.poll_output() {
             if let Output::Attempt { route, .. } = output {
                 prop_assert!(route.len() <= 6 && route.last() == Some(&payee));
@@ -164,4 +164,8 @@ fn repeated_requests_are_rate_limited() {
         }
         assert!(take_payloads(&mut router).len() < 500, "payload {payload:?}");
     }
+}
+
+fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequest<'_> {
+    SearchRequest { payee, hints, amount_cents, deadline: DEADLINE, is_invoice: true }
 }

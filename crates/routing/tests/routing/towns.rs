@@ -47,6 +47,20 @@ pub fn create_town(kiosk_count: usize, node_count: usize) -> Network {
             pairs.insert([random.random_range(0..peer_limit), node]);
         }
     }
+    connect_town(kiosk_count, node_count, pairs)
+}
+
+/// Each node opens two channels to any nodes, so there is no hub and no backbone.
+pub fn create_random_town(kiosk_count: usize, node_count: usize) -> Network {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let pairs = (0..node_count).flat_map(|node| [node; 2]).map(|node| {
+        let peer = (node + random.random_range(1..node_count)) % node_count;
+        [node.min(peer), node.max(peer)]
+    });
+    connect_town(kiosk_count, node_count, pairs.collect())
+}
+
+fn connect_town(kiosk_count: usize, node_count: usize, pairs: BTreeSet<[usize; 2]>) -> Network {
     let mut network = create_network(kiosk_count, &Vec::from_iter(pairs), RouterOptions::default());
     for node in (0..node_count).filter(|_| kiosk_count > 0) {
         let steps = if node < kiosk_count { vec![1, kiosk_count - 1] } else { vec![0] };
