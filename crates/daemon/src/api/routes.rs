@@ -46,7 +46,7 @@ macro_rules! call_node {
 }
 
 /// The routes of [`Document`]. They are listed twice because a router that collects the document
-/// builds it at every start (`journal/node-process.md`).
+/// builds it at every start.
 pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
     Router::new()
         .route("/v1/info", get(get_info))
