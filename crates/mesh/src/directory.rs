@@ -9,13 +9,13 @@ use crate::backbone::RESOLVER_COUNT;
 use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 use crate::registrant::REFRESH_INTERVAL;
-use crate::wire::control::{Binding, Version};
+use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT, Version};
 use crate::wire::packet::Endpoint;
 
 const MAX_BINDING_COUNT: usize = 16_384;
 const MAX_AWAITED_PHONE_COUNT: usize = 512;
-const MAX_WAITERS_PER_PHONE: usize = 8;
-const WAITER_LIFETIME: Duration = Duration::from_secs(600);
+const MAX_WAITERS_PER_PHONE: usize = MAX_REGISTERED_PEER_COUNT + 4;
+const WAITER_LIFETIME: Duration = BINDING_LIFETIME;
 /// How long the binding of a phone, and the host routes to it, outlive its last registration.
 pub(crate) const BINDING_LIFETIME: Duration =
     REFRESH_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
@@ -32,16 +32,18 @@ pub(crate) struct Location {
 }
 
 /// A phone whose home is this kiosk.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) struct Visitor {
     pub version: Version,
     pub resolvers: Resolvers,
     /// The earliest time of the next publication.
     pub publish_at: Instant,
-    /// Whether the last publication is unconfirmed.
-    pub is_publishing: bool,
+    /// The publications since the last confirmation.
+    pub unconfirmed_count: u8,
     /// When this kiosk noticed that it has no path to the phone.
     pub lost_at: Option<Instant>,
+    /// The channel peers that are told if the phone departs.
+    pub peers: Vec<Endpoint>,
 }
 
 #[derive(Debug, Default)]
@@ -64,13 +66,25 @@ impl Directory {
         visitor.or_else(|| Some(self.remote.get(now, &phone)?.0.version))
     }
 
-    pub fn insert_visitor(&mut self, now: Instant, binding: Binding, resolvers: Resolvers) {
+    pub fn insert_visitor(
+        &mut self,
+        now: Instant,
+        binding: Binding,
+        resolvers: Resolvers,
+        peers: &[Endpoint],
+    ) {
         let visitor = Visitor {
             version: binding.version,
             resolvers,
             publish_at: now,
-            is_publishing: false,
+            unconfirmed_count: 0,
             lost_at: None,
+            peers: peers
+                .iter()
+                .copied()
+                .filter(|peer| peer.address.is_some())
+                .take(MAX_REGISTERED_PEER_COUNT)
+                .collect(),
         };
         self.visitors.insert(now, binding.phone, visitor, now + BINDING_LIFETIME);
     }
@@ -99,12 +113,23 @@ impl Directory {
         self.waiters.insert(now, phone, waiters, now + WAITER_LIFETIME);
     }
 
+    /// Makes waiters of the channel peers of the visitor `phone`, once per registration, and returns them.
+    pub fn subscribe_peers(&mut self, now: Instant, phone: Address) -> Vec<Endpoint> {
+        let visitor = self.visitors.get_mut(now, &phone);
+        let peers = visitor.map(|visitor| std::mem::take(&mut visitor.peers)).unwrap_or_default();
+        peers.iter().for_each(|peer| self.add_waiter(now, phone, *peer));
+        peers
+    }
+
     pub fn take_waiters(&mut self, now: Instant, phone: Address) -> Vec<Endpoint> {
         self.waiters.remove(now, &phone).unwrap_or_default()
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.visitors.get_size_bytes()
+        let peer_bytes: usize =
+            self.visitors.iter_values().map(|visitor| size_of_val(&*visitor.peers)).sum();
+        peer_bytes
+            + self.visitors.get_size_bytes()
             + self.remote.get_size_bytes()
             + self.waiters.get_size_bytes()
     }

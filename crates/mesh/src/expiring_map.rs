@@ -46,6 +46,11 @@ impl<K: Ord, V, const CAPACITY: usize> ExpiringMap<K, V, CAPACITY> {
         entries.filter(move |(_, entry)| entry.1 > now).map(|(key, entry)| (key, &mut entry.0))
     }
 
+    /// The values that take memory, expired or not.
+    pub fn iter_values(&self) -> impl Iterator<Item = &V> {
+        self.entries.values().map(|entry| &entry.0)
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.entries.len() * size_of::<(K, V, Instant)>()
     }

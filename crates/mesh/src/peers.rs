@@ -117,6 +117,15 @@ impl Peers {
         self.channel_peers.get(&address).is_some_and(|(kind, _)| *kind == NodeKind::Kiosk)
     }
 
+    /// Whether `address` is a channel peer and a phone.
+    pub fn is_phone(&self, address: Address) -> bool {
+        self.channel_peers.get(&address).is_some_and(|(kind, _)| *kind == NodeKind::Phone)
+    }
+
+    pub fn iter_channel_peers(&self) -> impl Iterator<Item = Address> {
+        self.channel_peers.keys().copied()
+    }
+
     pub fn get(&self, now: Instant, address: Address) -> Whereabouts {
         let peer = self.channel_peers.get(&address).map(|(_, whereabouts)| whereabouts);
         peer.or_else(|| self.correspondents.get(now, &address)).copied().unwrap_or_default()

@@ -11,8 +11,10 @@ use meshpay_protocol::Topic;
 /// round trip plus a delayed countersignature.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
-/// The first timeout of a message that the mesh holds until a path returns.
-const HELD_TIMEOUT: Duration = Duration::from_secs(8);
+/// The first timeout of a message that the mesh holds until a path returns. The mesh reports that
+/// return, so this only covers the loss of both the held copy and the report.
+const HELD_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_HELD_TIMEOUT: Duration = Duration::from_secs(1500);
 /// The bounds on the timeout of a message that walkers carry.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(1200);
@@ -52,7 +54,7 @@ impl Path {
     pub fn compute_timeout(self, retry_count: u32) -> Duration {
         let (first, limit) = match self {
             Self::Live(latency) => (MIN_TIMEOUT.max(4 * latency), MAX_TIMEOUT),
-            Self::Held => (HELD_TIMEOUT, MAX_TIMEOUT),
+Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
             // A repeat need not wait for a round trip: it may overtake a slow copy.
             Self::Carried(delay) => {
                 let first = (delay * 3 / 2).max(MIN_CARRIED_TIMEOUT);

@@ -12,7 +12,7 @@ use crate::backbone::Outgoing;
 use crate::id::{Edge, KioskId};
 use crate::timer::{self, find_earliest};
 use crate::token_bucket::Rate;
-use crate::wire::control::{LinkMessage, Registration, VicinityRecord};
+use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, Registration, VicinityRecord};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
@@ -22,7 +22,7 @@ const ACTIVE_TIME: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// When a whole town starts at once, the kiosk map and the resolvers need this long.
-const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 10_000..60_000;
+const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 5_000..35_000;
 
 /// An announcement follows the registration by this long, so that it cannot overtake it.
 const ANNOUNCEMENT_DELAY_MS: u64 = 100;
@@ -45,6 +45,7 @@ impl Mesh {
                     self.links.notify_children();
                 }
                 if old.is_none() && new.is_some() {
+                    self.handle_attached(now);
                     self.handle_routes_gained();
                 }
             }
@@ -56,6 +57,7 @@ impl Mesh {
                         now,
                         kiosk.backbone.iter_adjacent().map(|adjacent| adjacent.0),
                     );
+                    self.handle_attached(now);
                     self.send_delays(now, false);
                     self.schedule_pass(now + PASS_DELAY);
                     self.handle_routes_gained();
@@ -99,7 +101,6 @@ impl Mesh {
         if home.offer.is_partitioned && registration.travel_s.is_some() {
             registration.destinations = phone.registrant.get_destinations();
         }
-        self.links.send_message(home.link, &LinkMessage::Register(registration));
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
         if registration.should_publish {
             let delay_ms = if is_first {
@@ -109,6 +110,10 @@ impl Mesh {
             };
             phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
         }
+        let peer_count = if home.offer.is_partitioned { 0 } else { MAX_REGISTERED_PEER_COUNT };
+        let peers = self.peers.iter_channel_peers().take(peer_count);
+        let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None)).collect();
+        self.links.send_message(home.link, &LinkMessage::Register(registration, peers));
     }
 
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {

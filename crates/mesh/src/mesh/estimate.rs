@@ -39,6 +39,7 @@ impl Mesh {
         let whereabouts = self.peers.get(now, destination);
         if !self.config.options.relay
             || whereabouts.is_unreachable(now)
+            || self.is_absent(destination)
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;

@@ -149,7 +149,10 @@ impl Mesh {
         let Some(source) = packet.source.address else { return };
         let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
         let has_new_route = match (packet.custody, packet.source.kiosk) {
-            (None, kiosk) => self.peers.record_success(now, source, kiosk, hop_count),
+            (None, kiosk) => {
+                self.peers.record_success(now, source, kiosk, hop_count)
+                    | self.presence.mark_present(source)
+            }
             (Some(tag), Some(kiosk)) => {
                 self.peers.record_carried(now, source, kiosk, Duration::from_secs(tag.age_s.into()))
                     && packet.is_control
@@ -203,8 +206,9 @@ impl Mesh {
         // A kiosk in this cloud of phones would have offered itself.
         if uplink.is_none()
             && packet.destination.get_phone().is_some()
-            && packet.held_since.is_none()
+            && (packet.held_since.is_none() || packet.priority.is_payment())
             && !packet.is_control
+            && (packet.priority < Priority::Upkeep || self.search.admit_upkeep_search(now))
         {
             self.start_search(now, destination);
         }
@@ -341,19 +345,23 @@ impl Mesh {
 
     /// Tells the source of `packet` that it has found no route.
     fn report_failure(&mut self, now: Instant, packet: &Packet) {
-        let (Some(destination), false) = (packet.destination.address, packet.is_control) else {
+        let Some(destination) = packet.destination.address else {
             return self.replace_failed_pointer(now, packet);
         };
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && packet.destination.kiosk == Some(self.id)
+            && packet.get_control().is_none_or(|control| control == Control::Ping)
+        {
+            kiosk.directory.add_waiter(now, destination, packet.source);
+        }
+        if packet.is_control {
+            return;
+        }
         if self.is_source(packet) {
             self.report_unreachable(now, destination, packet.topic);
         } else if packet.source.address.is_some() {
             let control = Control::Unreachable { destination, topic: packet.topic };
             self.send_control(now, packet.source, Priority::Discovery, &control);
-        }
-        if let Role::Kiosk(kiosk) = &mut self.role
-            && packet.destination.kiosk == Some(self.id)
-        {
-            kiosk.directory.add_waiter(now, destination, packet.source);
         }
     }
 
@@ -364,6 +372,7 @@ impl Mesh {
         topic: Option<u32>,
     ) {
         self.peers.record_failure(now, destination);
+        self.suspect_peer(now, destination);
         self.events.push_back(Event::Undeliverable { destination, topic });
     }
 }

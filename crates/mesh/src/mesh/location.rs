@@ -11,7 +11,7 @@ use crate::timer::schedule_earliest;
 use crate::token_bucket::Rate;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
-use crate::wire::packet::Packet;
+use crate::wire::packet::{Endpoint, Packet};
 use crate::{Event, Priority};
 
 /// In a partitioned town, smaller components change too often to keep resolvers.
@@ -20,7 +20,9 @@ const MIN_RESOLVED_MEMBER_COUNT: usize = 8;
 /// A kiosk publishes 4 bindings a second, so that a town that starts at once overflows no queue.
 const PUBLISH_RATE: Rate =
     Rate { token_interval: Duration::from_millis(250), burst_token_count: 4 };
+/// The first timeout of a publication. It doubles, so that retries do not sustain a congestion.
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 /// The time from one resolver's confirmation to the publication at the next.
 const REPLICA_DELAY: Duration = Duration::from_secs(10);
 
@@ -52,10 +54,11 @@ impl Mesh {
         link: LinkId,
         sender: Address,
         registration: Registration,
+        peers: Vec<Endpoint>,
     ) {
         let Binding { phone, kiosk, .. } = registration.binding;
         let Role::Phone(own) = &self.role else {
-            return self.accept_registration(now, sender, registration);
+            return self.accept_registration(now, sender, registration, &peers);
         };
         let next_link = own.gradient.find_link(&self.links, kiosk.into());
         // Without a route, this node has retracted its offer, and the sender will register again.
@@ -67,11 +70,17 @@ impl Mesh {
         if let Some(neighbor) = self.links.get_neighbor_mut(link) {
             neighbor.is_child = true;
         }
-        self.links.send_message(next_link, &LinkMessage::Register(registration));
+        self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
     }
 
-    fn accept_registration(&mut self, now: Instant, sender: Address, registration: Registration) {
+    fn accept_registration(
+        &mut self,
+        now: Instant,
+        sender: Address,
+        registration: Registration,
+        peers: &[Endpoint],
+    ) {
         let Registration { binding, former_kiosks, should_publish, .. } = registration;
         let Binding { phone, version, .. } = binding;
         let Role::Kiosk(kiosk) = &mut self.role else { return };
@@ -89,7 +98,7 @@ impl Mesh {
             None if should_publish => Resolvers::default(),
             None => kiosk.backbone.find_resolvers(now, phone),
         };
-        kiosk.directory.insert_visitor(now, binding, resolvers);
+        kiosk.directory.insert_visitor(now, binding, resolvers, peers);
         if is_new {
             for former in former_kiosks.into_iter().flatten() {
                 self.send_control(
@@ -124,11 +133,13 @@ impl Mesh {
                     && resolver.is_some_and(|(id, _)| kiosk.backbone.get_distance(id).is_some())
             });
             let Some(Some((resolver, _))) = unconfirmed else { continue };
-            if !visitor.is_publishing && unconfirmed == Some(resolvers[0]) {
+            if visitor.unconfirmed_count == 0 && unconfirmed == Some(resolvers[0]) {
                 visitor.publish_at = now;
             }
             if visitor.publish_at <= now && kiosk.publish_bucket.try_consume(now, PUBLISH_RATE, 1) {
-                (visitor.publish_at, visitor.is_publishing) = (now + PUBLISH_TIMEOUT, true);
+                visitor.publish_at = now + PUBLISH_TIMEOUT * (1 << visitor.unconfirmed_count);
+                visitor.unconfirmed_count =
+                    MAX_PUBLISH_DOUBLING_COUNT.min(visitor.unconfirmed_count + 1);
                 publications.push((resolver, Control::Publish { phone, version: visitor.version }));
             }
             let at = visitor.publish_at.max(kiosk.publish_bucket.get_ready_time(PUBLISH_RATE));
@@ -146,18 +157,21 @@ impl Mesh {
         visitor.resolvers = kiosk.backbone.find_resolvers(now, phone).map(|current| {
             current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
         });
-        (visitor.publish_at, visitor.is_publishing) = (now + REPLICA_DELAY, false);
+        (visitor.publish_at, visitor.unconfirmed_count) = (now + REPLICA_DELAY, 0);
         schedule_earliest(&mut kiosk.publish_at, visitor.publish_at);
     }
 
     /// A forwarding pointer that cannot be placed would break the chain from the resolvers to the
     /// phone, so the resolvers get the binding instead.
     pub(super) fn replace_failed_pointer(&mut self, now: Instant, packet: &Packet) {
-        let (Role::Kiosk(kiosk), Some(Control::Moved { phone, version })) =
-            (&self.role, packet.get_control())
-        else {
-            return;
-        };
+        if let Some(Control::Moved { phone, version }) = packet.get_control() {
+            self.publish_for_home(now, phone, version, packet.source);
+        }
+    }
+
+    /// Sends the resolvers the binding of `phone` to the kiosk `home`, once.
+    fn publish_for_home(&mut self, now: Instant, phone: Address, version: Version, home: Endpoint) {
+        let Role::Kiosk(kiosk) = &self.role else { return };
         if !kiosk.uses_resolvers(now) {
             return;
         }
@@ -169,7 +183,7 @@ impl Mesh {
                 &Control::Publish { phone, version },
             );
             if let Some(publication) = self.unrouted.back_mut() {
-                publication.source = packet.source;
+                publication.source = home;
             }
         }
     }
@@ -180,6 +194,10 @@ impl Mesh {
             && let Some(visitor) = kiosk.directory.visitors.get_mut(now, &neighbor)
         {
             visitor.lost_at.get_or_insert(now);
+        }
+        if self.links.find_radio_link(neighbor).is_none() {
+            let phones = self.search.list_destinations(now, neighbor);
+            self.handle_phones_lost(now, neighbor, phones);
         }
     }
 
@@ -193,9 +211,16 @@ impl Mesh {
                 self.report_unreachable(now, destination, topic)
             }
             (Control::Located { phone, kiosk }, ..) => {
-                if self.peers.record_success(now, phone, Some(kiosk), None) {
+                if self.peers.record_success(now, phone, Some(kiosk), None)
+                    | self.presence.mark_present(phone)
+                {
                     self.events.push_back(Event::Reachable(phone));
                 }
+            }
+            (Control::Departed { phone }, ..) => self.handle_departure(now, phone),
+            (Control::Ping, ..) => {
+                self.record_source(now, packet);
+                self.send_control(now, packet.source, Priority::Upkeep, &Control::Announce);
             }
             (Control::Announce, ..) => self.record_source(now, packet),
             (Control::Delays { kiosk, vector, requested }, ..) => {
@@ -226,7 +251,12 @@ impl Mesh {
             (Control::Published { phone }, _, Some(resolver)) => {
                 self.confirm_publication(now, phone, resolver)
             }
-            (Control::Moved { phone, version }, _, Some(home)) => {
+            (Control::Moved { phone, version }, Role::Kiosk(kiosk), Some(home)) => {
+                // The new home assumes that the resolvers know this kiosk as the phone's anchor.
+                let visitor = kiosk.directory.visitors.get(now, &phone);
+                if visitor.is_some_and(|visitor| visitor.resolvers == Resolvers::default()) {
+                    self.publish_for_home(now, phone, version, packet.source);
+                }
                 let lifetime =
                     if self.is_partitioned() { BINDING_LIFETIME } else { POINTER_LIFETIME };
                 self.store_binding(now, phone, home, version, lifetime);

@@ -5,6 +5,7 @@ mod custody;
 mod estimate;
 mod forwarding;
 mod location;
+mod presence;
 mod search;
 mod walkers;
 
@@ -15,6 +16,7 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use self::presence::Presence;
 use self::search::Search;
 use self::walkers::Walker;
 use crate::backbone::Backbone;
@@ -94,6 +96,7 @@ pub struct Mesh {
     /// When the custody store is next examined.
     pass_at: Option<Instant>,
     peers: Peers,
+    presence: Presence,
     /// The share of time in which a phone has a route to a kiosk, or a kiosk has a neighbour.
     availability: Availability,
     advertisement_bucket: TokenBucket,
@@ -146,6 +149,7 @@ impl Mesh {
             search: Search::default(),
             held: HoldBuffer::default(),
             peers: Peers::default(),
+            presence: Presence::default(),
             availability: Availability::new(now, 0.0),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
@@ -203,8 +207,9 @@ impl Mesh {
         self.run_role_timers(now);
         self.run_search_timers(now);
         self.unrouted.extend(self.held.take_due(now));
+        self.propagate_changes(now);
+        self.run_presence_timers(now);
         if is_due(self.pass_at, now) {
-            self.propagate_changes(now);
             self.run_custody_pass(now);
         }
         self.propagate_changes(now);
@@ -217,6 +222,7 @@ impl Mesh {
             self.get_role_deadline(),
             self.search.get_next_deadline(),
             self.held.get_next_deadline(),
+            self.presence.get_next_deadline(),
             self.advertise_at,
             self.pass_at,
         ])
@@ -324,6 +330,7 @@ impl Mesh {
             + self.links.get_size_bytes()
             + self.search.get_size_bytes()
             + self.peers.get_size_bytes()
+            + self.presence.get_size_bytes()
     }
 
     fn handle_link_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
@@ -349,9 +356,10 @@ impl Mesh {
         }
         self.propagate_changes(now);
         match message {
-            LinkMessage::Register(registration) => {
-                self.handle_registration(now, link, sender, registration)
+            LinkMessage::Register(registration, peers) => {
+                self.handle_registration(now, link, sender, registration, peers)
             }
+            LinkMessage::Lost(phones) => self.handle_phones_lost(now, sender, phones),
             LinkMessage::PathChanged => self.handle_path_changed(now, link),
             LinkMessage::Query(query) => self.handle_query(now, link, sender, query),
             LinkMessage::Reply { id, target } => self.handle_reply(now, sender, id, target),
@@ -366,6 +374,7 @@ impl Mesh {
         }
         while let Some(neighbor) = self.links.arrivals.pop() {
             self.peers.clear_failure(now, neighbor);
+            self.presence.mark_present(neighbor);
             self.events.push_back(Event::Reachable(neighbor));
             self.retry_destination(now, neighbor);
             self.schedule_pass(now + custody::PASS_DELAY);

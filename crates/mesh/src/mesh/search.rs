@@ -24,10 +24,13 @@ const MAX_HOP_LIMIT: u8 = 16;
 const KIOSK_HOP_COST: u8 = 3;
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 /// The least time between two searches for one node.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(3);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// The searches that one node starts: 5 a second.
 const SEARCH_RATE: Rate =
     Rate { token_interval: Duration::from_millis(200), burst_token_count: 20 };
+/// The searches for `Upkeep` packets that one node starts. More would delay those for payments.
+const UPKEEP_SEARCH_RATE: Rate =
+    Rate { token_interval: Duration::from_secs(120), burst_token_count: 2 };
 /// The queries that one node repeats: 50 a second.
 const FLOOD_RATE: Rate = Rate { token_interval: Duration::from_millis(20), burst_token_count: 100 };
 const QUERY_MEMORY: Duration = Duration::from_secs(5);
@@ -44,6 +47,7 @@ pub(super) struct Search {
     /// Searches whose first query has no reply yet, and when their second query is due.
     unanswered: Vec<(Address, Instant)>,
     search_bucket: TokenBucket,
+    upkeep_bucket: TokenBucket,
     flood_bucket: TokenBucket,
 }
 
@@ -56,8 +60,19 @@ impl Search {
         self.host_routes.get(now, &destination).map(|route| now - route.1)
     }
 
+    /// The destinations whose host routes start at `next_hop`.
+    pub fn list_destinations(&mut self, now: Instant, next_hop: Address) -> Vec<Address> {
+        let routes = self.host_routes.iter_mut(now).filter(|(_, route)| route.0 == next_hop);
+        routes.map(|(destination, _)| *destination).collect()
+    }
+
     pub fn remove_host_route(&mut self, now: Instant, destination: Address) {
         self.host_routes.remove(now, &destination);
+    }
+
+    /// Whether a search for an `Upkeep` packet is within [`UPKEEP_SEARCH_RATE`].
+    pub fn admit_upkeep_search(&mut self, now: Instant) -> bool {
+        self.upkeep_bucket.try_consume(now, UPKEEP_SEARCH_RATE, 1)
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

@@ -4,6 +4,7 @@
 use meshpay_base::{Address, NodeKind};
 use serde::{Deserialize, Serialize};
 
+use super::packet::Endpoint;
 use crate::id::{KioskId, ShortId, is_sequence_newer};
 
 /// The most kiosks that one advertisement offers.
@@ -11,6 +12,8 @@ pub(crate) const MAX_OFFER_COUNT: usize = 3;
 /// The most edges in one kiosk's record.
 pub(crate) const MAX_EDGE_COUNT: usize = 14;
 
+/// The most channel peers in one registration.
+pub(crate) const MAX_REGISTERED_PEER_COUNT: usize = 8;
 /// The most habitual destinations in one registration.
 pub(crate) const MAX_DESTINATION_COUNT: usize = 5;
 /// The most kiosks in one delay vector.
@@ -23,8 +26,9 @@ pub(crate) enum LinkMessage {
     Hello { address: Address, kind: NodeKind },
     /// Replaces the sender's previous advertisement.
     Advertisement(Advertisement),
-    /// Travels up the gradient to a kiosk, and leaves a host route to the phone.
-    Register(Registration),
+    /// Travels up the gradient to a kiosk, and leaves a host route to the phone. The list holds
+    /// the channel peers that are to be told of the phone's departure.
+    Register(Registration, Vec<Endpoint>),
     /// The sender's path to its home kiosk changed, so its children must register again.
     PathChanged,
     /// Searches the vicinity for a node.
@@ -33,6 +37,8 @@ pub(crate) enum LinkMessage {
     Reply { id: QueryId, target: Address },
     /// Has no effect other than its acknowledgement, which shows that the link works.
     Probe,
+    /// Travels up the gradient to a kiosk: the sender has lost its host routes to these phones.
+    Lost(Vec<Address>),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.
@@ -145,6 +151,10 @@ pub(crate) enum Control {
     Delays { kiosk: KioskId, vector: DelayVector, requested: Option<KioskId> },
     /// The current edges of a nearby kiosk.
     Vicinity(VicinityRecord),
+    /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
+    Departed { phone: Address },
+    /// For a channel peer, which answers with `Announce`.
+    Ping,
 }
 
 /// Overrides the edges of a [`KioskRecord`] in the maps of nearby kiosks.

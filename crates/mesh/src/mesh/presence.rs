@@ -1,0 +1,176 @@
+//! Which channel peers have left the mesh. No clock refunds a lock, so a node must learn that a peer
+//! is absent before it signs one.
+//!
+//! A phone names its channel peers in each registration. Its home kiosk tells them when the phone
+//! departs and when it registers again. Pings cover a lost notice, and a peer that never attached.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use rand::RngExt;
+
+use super::{Mesh, Role};
+use crate::Priority;
+use crate::timer::{find_earliest, schedule_earliest};
+use crate::wire::control::{Control, LinkMessage};
+
+/// A phone that neither registers again nor leaves a forwarding pointer within this time has departed.
+const DEPARTURE_DELAY: Duration = Duration::from_secs(2);
+const MAX_PENDING_DEPARTURE_COUNT: usize = 1024;
+const MAX_PHONES_PER_MESSAGE: usize = 64;
+/// The delay from a node's first attachment to its pings. Attached peers have announced themselves
+/// by then.
+const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
+/// The interval between pings to a peer that does not answer. It doubles from the start to the end.
+const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
+/// The first interval if a kiosk has reported the departure, and so will report the return.
+const DEPARTED_PING_INTERVAL: Duration = Duration::from_secs(40);
+
+/// A channel peer that must be heard before its pings stop.
+#[derive(Clone, Copy, Debug)]
+struct Suspect {
+    is_absent: bool,
+    ping_at: Instant,
+    ping_interval: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Presence {
+    suspects: BTreeMap<Address, Suspect>,
+    /// No later than the earliest `ping_at` in `suspects`.
+    ping_at: Option<Instant>,
+    has_attached: bool,
+    /// The visitors to which a kiosk has lost its path, and when each counts as departed.
+    departures: VecDeque<(Instant, Address)>,
+}
+
+impl Presence {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        find_earliest([self.ping_at, self.departures.front().map(|entry| entry.0)])
+    }
+
+    /// Records that `peer` is reachable. Returns whether it was absent.
+    pub fn mark_present(&mut self, peer: Address) -> bool {
+        self.suspects.remove(&peer).is_some_and(|suspect| suspect.is_absent)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.suspects.len() * size_of::<(Address, Suspect)>()
+    }
+
+    fn insert_suspect(&mut self, peer: Address, suspect: Suspect) {
+        schedule_earliest(&mut self.ping_at, suspect.ping_at);
+        self.suspects.insert(peer, suspect);
+    }
+}
+
+impl Mesh {
+    /// Whether `peer` is a channel peer that is known to have left a connected town.
+    pub(super) fn is_absent(&self, peer: Address) -> bool {
+        self.presence.suspects.get(&peer).is_some_and(|suspect| suspect.is_absent)
+            && self.is_connected()
+    }
+
+    /// Whether this node has live paths to most of the town. Otherwise silence proves nothing.
+    fn is_connected(&self) -> bool {
+        self.get_kiosk_hop_count().is_some() && !self.is_partitioned()
+    }
+
+    /// Handles a report that a packet found no route to `peer`.
+    pub(super) fn suspect_peer(&mut self, now: Instant, peer: Address) {
+        self.mark_absent(now, peer, PING_INTERVAL.start);
+    }
+
+    /// Handles a notice from the home kiosk of `peer`.
+    pub(super) fn handle_departure(&mut self, now: Instant, peer: Address) {
+        self.mark_absent(now, peer, DEPARTED_PING_INTERVAL);
+    }
+
+    fn mark_absent(&mut self, now: Instant, peer: Address, ping_interval: Duration) {
+        if self.peers.is_phone(peer) && self.is_connected() && !self.is_absent(peer) {
+            let suspect = Suspect { is_absent: true, ping_at: now + ping_interval, ping_interval };
+            self.presence.insert_suspect(peer, suspect);
+        }
+    }
+
+    /// Schedules the pings of a node that has gained a route: after the first one to the peers that it
+    /// has not heard, and otherwise to those whose return it may have missed.
+    pub(super) fn handle_attached(&mut self, now: Instant) {
+        if self.presence.has_attached {
+            if matches!(self.role, Role::Phone(_)) && !self.presence.suspects.is_empty() {
+                let suspects = self.presence.suspects.values_mut();
+                suspects
+                    .filter(|suspect| suspect.is_absent)
+                    .for_each(|absent| absent.ping_at = now);
+                self.presence.ping_at = Some(now);
+            }
+            return;
+        }
+        self.presence.has_attached = true;
+        for peer in self.peers.iter_channel_peers().filter(|peer| self.peers.is_phone(*peer)) {
+            let ping_at = now + Duration::from_millis(self.rng.random_range(FIRST_PING_DELAY_MS));
+            let suspect = Suspect { is_absent: false, ping_at, ping_interval: Duration::ZERO };
+            self.presence.insert_suspect(peer, suspect);
+        }
+    }
+
+    /// Removes the host routes to `phones` that start at `neighbor`, and passes the loss toward the kiosk.
+    pub(super) fn handle_phones_lost(
+        &mut self,
+        now: Instant,
+        neighbor: Address,
+        mut phones: Vec<Address>,
+    ) {
+        if !self.is_connected() {
+            return;
+        }
+        phones.retain(|phone| self.search.get_next_hop(now, *phone) == Some(neighbor));
+        phones.iter().for_each(|phone| self.search.remove_host_route(now, *phone));
+        if let Some(uplink) = self.get_uplink() {
+            for chunk in phones.chunks(MAX_PHONES_PER_MESSAGE) {
+                self.links.send_message(uplink, &LinkMessage::Lost(chunk.to_vec()));
+            }
+        } else {
+            let space = MAX_PENDING_DEPARTURE_COUNT - self.presence.departures.len();
+            let departures = phones.into_iter().map(|phone| (now + DEPARTURE_DELAY, phone));
+            self.presence.departures.extend(departures.take(space));
+        }
+    }
+
+    pub(super) fn run_presence_timers(&mut self, now: Instant) {
+        while let Some((_, phone)) = self.presence.departures.pop_front_if(|entry| entry.0 <= now) {
+            self.report_departure(now, phone);
+        }
+        if self.presence.ping_at.take_if(|at| *at <= now).is_some() {
+            self.send_pings(now);
+        }
+    }
+
+    /// Tells the channel peers of `phone` that it has departed, unless it is back or has moved.
+    fn report_departure(&mut self, now: Instant, phone: Address) {
+        let link = self.find_host_link(now, phone).or(self.links.find_radio_link(phone));
+        let (Role::Kiosk(kiosk), None) = (&mut self.role, link) else { return };
+        for peer in kiosk.directory.subscribe_peers(now, phone) {
+            self.send_control(now, peer, Priority::Discovery, &Control::Departed { phone });
+        }
+    }
+
+    fn send_pings(&mut self, now: Instant) {
+        for (peer, mut suspect) in std::mem::take(&mut self.presence.suspects) {
+            if suspect.ping_at <= now {
+                if !self.is_connected() {
+                    continue;
+                }
+                suspect.is_absent = !suspect.ping_interval.is_zero();
+                suspect.ping_interval =
+                    (2 * suspect.ping_interval).clamp(PING_INTERVAL.start, PING_INTERVAL.end);
+                suspect.ping_at = now + suspect.ping_interval;
+                let destination = self.resolve_endpoint(now, peer, None);
+                self.send_control(now, destination, Priority::Upkeep, &Control::Ping);
+            }
+            self.presence.insert_suspect(peer, suspect);
+        }
+    }
+}
