@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
 
-use super::congestion::Load;
-use super::map::is_bridge_cost;
+use super::map::MIN_BRIDGE_COST;
 use crate::gradient::iter_candidates;
 use crate::id::{KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
@@ -28,9 +27,7 @@ pub(crate) struct Adjacency {
     pub kiosk: KioskId,
     /// The first link toward `kiosk`; absent while the adjacency is down.
     pub link: Option<LinkId>,
-    /// The cost without load.
-    cost: u8,
-    pub load: Load,
+    pub cost: u8,
     /// When the adjacency last went down.
     down_since: Instant,
     /// The kiosks whose records the other end may lack, and whether each is urgent.
@@ -41,11 +38,7 @@ pub(crate) struct Adjacency {
 
 impl Adjacency {
     pub fn is_bridge(&self) -> bool {
-        is_bridge_cost(self.cost)
-    }
-
-    pub fn get_cost(&self) -> u8 {
-        self.cost.saturating_add(self.load.cost)
+        self.cost >= MIN_BRIDGE_COST
     }
 
     /// When the adjacency leaves the kiosk's record, unless it recovers. `is_cut` says that no other
@@ -67,7 +60,7 @@ impl Adjacencies {
     }
 
     pub fn iter_live_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
-        self.iter_live().map(|adjacency| (adjacency.kiosk, adjacency.get_cost()))
+        self.iter_live().map(|adjacency| (adjacency.kiosk, adjacency.cost))
     }
 
     /// The edges for a record of `owner`, sorted by id: the cheapest adjacencies that are up or
@@ -80,7 +73,7 @@ impl Adjacencies {
     ) -> Vec<(KioskId, u8)> {
         let entries =
             self.entries.iter().filter(|entry| entry.link.is_some() || is_retained(entry));
-        let mut edges: Vec<_> = entries.map(|entry| (entry.kiosk, entry.get_cost())).collect();
+        let mut edges: Vec<_> = entries.map(|entry| (entry.kiosk, entry.cost)).collect();
         if edges.len() > MAX_EDGE_COUNT {
             edges.select_nth_unstable_by_key(MAX_EDGE_COUNT, |&(kiosk, cost)| {
                 (cost, hash_bytes(0, &(kiosk.0 ^ owner.0).to_le_bytes()))
@@ -109,7 +102,6 @@ impl Adjacencies {
             kiosk,
             link: None,
             cost: u8::MAX,
-            load: Load::default(),
             down_since: now,
             pending_records: BTreeMap::new(),
             summary_at: now,

@@ -10,6 +10,8 @@ use crate::id::{Edge, KioskId, is_sequence_newer};
 use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT, Version, VicinityRecord};
 
 pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
+/// Edges of this cost or more cross phones.
+pub(crate) const MIN_BRIDGE_COST: u8 = 5;
 /// An unreachable kiosk remains a resolver for this long, so that a short cut moves no bindings.
 const RESOLVER_RETENTION: Duration = Duration::from_secs(40);
 const MAX_VICINITY_RECORD_COUNT: usize = 256;
@@ -107,10 +109,9 @@ impl KioskMap {
         self.get_entry(ROOT).edges.iter().map(|(target, cost)| (self.get_entry(target).kiosk, cost))
     }
 
-    /// The edges of the owner in the maps of nearby kiosks.
-    pub fn iter_own_vicinity_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
-        let edges = self.get_current_edges(ROOT).iter();
-        edges.map(|(target, cost)| (self.get_entry(target).kiosk, cost))
+    /// The kiosks to which nearby kiosks believe that the owner has an edge.
+    pub fn iter_own_vicinity_edges(&self) -> impl Iterator<Item = KioskId> {
+        self.get_current_edges(ROOT).iter().map(|(target, _)| self.get_entry(target).kiosk)
     }
 
     /// The kiosks that have a record, and its sequence number, sorted by id.
@@ -300,7 +301,7 @@ impl KioskMap {
         stack.iter().for_each(|index| is_member[usize::from(*index)] = true);
         while let Some(index) = stack.pop() {
             for (target, cost) in self.get_current_edges(index).iter() {
-                if !is_bridge_cost(cost)
+                if cost < MIN_BRIDGE_COST
                     && !std::mem::replace(&mut is_member[usize::from(target)], true)
                 {
                     stack.push(target);
@@ -365,11 +366,6 @@ impl KioskMap {
     fn get_entry(&self, index: u16) -> &Entry {
         &self.entries[usize::from(index)]
     }
-}
-
-/// An edge across phones has an odd cost, and a link between kiosks an even one.
-pub(crate) fn is_bridge_cost(cost: u8) -> bool {
-    !cost.is_multiple_of(2)
 }
 
 fn get_resolver_expiry(entry: &Entry) -> Option<Instant> {

@@ -8,7 +8,6 @@
 
 mod adjacency;
 mod bucket_queue;
-mod congestion;
 mod flooding;
 mod map;
 mod vicinity;
@@ -20,10 +19,10 @@ use meshpay_base::{Address, Instant, LinkId};
 use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
 pub(crate) use self::flooding::Outgoing;
-use self::map::{KioskMap, MAX_KIOSK_COUNT, PathTree, is_bridge_cost};
+use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
 use crate::id::{Edge, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
-use crate::timer::{find_earliest, schedule_earliest};
+use crate::timer::schedule_earliest;
 use crate::token_bucket::TokenBucket;
 use crate::wire::control::{Advertisement, Offer};
 use crate::wire::packet::{MAX_ROUTE_LENGTH, Packet};
@@ -40,6 +39,11 @@ const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(500);
 const BATCH_REVIEW_DELAY: Duration = Duration::from_secs(10);
 /// Forwarding uses shortest paths that miss the other kiosks' changes of up to this long.
 const MAX_TREE_AGE: Duration = Duration::from_secs(5);
+/// A queue of this many bytes delays a packet as much as one unit of path cost does. The factor is
+/// conservative, because a longer path also takes capacity from other packets.
+const QUEUED_BYTES_PER_COST: usize = 300;
+const MIN_AVOIDED_QUEUE_COST: usize = 3;
+const MAX_DIVERSION_COUNT: u8 = 4;
 /// How long an unreachable kiosk stays in the map, unless the map is nearly full.
 const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -66,8 +70,6 @@ pub(crate) struct Backbone {
     vicinity_bucket: TokenBucket,
     flush_at: Option<Instant>,
     review_at: Option<Instant>,
-    /// When the current interval of load samples ends.
-    load_at: Option<Instant>,
 }
 
 impl Backbone {
@@ -91,7 +93,6 @@ impl Backbone {
             vicinity_bucket: TokenBucket::default(),
             flush_at: None,
             review_at: None,
-            load_at: None,
         }
     }
 
@@ -106,7 +107,7 @@ impl Backbone {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        find_earliest([self.flush_at, self.review_at, self.load_at])
+        self.flush_at.into_iter().chain(self.review_at).min()
     }
 
     /// Follows a change of the neighbours or their offers. Returns whether the adjacencies changed.
@@ -136,9 +137,6 @@ impl Backbone {
     /// Runs the due timers and appends their messages to `output`. Returns whether the routes, the
     /// resolvers or the component may have changed.
     pub fn handle_timeout(&mut self, now: Instant, output: &mut Vec<Outgoing>) -> bool {
-        if self.load_at.take_if(|at| *at <= now).is_some() {
-            self.update_load_costs(now);
-        }
         let is_review_due = self.review_at.take_if(|at| *at <= now).is_some();
         if is_review_due {
             if self.map.remove_expired(now) {
@@ -179,11 +177,40 @@ impl Backbone {
                 self.follow_tree(target, packet).or_else(|| self.plan_detour(target, packet))?
             }
         };
-        self.sample_load(now, links, next);
         let next = self.avoid_congestion(links, target, next, packet).unwrap_or(next);
         let adjacency = self.adjacencies.find_live(next)?;
         packet.detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, next));
         adjacency.link
+    }
+
+    /// If the queue toward `next` takes longer than another path, writes that path into `packet` and
+    /// returns its first kiosk.
+    fn avoid_congestion(
+        &self,
+        links: &LinkTable,
+        target: KioskId,
+        next: ShortId,
+        packet: &mut Packet,
+    ) -> Option<ShortId> {
+        let get_queue_cost =
+            |link| links.count_bytes_ahead(link, packet.priority) / QUEUED_BYTES_PER_COST;
+        let queue_cost = get_queue_cost(self.adjacencies.find_live(next)?.link?);
+        if queue_cost < MIN_AVOIDED_QUEUE_COST
+            || packet.detour.diversion_count >= MAX_DIVERSION_COUNT
+        {
+            return None;
+        }
+        let own_edges = self.adjacencies.iter_live().filter_map(|adjacency| {
+            let cost = usize::from(adjacency.cost) + get_queue_cost(adjacency.link?);
+            Some((adjacency.kiosk, u8::try_from(cost).unwrap_or(u8::MAX)))
+        });
+        let tree = self.map.compute_tree(own_edges, &packet.detour.failed_edges);
+        let mut route: Vec<ShortId> =
+            self.map.find_path(&tree, target)?.1.map(ShortId::from).collect();
+        let first = route.pop().filter(|first| *first != next && route.len() < MAX_ROUTE_LENGTH)?;
+        packet.detour.route = route;
+        packet.detour.diversion_count += 1;
+        Some(first)
     }
 
     /// The next kiosk on the shortest path, if `packet` needs no explicit route.
@@ -201,7 +228,7 @@ impl Backbone {
     fn plan_detour(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
         let detour = &mut packet.detour;
         for (kiosk, cost) in self.map.iter_own_edges() {
-            if !is_bridge_cost(cost) && self.adjacencies.find_live(kiosk.into()).is_none() {
+            if cost < MIN_BRIDGE_COST && self.adjacencies.find_live(kiosk.into()).is_none() {
                 detour.add_failure(Edge::new(self.kiosk, kiosk));
             }
         }
@@ -346,7 +373,7 @@ impl Backbone {
         let is_at_cut = self
             .map
             .iter_own_edges()
-            .any(|(kiosk, cost)| !is_bridge_cost(cost) && !self.is_member(kiosk));
+            .any(|(kiosk, cost)| cost < MIN_BRIDGE_COST && !self.is_member(kiosk));
         if is_at_cut {
             ShortId(hash_bytes(1, &self.kiosk.0.to_le_bytes()) as u16)
         } else {

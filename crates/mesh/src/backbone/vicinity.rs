@@ -8,7 +8,6 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::adjacency::{Adjacency, LINK_COST};
-use super::map::is_bridge_cost;
 use super::{Backbone, Outgoing};
 use crate::Priority;
 use crate::id::KioskId;
@@ -46,10 +45,10 @@ impl Backbone {
         true
     }
 
-    /// Originates a vicinity record if nearby kiosks lack an edge of this one or its load, or hold a
-    /// dead edge with no short detour.
+    /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge
+    /// with no short detour.
     pub(super) fn review_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
-        let advertised: Vec<_> = self.map.iter_own_vicinity_edges().collect();
+        let advertised: Vec<KioskId> = self.map.iter_own_vicinity_edges().collect();
         let has_short_detour = |adjacency: &Adjacency| {
             !adjacency.is_bridge()
                 && self
@@ -57,12 +56,9 @@ impl Backbone {
                     .is_some_and(|cost| cost <= MAX_UNREPORTED_DETOUR_COST)
         };
         let edges = self.adjacencies.select_edges(self.kiosk, |adjacency| {
-            advertised.iter().any(|edge| edge.0 == adjacency.kiosk) && has_short_detour(adjacency)
+            advertised.contains(&adjacency.kiosk) && has_short_detour(adjacency)
         });
-        // The length of a bridge changes too often to report.
-        let get_key =
-            |&(kiosk, cost): &(KioskId, u8)| (kiosk, (!is_bridge_cost(cost)).then_some(cost));
-        if edges.iter().map(get_key).eq(advertised.iter().map(get_key)) || !self.is_settled(now) {
+        if edges.iter().map(|edge| edge.0).eq(advertised) || !self.is_settled(now) {
             return;
         }
         if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {
