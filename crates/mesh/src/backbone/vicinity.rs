@@ -37,8 +37,11 @@ impl Backbone {
         self.tree_stale_since.get_or_insert(now);
         self.schedule_review(now);
         if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
-            // The kiosks that `record.edges` names have it from its originator.
-            let has_record = |kiosk| kiosk == sender || record.edges.iter().any(|e| e.0 == kiosk);
+            // The originator and the sender have sent the record to their own neighbours.
+            let sender_edges = self.map.get_record(sender).map_or_else(Vec::new, |r| r.edges);
+            let sender_links = sender_edges.iter().filter(|edge| edge.1 == LINK_COST);
+            let covered = record.edges.iter().chain(sender_links);
+            let has_record = |kiosk| kiosk == sender || covered.clone().any(|edge| edge.0 == kiosk);
             let repeated = VicinityRecord { hop_limit, ..record.clone() };
             self.send_vicinity_record(&repeated, has_record, output);
         }

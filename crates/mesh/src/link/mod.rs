@@ -58,8 +58,6 @@ struct Link {
     sender: Sender,
     receiver: Receiver,
     driver_queue: VecDeque<QueuedFrame>,
-    /// The bulk frames handed to the driver, without retransmissions.
-    bulk_frame_count: u32,
     max_resolve_wait_frame_count: u32,
 }
 
@@ -73,7 +71,6 @@ impl Link {
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
             driver_queue: VecDeque::new(),
-            bulk_frame_count: 0,
             max_resolve_wait_frame_count: 0,
         }
     }
@@ -125,7 +122,7 @@ impl Link {
     /// Returns the packets that were dropped for lack of space.
     fn push_packet(&mut self, flow: Flow, mut packet: Packet) -> Vec<Packet> {
         packet.earlier_bulk_frame_count =
-            self.bulk_frame_count.wrapping_sub(self.has_queued_bulk().into());
+            self.scheduler.bulk_frame_count.wrapping_sub(self.has_queued_bulk().into());
         self.scheduler.push_packet(flow, packet)
     }
 
@@ -185,11 +182,11 @@ impl Link {
         let body = &sent.body;
         let bytes = header.encode(&body.records);
         if !header.is_retransmission {
-            self.bulk_frame_count = self.bulk_frame_count.wrapping_add(body.is_bulk.into());
             let resolutions =
                 body.packets.iter().filter(|packet| packet.priority == Priority::Resolve);
-            let wait_counts = resolutions
-                .map(|packet| self.bulk_frame_count.wrapping_sub(packet.earlier_bulk_frame_count));
+            let wait_counts = resolutions.map(|packet| {
+                self.scheduler.bulk_frame_count.wrapping_sub(packet.earlier_bulk_frame_count)
+            });
             self.max_resolve_wait_frame_count =
                 wait_counts.fold(self.max_resolve_wait_frame_count, u32::max);
         }

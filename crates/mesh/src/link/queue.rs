@@ -46,8 +46,12 @@ impl FairQueue {
         self.byte_count
     }
 
-    /// Adds `packet`. If the queue overflows, it
-    /// drops and returns the newest packets of the longest flow.
+    pub fn iter(&self) -> impl Iterator<Item = &Packet> {
+        self.entries.iter().map(|entry| &entry.packet)
+    }
+
+    /// Adds `packet`. If the queue overflows, it drops and returns the newest packets of the longest
+    /// flow.
     pub fn push(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
         let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
         let start_tag = predecessor

@@ -18,10 +18,10 @@ use crate::wire::packet::Packet;
 const MAX_LINK_MESSAGE_COUNT: usize = 256;
 /// `Lock` bytes after which waiting bulk traffic gets one frame.
 const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
-/// The same for `Resolve`. It exceeds a full queue, so no packet waits for two such frames.
+/// The same for `Resolve`.
 const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MAX_QUEUE_BYTES;
 /// Every this many bulk frames, `Upkeep` goes before `Discovery`.
-const UPKEEP_FRAME_PERIOD: u8 = 4;
+const UPKEEP_FRAME_PERIOD: u32 = 4;
 /// One token is one byte: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
 const BULK_RATES: [(Priority, Rate); 2] = [
     (
@@ -59,7 +59,8 @@ pub(crate) struct Scheduler {
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
     bulk_buckets: [TokenBucket; 2],
     payment_bytes_since_bulk: usize,
-    bulk_frame_count: u8,
+    /// The bulk frames built so far.
+    pub bulk_frame_count: u32,
     /// Bit `i` is set if stream `i` may have data.
     backlog_bits: u8,
 }
@@ -115,15 +116,18 @@ impl Scheduler {
         waiting.map(|((_, rate), bucket)| bucket.get_ready_time(*rate)).min()
     }
 
-    /// Whether bulk traffic goes before payments in the next frame.
+    /// Whether bulk traffic goes before payments in the next frame. It never goes before a `Resolve`
+    /// packet that has already waited for a bulk frame.
     pub fn is_bulk_share_due(&self) -> bool {
-        let has_resolutions = self.has_backlog(Priority::Resolve);
-        self.payment_bytes_since_bulk
-            >= if has_resolutions {
-                RESOLVE_BYTES_PER_BULK_FRAME
-            } else {
-                LOCK_BYTES_PER_BULK_FRAME
-            }
+        if !self.has_backlog(Priority::Resolve) {
+            return self.payment_bytes_since_bulk >= LOCK_BYTES_PER_BULK_FRAME;
+        }
+        let index = Priority::Resolve as usize;
+        let partial =
+            self.partial_messages[index].as_ref().and_then(|partial| partial.packet.as_ref());
+        let mut waiting = self.queues[index].iter().chain(partial);
+        self.payment_bytes_since_bulk >= RESOLVE_BYTES_PER_BULK_FRAME
+            && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
     /// Fills a frame with at most `capacity` bytes of records.

@@ -302,10 +302,28 @@ impl Mesh {
             return Step::Retarget;
         }
         if is_carried && packet.destination.kiosk.is_some() {
-            Step::Hold
-        } else {
-            self.target_resolver(packet)
+            return Step::Hold;
         }
+        self.handle_unknown_phone(now, phone, packet)
+    }
+
+    /// Continues the lookup of `phone`, of which this kiosk has no usable binding.
+    fn handle_unknown_phone(&mut self, now: Instant, phone: Address, packet: &mut Packet) -> Step {
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && let Some(index) = packet.progress.lookup_count.checked_sub(1)
+        {
+            // The binding may be on its way to this resolver.
+            if packet.priority.is_payment() && !packet.is_control {
+                kiosk.directory.add_waiter(now, phone, packet.source);
+            }
+            // This kiosk was a resolver only during a cut that has since ended.
+            if packet.held_since.is_some()
+                && kiosk.backbone.find_next_resolver(phone, index) != Some(self.id)
+            {
+                packet.progress.lookup_count = 0;
+            }
+        }
+        self.target_resolver(packet)
     }
 
     /// Sends a packet for a phone to the next resolver that it has not tried.

@@ -24,7 +24,7 @@ const PUBLISH_RATE: Rate =
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 /// The time from one resolver's confirmation to the publication at the next.
-const REPLICA_DELAY: Duration = Duration::from_secs(10);
+const REPLICA_DELAY: Duration = Duration::from_secs(40);
 
 impl Kiosk {
     fn uses_resolvers(&self, now: Instant) -> bool {

@@ -22,7 +22,7 @@ const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
 const MAX_HOP_LIMIT: u8 = 16;
 /// A kiosk has many neighbours, so crossing one uses this much of a query's hop limit.
 const KIOSK_HOP_COST: u8 = 3;
-const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between two searches for one node.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// The searches that one node starts: 5 a second.
