@@ -15,7 +15,6 @@ mod mesh;
 mod peers;
 mod registrant;
 mod timer;
-mod token_bucket;
 mod wire;
 
 pub use api::{

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
 use super::adjacency::Adjacency;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
 use crate::timer::schedule_earliest;
-use crate::token_bucket::Rate;
 use crate::wire::control::{Control, KioskRecord};
 
 /// Each known kiosk adds this much to the interval between a kiosk's ordinary records, so the

@@ -14,7 +14,7 @@ mod vicinity;
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId};
+use meshpay_base::{Address, Instant, LinkId, TokenBucket};
 
 use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
@@ -23,7 +23,6 @@ use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
 use crate::id::{Edge, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
 use crate::timer::schedule_earliest;
-use crate::token_bucket::TokenBucket;
 use crate::wire::control::{Advertisement, Offer};
 use crate::wire::packet::{MAX_ROUTE_LENGTH, Packet};
 

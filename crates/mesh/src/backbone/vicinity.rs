@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Rate};
 
 use super::adjacency::{Adjacency, LINK_COST};
 use super::{Backbone, Outgoing};
 use crate::Priority;
 use crate::id::KioskId;
-use crate::token_bucket::Rate;
 use crate::wire::control::{Control, Version, VicinityRecord};
 
 /// The adjacencies that a vicinity record crosses.

@@ -1,13 +1,45 @@
 //! The packets of one priority that wait for one link.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
 
 use crate::wire::packet::Packet;
 
-/// The bytes that a queue holds, apart from one packet that crosses the limit.
-pub(crate) const MAX_QUEUE_BYTES: usize = 24 * 1024;
+/// The bytes that a queue of a slow link holds, apart from one packet that crosses the limit.
+pub(crate) const MIN_QUEUE_LIMIT_BYTES: usize = 24 * 1024;
+const MAX_QUEUE_LIMIT_BYTES: usize = 384 * 1024;
+/// A payment queue holds twice the bytes that its link sends in this time.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The limit of a link's payment queues. It follows the link's rate, which shows only under a backlog.
+#[derive(Debug, Default)]
+pub(crate) struct QueueLimit {
+    /// The bytes that the link sent in one [`RATE_INTERVAL`].
+    interval_byte_count: Option<usize>,
+    /// The start of the current interval, and the bytes sent since.
+    sample: Option<(Instant, usize)>,
+}
+
+impl QueueLimit {
+    pub fn get_bytes(&self) -> usize {
+        let limit_bytes = self.interval_byte_count.map_or(usize::MAX, |count| 2 * count);
+        limit_bytes.clamp(MIN_QUEUE_LIMIT_BYTES, MAX_QUEUE_LIMIT_BYTES)
+    }
+
+    /// Counts a frame of `byte_count` bytes, after which payments still wait if `has_backlog`.
+    pub fn add_frame(&mut self, now: Instant, byte_count: usize, has_backlog: bool) {
+        let (started_at, earlier_count) = self.sample.take().unwrap_or((now, 0));
+        let sent_count = earlier_count + byte_count;
+        if now - started_at >= RATE_INTERVAL {
+            self.interval_byte_count = Some(sent_count);
+        } else {
+            self.interval_byte_count = self.interval_byte_count.map(|count| count.max(sent_count));
+            self.sample = has_backlog.then_some((started_at, sent_count));
+        }
+    }
+}
 
 /// Where a packet came from. Flows share a link equally.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,9 +82,9 @@ impl FairQueue {
         self.entries.iter().map(|entry| &entry.packet)
     }
 
-    /// Adds `packet`. If the queue overflows, it drops and returns the newest packets of the longest
-    /// flow.
-    pub fn push(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
+    /// Adds `packet`. If the queue exceeds `limit_bytes`, it drops and returns the newest packets of
+    /// the longest flow.
+    pub fn push(&mut self, flow: Flow, packet: Packet, limit_bytes: usize) -> Vec<Packet> {
         let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
         let start_tag = predecessor
             .map_or(self.virtual_time, |last| last.start_tag + last.packet.get_size_bytes() as u64);
@@ -65,7 +97,7 @@ impl FairQueue {
         let mut dropped = Vec::new();
         while let Some(entry) = self
             .entries
-            .pop_back_if(|last| self.byte_count - last.packet.get_size_bytes() >= MAX_QUEUE_BYTES)
+            .pop_back_if(|last| self.byte_count - last.packet.get_size_bytes() >= limit_bytes)
         {
             self.byte_count -= entry.packet.get_size_bytes();
             dropped.push(entry.packet);
@@ -98,5 +130,24 @@ impl FairQueue {
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Packet> + use<> {
         std::mem::take(self).entries.into_iter().map(|entry| entry.packet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_queue_limit_follows_the_rate_of_the_link() {
+        let (mut limit, mut now) = (QueueLimit::default(), Instant(0));
+        for (frame_time_us, expected_bytes) in
+            [(16_000, MIN_QUEUE_LIMIT_BYTES), (100, MAX_QUEUE_LIMIT_BYTES), (2500, 101_000)]
+        {
+            for _ in 0..1000 {
+                now = now + Duration::from_micros(frame_time_us);
+                limit.add_frame(now, 500, true);
+            }
+            assert_eq!(limit.get_bytes(), expected_bytes);
+        }
     }
 }

@@ -7,11 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Rate, TokenBucket};
 
-use super::queue::{FairQueue, Flow, MAX_QUEUE_BYTES};
+use super::queue::{FairQueue, Flow, MIN_QUEUE_LIMIT_BYTES, QueueLimit};
 use crate::Priority;
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
 use crate::wire::packet::Packet;
 
@@ -19,7 +18,7 @@ const MAX_LINK_MESSAGE_COUNT: usize = 256;
 /// `Lock` bytes after which waiting bulk traffic gets one frame.
 const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 /// The same for `Resolve`.
-const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MAX_QUEUE_BYTES;
+const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MIN_QUEUE_LIMIT_BYTES;
 /// Every this many bulk frames, `Upkeep` goes before `Discovery`.
 const UPKEEP_FRAME_PERIOD: u32 = 4;
 /// One token is one byte: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
@@ -56,6 +55,7 @@ struct PartialMessage {
 pub(crate) struct Scheduler {
     link_messages: VecDeque<Vec<u8>>,
     queues: [FairQueue; 4],
+    payment_limit: QueueLimit,
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
     bulk_buckets: [TokenBucket; 2],
     payment_bytes_since_bulk: usize,
@@ -79,7 +79,12 @@ impl Scheduler {
     /// Returns the packets that were dropped for lack of space.
     pub fn push_packet(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
         self.backlog_bits |= 1 << packet.priority as usize;
-        self.queues[packet.priority as usize].push(flow, packet)
+        let limit_bytes = if packet.priority.is_payment() {
+            self.payment_limit.get_bytes()
+        } else {
+            MIN_QUEUE_LIMIT_BYTES
+        };
+        self.queues[packet.priority as usize].push(flow, packet, limit_bytes)
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {
@@ -157,6 +162,8 @@ impl Scheduler {
                 self.fill_bulk(now, capacity, &mut body);
             }
         }
+        let has_payments = self.has_backlog(Priority::Resolve) || self.has_backlog(Priority::Lock);
+        self.payment_limit.add_frame(now, body.records.len(), has_payments);
         (!body.records.is_empty()).then_some(body)
     }
 

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
+use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, Rate, TokenBucket};
 
 use super::estimator::{RadioEstimator, RttEstimator};
 use super::{Flow, Link, Received, SessionError};
 use crate::id::{KioskId, ShortId};
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
 use crate::wire::packet::Packet;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId};
+use meshpay_base::{Instant, LinkId, Rate};
 use rand::RngExt;
 
 use super::custody::PASS_DELAY;
@@ -11,7 +11,6 @@ use crate::Event;
 use crate::backbone::Outgoing;
 use crate::id::{Edge, KioskId};
 use crate::timer::{self, find_earliest};
-use crate::token_bucket::Rate;
 use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, Registration, VicinityRecord};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.

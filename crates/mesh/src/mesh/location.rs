@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId};
+use meshpay_base::{Address, Instant, LinkId, Rate};
 
 use super::{Kiosk, Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
 use crate::timer::schedule_earliest;
-use crate::token_bucket::Rate;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
 use crate::wire::packet::{Endpoint, Packet};

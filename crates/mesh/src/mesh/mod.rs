@@ -12,7 +12,7 @@ mod walkers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
+use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, TokenBucket};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -29,7 +29,6 @@ use crate::link::{LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::registrant::Registrant;
 use crate::timer::{find_earliest, is_due};
-use crate::token_bucket::TokenBucket;
 use crate::wire::control::{Control, DelayVector, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::wire::{WireError, encode};

@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId};
+use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
 use rand::RngExt;
 
 use super::{Mesh, Role};
 use crate::expiring_map::ExpiringMap;
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::control::{LinkMessage, Query, QueryId};
 
 const MAX_HOST_ROUTE_COUNT: usize = 4096;
