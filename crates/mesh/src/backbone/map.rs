@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::bucket_queue::BucketQueue;
-use crate::id::{Edge, KioskId, is_sequence_newer};
+use crate::id::{Edge, KioskId, ShortId, is_sequence_newer};
 use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT, Version, VicinityRecord};
 
 pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
@@ -242,25 +242,36 @@ impl KioskMap {
         true
     }
 
-    /// The shortest paths from the owner. `own_edges` replace the edges of the owner's record, and
-    /// `failed_edges` are left out.
-    pub fn compute_tree(
+    /// The shortest paths from the owner. `own_edges` replace the edges of its record.
+    pub fn compute_tree(&self, own_edges: impl Iterator<Item = (KioskId, u8)>) -> PathTree {
+        self.run_dijkstra(own_edges, &[], None, |index| self.get_current_edges(index))
+    }
+
+    /// The shortest path to `target` without `failed_edges`, from `target` back to the first hop.
+    pub fn compute_route(
         &self,
         own_edges: impl Iterator<Item = (KioskId, u8)>,
         failed_edges: &[Edge],
-    ) -> PathTree {
-        self.run_dijkstra(own_edges, failed_edges, |index| self.get_current_edges(index))
+        target: KioskId,
+    ) -> Option<Vec<ShortId>> {
+        let last_index = Some(self.find_index(target)?);
+        let tree = self.run_dijkstra(own_edges, failed_edges, last_index, |index| {
+            self.get_current_edges(index)
+        });
+        Some(self.find_path(&tree, target)?.1.map(ShortId::from).collect())
     }
 
     /// As [`Self::compute_tree`], but without the vicinity records, which distant kiosks lack.
     pub fn compute_town_tree(&self, own_edges: impl Iterator<Item = (KioskId, u8)>) -> PathTree {
-        self.run_dijkstra(own_edges, &[], |index| &self.get_entry(index).edges)
+        self.run_dijkstra(own_edges, &[], None, |index| &self.get_entry(index).edges)
     }
 
+    /// Stops once the path to `last_index` is final.
     fn run_dijkstra<'a>(
         &self,
         own_edges: impl Iterator<Item = (KioskId, u8)>,
         failed_edges: &[Edge],
+        last_index: Option<u16>,
         get_edges: impl Fn(u16) -> &'a EdgeList,
     ) -> PathTree {
         let mut nodes = vec![(UNREACHABLE, ROOT); self.entries.len()];
@@ -272,6 +283,9 @@ impl KioskMap {
         while let Some((distance, index)) = queue.pop() {
             if distance > nodes[usize::from(index)].0 {
                 continue;
+            }
+            if Some(index) == last_index {
+                break;
             }
             let entry = self.get_entry(index);
             let relax = |(target, cost): (u16, u8)| {

@@ -1,15 +1,11 @@
 //! Routing between kiosks: a slowly updated link-state map, and packets that carry the failures
 //! which the map does not show yet.
-//!
-//! A packet follows each kiosk's shortest path while its distance to the target keeps falling. The
-//! first kiosk at which it does not fall writes an explicit route into the packet. A kiosk that
-//! cannot follow that route adds the edge to the packet's failed edges and writes a new route that
-//! avoids all of them. So no loop forms, however much the kiosks' maps differ.
 
 mod adjacency;
 mod bucket_queue;
 mod flooding;
 mod map;
+mod routes;
 mod vicinity;
 
 use std::time::Duration;
@@ -20,11 +16,10 @@ use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
 pub(crate) use self::flooding::Outgoing;
 use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
-use crate::id::{Edge, KioskId, ShortId, hash_bytes};
+use crate::id::{KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
 use crate::timer::schedule_earliest;
 use crate::wire::control::{Advertisement, Offer};
-use crate::wire::packet::{MAX_ROUTE_LENGTH, Packet};
 
 /// How many kiosks hold each phone's binding.
 pub(crate) const RESOLVER_COUNT: usize = 2;
@@ -35,14 +30,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 const SETTLING_COMPONENT: ShortId = ShortId(0);
 const ADJACENCY_REVIEW_DELAY: Duration = Duration::from_millis(30);
 const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(500);
+/// A review takes time in proportion to the map, and a large town has more urgent records.
+const URGENT_REVIEW_DELAY_PER_KIOSK: Duration = Duration::from_millis(1);
 const BATCH_REVIEW_DELAY: Duration = Duration::from_secs(10);
-/// Forwarding uses shortest paths that miss the other kiosks' changes of up to this long.
-const MAX_TREE_AGE: Duration = Duration::from_secs(5);
-/// A queue of this many bytes delays a packet as much as one unit of path cost does. The factor is
-/// conservative, because a longer path also takes capacity from other packets.
-const QUEUED_BYTES_PER_COST: usize = 300;
-const MIN_AVOIDED_QUEUE_COST: usize = 3;
-const MAX_DIVERSION_COUNT: u8 = 4;
 /// How long an unreachable kiosk stays in the map, unless the map is nearly full.
 const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -77,7 +67,7 @@ impl Backbone {
         Self {
             kiosk,
             boot,
-            tree: map.compute_tree(std::iter::empty(), &[]),
+            tree: map.compute_tree(std::iter::empty()),
             map,
             adjacencies: Adjacencies::default(),
             tree_stale_since: None,
@@ -154,116 +144,6 @@ impl Backbone {
         is_review_due
     }
 
-    /// The link on which `packet` continues toward the kiosk `target`, if a path exists.
-    pub fn route(
-        &mut self,
-        now: Instant,
-        links: &LinkTable,
-        target: KioskId,
-        packet: &mut Packet,
-    ) -> Option<LinkId> {
-        let planned = packet.detour.route.pop();
-        let next = match planned {
-            Some(next) if self.adjacencies.find_live(next).is_some() => next,
-            _ => {
-                packet.detour.route.clear();
-                if planned
-                    .is_some_and(|next| !packet.detour.add_failure(Edge::new(self.kiosk, next)))
-                {
-                    return None;
-                }
-                self.update_tree(now, MAX_TREE_AGE);
-                self.follow_tree(target, packet).or_else(|| self.plan_detour(target, packet))?
-            }
-        };
-        let next = self.avoid_congestion(links, target, next, packet).unwrap_or(next);
-        let adjacency = self.adjacencies.find_live(next)?;
-        packet.detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, next));
-        adjacency.link
-    }
-
-    /// If the queue toward `next` takes longer than another path, writes that path into `packet` and
-    /// returns its first kiosk.
-    fn avoid_congestion(
-        &self,
-        links: &LinkTable,
-        target: KioskId,
-        next: ShortId,
-        packet: &mut Packet,
-    ) -> Option<ShortId> {
-        let get_queue_cost =
-            |link| links.count_bytes_ahead(link, packet.priority) / QUEUED_BYTES_PER_COST;
-        let queue_cost = get_queue_cost(self.adjacencies.find_live(next)?.link?);
-        if queue_cost < MIN_AVOIDED_QUEUE_COST
-            || packet.detour.diversion_count >= MAX_DIVERSION_COUNT
-        {
-            return None;
-        }
-        let own_edges = self.adjacencies.iter_live().filter_map(|adjacency| {
-            let cost = usize::from(adjacency.cost) + get_queue_cost(adjacency.link?);
-            Some((adjacency.kiosk, u8::try_from(cost).unwrap_or(u8::MAX)))
-        });
-        let tree = self.map.compute_tree(own_edges, &packet.detour.failed_edges);
-        let mut route: Vec<ShortId> =
-            self.map.find_path(&tree, target)?.1.map(ShortId::from).collect();
-        let first = route.pop().filter(|first| *first != next && route.len() < MAX_ROUTE_LENGTH)?;
-        packet.detour.route = route;
-        packet.detour.diversion_count += 1;
-        Some(first)
-    }
-
-    /// The next kiosk on the shortest path, if `packet` needs no explicit route.
-    fn follow_tree(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
-        let (distance, path) = self.map.find_path(&self.tree, target)?;
-        let distance = u8::try_from(distance).ok().filter(|d| *d < packet.progress.distance)?;
-        if !packet.detour.failed_edges.is_empty() {
-            return None;
-        }
-        packet.progress.distance = distance;
-        path.last().map(ShortId::from)
-    }
-
-    /// Writes a route that avoids the failed edges into `packet`, and returns its first kiosk.
-    fn plan_detour(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
-        let detour = &mut packet.detour;
-        for (kiosk, cost) in self.map.iter_own_edges() {
-            if cost < MIN_BRIDGE_COST && self.adjacencies.find_live(kiosk.into()).is_none() {
-                detour.add_failure(Edge::new(self.kiosk, kiosk));
-            }
-        }
-        let find_route = |map: &KioskMap, tree: &PathTree| {
-            let route: Vec<ShortId> = map.find_path(tree, target)?.1.map(ShortId::from).collect();
-            let predecessors = route.iter().copied().skip(1).chain([self.kiosk.into()]);
-            let mut edges = predecessors.zip(&route).map(|(from, to)| Edge::new(from, *to));
-            (route.len() <= MAX_ROUTE_LENGTH && !edges.any(|edge| detour.has_failed(edge)))
-                .then_some(route)
-        };
-        let is_tree_exact =
-            self.tree_stale_since.is_none() && self.map.get_distance(&self.tree, target).is_none();
-        if is_tree_exact || !self.map.contains(target) {
-            return None;
-        }
-        detour.route = find_route(&self.map, &self.tree).or_else(|| {
-            let tree =
-                self.map.compute_tree(self.adjacencies.iter_live_edges(), &detour.failed_edges);
-            find_route(&self.map, &tree)
-        })?;
-        detour.route.pop()
-    }
-
-    /// Forgets the failures of `packet` that this kiosk knows to be over. A bridge may look usable
-    /// from here and fail further on, so it is tried again only by a packet that has waited.
-    pub fn remove_repaired_edges(&self, packet: &mut Packet) {
-        let has_waited = packet.held_since.is_some();
-        packet.detour.failed_edges.retain(|failed| {
-            let mut usable = self
-                .adjacencies
-                .iter_live()
-                .filter(|adjacency| has_waited || !adjacency.is_bridge());
-            !usable.any(|adjacency| failed.has_same_ends(Edge::new(self.kiosk, adjacency.kiosk)))
-        });
-    }
-
     pub fn contains(&self, kiosk: KioskId) -> bool {
         self.map.contains(kiosk)
     }
@@ -328,9 +208,9 @@ impl Backbone {
 
     fn handle_map_change(&mut self, now: Instant, is_urgent: bool) {
         self.tree_stale_since.get_or_insert(now);
-        self.schedule_review(
-            now + if is_urgent { URGENT_REVIEW_DELAY } else { BATCH_REVIEW_DELAY },
-        );
+        let urgent_delay =
+            URGENT_REVIEW_DELAY.max(URGENT_REVIEW_DELAY_PER_KIOSK * self.get_kiosk_count() as u32);
+        self.schedule_review(now + if is_urgent { urgent_delay } else { BATCH_REVIEW_DELAY });
     }
 
     fn schedule_review(&mut self, at: Instant) {
@@ -339,7 +219,7 @@ impl Backbone {
 
     fn update_tree(&mut self, now: Instant, max_age: Duration) {
         if self.tree_stale_since.take_if(|since| *since + max_age <= now).is_some() {
-            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges(), &[]);
+            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges());
         }
     }
 
@@ -350,7 +230,7 @@ impl Backbone {
         let retention_us = if is_crowded { 0 } else { UNREACHABLE_RETENTION.as_micros() as u64 };
         if self.map.remove_unreachable(now, &self.tree, Instant(now.0.saturating_sub(retention_us)))
         {
-            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges(), &[]);
+            self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges());
         }
         if let Some(at) = self.map.find_next_expiry(now) {
             self.schedule_review(at);

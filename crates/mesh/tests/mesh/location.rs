@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::NodeKind;
-use meshpay_mesh::{Event, Message};
+use meshpay_mesh::{Event, Message, PathEstimate};
 
 use crate::network::{Network, create_message, get_address};
 
@@ -144,4 +144,82 @@ fn an_announcement_saves_a_peer_the_resolver() {
     network.run_for_ms(500);
     assert!(network.is_delivered(1, BOB, 100));
     assert_eq!(network.meshes[BOB].get_statistics().delivered_hop_count, 2);
+}
+
+/// A ring of kiosks, in which kiosk 0 and Bob are channel peers. Bob has no link.
+fn build_town_with_peers() -> Network {
+    let mut network = Network::new(&format!("{}PPP", "K".repeat(KIOSK_COUNT)));
+    network.meshes[0].add_peer(get_address(BOB), NodeKind::Phone);
+    network.meshes[BOB].add_peer(get_address(0), NodeKind::Kiosk);
+    network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([0])));
+    network
+}
+
+fn is_bob_absent(network: &Network) -> bool {
+    network.meshes[0].estimate_path(network.now, get_address(BOB), None)
+        == PathEstimate::Unreachable
+}
+
+#[test]
+fn a_channel_peer_learns_of_a_departure_and_a_return_without_sending() {
+    let mut network = build_town_with_peers();
+    let links = network.connect_path(&[5, RELAY, BOB]);
+    network.run_for_ms(90_000);
+    assert!(!is_bob_absent(&network));
+    network.disconnect(links[1]);
+    for duration_ms in [2500, 600_000] {
+        network.run_for_ms(duration_ms);
+        assert!(is_bob_absent(&network));
+    }
+    network.connect(BOB, 7);
+    network.run_for_ms(500);
+    assert!(!is_bob_absent(&network));
+}
+
+#[test]
+fn a_move_between_kiosks_is_not_a_departure() {
+    let mut network = build_town_with_peers();
+    let link = network.connect(BOB, 5);
+    network.run_for_ms(90_000);
+    move_bob(&mut network, link, 6);
+    for _ in 0..50 {
+        network.run_for_ms(100);
+        assert!(!is_bob_absent(&network));
+    }
+}
+
+#[test]
+fn a_channel_peer_that_never_attached_is_absent_until_it_does() {
+    let mut network = build_town_with_peers();
+    network.run_for_ms(70_000);
+    assert!(is_bob_absent(&network));
+    network.connect(BOB, 5);
+    network.run_for_ms(40_000);
+    assert!(!is_bob_absent(&network));
+}
+
+#[test]
+fn a_ping_finds_a_peer_whose_return_no_kiosk_reports() {
+    let mut network = build_town_with_peers();
+    let link = network.connect(BOB, 5);
+    network.run_for_ms(90_000);
+    network.disconnect(link);
+    network.run_for_ms(3000);
+    network.reboot(5);
+    network.connect(BOB, 5);
+    network.run_for_ms(1000);
+    assert!(is_bob_absent(&network));
+    network.run_for_ms(40_000);
+    assert!(!is_bob_absent(&network));
+}
+
+#[test]
+fn a_phone_that_moves_before_its_first_publication_is_found() {
+    let mut network = build_town_with_peers();
+    network.connect(ALICE, 2);
+    let link = network.connect(BOB, 5);
+    network.run_for_ms(1000);
+    move_bob(&mut network, link, 6);
+    network.run_for_ms(10_000);
+    assert!(network.is_delivered(ALICE, BOB, 1000));
 }
