@@ -26,10 +26,8 @@ const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 const REPLICA_DELAY: Duration = Duration::from_secs(40);
 
 impl Kiosk {
-    fn uses_resolvers(&self, now: Instant) -> bool {
-        self.backbone.is_settled(now)
-            && (!self.is_partitioned
-                || self.backbone.get_member_count() >= MIN_RESOLVED_MEMBER_COUNT)
+    fn uses_resolvers(&self) -> bool {
+        !self.is_partitioned || self.backbone.get_member_count() >= MIN_RESOLVED_MEMBER_COUNT
     }
 }
 
@@ -121,7 +119,7 @@ impl Mesh {
     pub(super) fn publish_visitors(&mut self, now: Instant) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         kiosk.publish_at = None;
-        if !kiosk.uses_resolvers(now) {
+        if !kiosk.backbone.is_settled(now) || !kiosk.uses_resolvers() {
             return;
         }
         let mut publications = Vec::new();
@@ -171,7 +169,7 @@ impl Mesh {
     /// Sends the resolvers the binding of `phone` to the kiosk `home`, once.
     fn publish_for_home(&mut self, now: Instant, phone: Address, version: Version, home: Endpoint) {
         let Role::Kiosk(kiosk) = &self.role else { return };
-        if !kiosk.uses_resolvers(now) {
+        if !kiosk.uses_resolvers() {
             return;
         }
         for (resolver, _) in kiosk.backbone.find_resolvers(now, phone).into_iter().flatten() {
