@@ -17,25 +17,31 @@ pub struct RouterConfig {
 }
 
 /// Design alternatives. The defaults are the measured best.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RouterOptions {
-    /// Starts another attempt on a different route when one is slow.
+    /// Starts another attempt on a different route when one is slow. See
+    /// `journal/hedged-attempts.md`.
     pub hedge: bool,
-    /// Before the first lock of an interactive payment, asks a kiosk in radio range for the route.
+    /// Before the first lock of a phone, asks a kiosk in radio range for the route.
     pub ask_kiosk_first: bool,
-    /// The share of a kiosk's channel limit that holds reports of settled phones nearby.
-    pub bridge_percent: usize,
-    /// The time over which payments with a distant deadline start when a kiosk sees a burst.
-    pub burst_spread_seconds: u64,
     /// Probes several routes when the best one has a relay of unknown position, or has failed.
     pub probe_risky_routes: bool,
-    /// Sends a probe along each route and locks only after it has returned.
+    /// Locks only on a route that a probe has confirmed, which leaves the fewest locks stuck. Off,
+    /// because it delays every counter payment, and finishes few where walkers carry the messages.
+    /// Turn it on in a connected town where locked funds matter more than latency. See
+    /// `journal/probe-before-lock.md`.
     pub probe_first: bool,
-    /// Replaces tables and queries by one flood per search.
+    /// Replaces tables and queries by one flood per search, which needs no routing state. Off,
+    /// because floods fill every link. Turn it on only as a baseline, on all nodes. See
+    /// `journal/discovery-storm.md`.
     pub flood_search: bool,
     /// Pulls the delays and balances of backbone channels from radio neighbours.
     pub refresh_from_neighbours: bool,
+    /// The share of a kiosk's channel limit that holds reports of settled phones, at most 60.
+    pub bridge_percent: usize,
+    /// The time over which payments with a distant deadline start when a kiosk sees a burst.
+    pub burst_spread_seconds: u64,
     /// The most channels of other nodes to hold in a town of any size, from 200 to 1,024.
     pub max_channel_count: usize,
 }
@@ -44,13 +50,13 @@ impl Default for RouterOptions {
     fn default() -> Self {
         Self {
             hedge: true,
-            burst_spread_seconds: 90,
-            bridge_percent: 30,
             ask_kiosk_first: true,
             probe_risky_routes: true,
             probe_first: false,
             flood_search: false,
             refresh_from_neighbours: true,
+            bridge_percent: 30,
+            burst_spread_seconds: 60,
             max_channel_count: 1024,
         }
     }

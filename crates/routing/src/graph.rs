@@ -140,6 +140,10 @@ impl Graph {
         self.get_edge_vertices(edge).iter().all(|vertex| vertex.is_kiosk())
     }
 
+    pub fn is_phone(&self, address: Address) -> bool {
+        self.find_vertex(address).is_some_and(|index| !self.vertices[index].is_kiosk())
+    }
+
     pub fn find_vertex(&self, address: Address) -> Option<usize> {
         self.vertices.binary_search_by_key(&get_address_key(address), Vertex::get_key).ok()
     }

@@ -3,18 +3,24 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use rand::seq::IteratorRandom;
 
-use super::Search;
 use super::plan::Plan;
+use super::{Search, iter_hops};
 use crate::Radio;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::path::Hop;
-use crate::query::{Direction, select_access_edges};
+use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, select_access_edges};
 use crate::selection::list_own_bridges;
 use crate::wire::{Message, Query};
 
-const MAX_ROUND_COUNT: u32 = 8;
+const MAX_ROUND_COUNT: u32 = 16;
+/// The delay between two rounds grows by this factor, up to the maximum.
+const ROUND_DELAY_FACTOR: f64 = 1.6;
+const MAX_ROUND_DELAY: Duration = Duration::from_secs(120);
+/// The rounds after which a responder is sent the tree again: it may have been lost or changed.
+const TREE_ROUND_PERIOD: u32 = 4;
 const QUERIES_PER_ROUND: usize = 2;
 /// The same while no path to the payee is known, funded or not.
 const UNCONNECTED_QUERIES_PER_ROUND: usize = 4;
@@ -57,8 +63,12 @@ impl Discovery {
         if self.get_next_round().is_none_or(|next_round_at| now < next_round_at) {
             return false;
         }
-        self.next_round_at = now + first_delay.mul_f64(1.6f64.powi(self.round_count as i32));
+        let delay = first_delay.mul_f64(ROUND_DELAY_FACTOR.powi(self.round_count as i32));
+        self.next_round_at = now + delay.min(MAX_ROUND_DELAY);
         self.round_count += 1;
+        if self.round_count.is_multiple_of(TREE_ROUND_PERIOD) {
+            self.tree_receivers.clear();
+        }
         true
     }
 }
@@ -83,12 +93,13 @@ impl Search {
             if is_connected { QUERIES_PER_ROUND } else { UNCONNECTED_QUERIES_PER_ROUND };
         let tree_edges = select_tree_edges(plan, path, radio);
         let [_, ways_in] = self.select_ways(shared, graph);
+        let is_wide = !is_connected || self.discovery.round_count >= TREE_ROUND_PERIOD;
         let near_payee = graph.select_edges(ways_in);
         for responder in self.list_responders(shared, graph, radio).into_iter().take(query_count) {
             // The tree is large, and only a table from the payee's side of the town adds to it.
             let needs_tree = !self.discovery.tree_receivers.contains(&responder)
                 && (responder == self.payee
-                    || (!is_connected && near_payee.find_vertex(responder).is_some()));
+                    || (is_wide && near_payee.find_vertex(responder).is_some()));
             self.send_query(
                 shared,
                 now,
@@ -183,9 +194,27 @@ impl Search {
             amount_cents: self.amount_cents,
             is_deferrable: self.is_deferrable(),
             graph: shared.encode_graph(&known, now),
-            excluded_hops: self.failures.get_recent_hops(),
+            excluded_hops: self.list_excluded_hops(shared, now, graph),
         };
         shared.send_message(responder, &Message::Query(query));
+    }
+
+    /// The hops that an answer should avoid: those that failed, and for each overdue probe a random
+    /// hop into a phone, since the payer cannot tell which phone is silent.
+    fn list_excluded_hops(
+        &self,
+        shared: &mut Shared,
+        now: Instant,
+        graph: &Graph,
+    ) -> Vec<[Address; 2]> {
+        let mut hops = self.failures.get_recent_hops();
+        for route in self.probes.iter_overdue_routes(now).take(MAX_EXCLUDED_HOP_COUNT - hops.len())
+        {
+            let suspects = iter_hops(shared.config.address, route)
+                .filter(|&[_, to]| to != self.payee && graph.is_phone(to));
+            hops.extend(suspects.choose(&mut shared.random));
+        }
+        hops
     }
 
     /// The nodes whose tables may hold a path, those not yet asked first: the payee, the nearest

@@ -315,7 +315,8 @@ impl Search {
         }
         let route = plan.get_route(&path);
         let is_new = !route.is_empty() && !self.open_attempts.contains(&route);
-        let is_doubtful = plan.is_doubtful(&path);
+        let is_doubtful =
+            plan.is_doubtful(&path) || self.probes.iter_overdue_routes(now).nth(1).is_some();
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
             self.send_queries(shared, now, plan, &path, radio);
         }

@@ -134,9 +134,8 @@ impl Search {
             self.prefer_overlay(&graph, &mut costs, &model);
         }
         self.failures.apply_penalties(&graph, &mut costs, &model, now);
-        for relay in self.probes.iter_overdue_relays(now) {
-            if graph.find_vertex(relay).is_some_and(|index| !graph.get_vertices()[index].is_kiosk())
-            {
+        for &relay in self.probes.iter_overdue_routes(now).flatten() {
+            if relay != self.payee && graph.is_phone(relay) {
                 penalize_vertex(&graph, &mut costs, &model, relay, OVERDUE_PROBE_PENALTY_MS);
             }
         }

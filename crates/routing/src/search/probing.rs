@@ -27,7 +27,7 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(5);
 /// which is longer and is committed at each hop.
 const ACCEPT_GRACE_PERIOD: Duration = Duration::from_millis(300);
 /// The probe rounds for which a payment that is not interactive waits before it locks anyway.
-const BACKGROUND_WAIT_ROUND_COUNT: u32 = 4;
+const BACKGROUND_WAIT_ROUND_COUNT: u32 = 12;
 
 struct SentProbe {
     route: Route,
@@ -67,10 +67,11 @@ impl Probes {
         self.entries.iter().any(|probe| probe.round_trip.is_some() && probe.is_current(now))
     }
 
-    pub fn iter_overdue_relays(&self, now: Instant) -> impl Iterator<Item = Address> {
-        (self.entries.iter())
+    /// The routes of the probes that have not returned in time, newest first.
+    pub fn iter_overdue_routes(&self, now: Instant) -> impl Iterator<Item = &Route> {
+        (self.entries.iter().rev())
             .filter(move |probe| probe.round_trip.is_none() && probe.overdue_at <= now)
-            .flat_map(|probe| probe.route.iter().rev().skip(1).copied())
+            .map(|probe| &probe.route)
     }
 
     pub fn get_size_bytes(&self) -> usize {
