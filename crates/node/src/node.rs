@@ -303,7 +303,8 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
-        let is_valid = match self.transport.unpack(instant, source, peer_key, payload) {
+        let session = self.engine.get_peer_session(source);
+        let is_valid = match self.transport.unpack(instant, source, peer_key, session, payload) {
             Some(Received::Protocol { sender, boot_nonce, message }) => {
                 if peer_key == Some(sender) {
                     self.delayed_acks.handle_received(instant, source, &message);

@@ -2,6 +2,10 @@
 //!
 //! The first byte of a payload names its kind. For a protocol message it is the format version of
 //! the envelope, so the most common kind costs no extra byte.
+//!
+//! The first transmission of an update has a compact envelope, which a receiver in another session
+//! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
+//! draws a challenge (`journal/compact-envelopes.md`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,9 +13,9 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::codec::{decode, encode};
-use meshpay_protocol::envelope::Sealer;
+use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::state::{BootNonce, Operation};
-use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Topic};
+use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
@@ -38,6 +42,8 @@ pub(crate) struct Transport {
     sealer: Sealer,
     known_keys: BTreeMap<Address, NodeKey>,
     known_key_order: VecDeque<Address>,
+    /// The signature of the last update to each channel peer, by which a repeat is recognized.
+    last_signatures: BTreeMap<Address, Option<Signature>>,
     /// When the budget for strangers' messages is full again. It holds one second's worth.
     stranger_budget_full_at: Instant,
 }
@@ -49,6 +55,7 @@ impl Transport {
             sealer: Sealer::new(identity, boot_nonce),
             known_keys: BTreeMap::new(),
             known_key_order: VecDeque::new(),
+            last_signatures: BTreeMap::new(),
             stranger_budget_full_at: Instant::default(),
         }
     }
@@ -75,9 +82,14 @@ impl Transport {
                 message,
                 Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_)
             );
-        let payload = match receiver_key {
-            Some(key) => self.sealer.seal(key, &encode(message), include_key)?,
-            None => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
+        let payload = match (receiver_key, message) {
+            (Some(key), Message::Update { echo, update })
+                if self.record_update(*receiver, update.signature) && retry_count == 0 =>
+            {
+                self.sealer.seal_update(key, *echo, update)?
+            }
+            (Some(key), _) => self.sealer.seal(key, &encode(message), include_key)?,
+            (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
         };
         Some(meshpay_mesh::Message {
             destination: *receiver,
@@ -90,6 +102,11 @@ impl Transport {
         })
     }
 
+    /// Returns whether the update with `signature` differs from the last one to `receiver`.
+    fn record_update(&mut self, receiver: Address, signature: Option<Signature>) -> bool {
+        self.last_signatures.insert(receiver, signature) != Some(signature)
+    }
+
     /// Decodes and authenticates a payload from `source`, which is a channel peer if `peer_key` is
     /// present. Returns `None` if it is invalid or exceeds the rate for strangers.
     pub fn unpack<'a>(
@@ -97,11 +114,18 @@ impl Transport {
         now: Instant,
         source: Address,
         peer_key: Option<NodeKey>,
+        session: Option<PeerSession>,
         payload: &'a [u8],
     ) -> Option<Received<'a>> {
         let (&kind, body) = payload.split_first()?;
         if kind == ROUTING_KIND {
             return Some(Received::Routing(body));
+        }
+        if kind == COMPACT_KIND {
+            let session @ PeerSession { sender, boot_nonce, echo } = session?;
+            let update = self.sealer.open_update(&session, payload)?;
+            let message = Message::Update { echo, update };
+            return Some(Received::Protocol { sender, boot_nonce, message });
         }
         let known_key = peer_key.or_else(|| self.known_keys.get(&source).copied());
         if known_key.is_none() && !self.admit_stranger(now) {
@@ -184,5 +208,97 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt) => derive(&receipt.hash.0),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_protocol::message::{Token, Update};
+
+    use super::*;
+
+    const BOOT_NONCE: BootNonce = BootNonce([7; 8]);
+    const ECHO: Token = Token([8; 8]);
+
+    struct Pair {
+        sender: Transport,
+        receiver: Transport,
+        session: PeerSession,
+    }
+
+    impl Pair {
+        fn new() -> Self {
+            let [sender, receiver] =
+                [1, 2].map(|seed| Transport::new(Identity::from_seed(&[seed; 32]), BOOT_NONCE));
+            let session =
+                PeerSession { sender: sender.own_key, boot_nonce: BOOT_NONCE, echo: ECHO };
+            Self { sender, receiver, session }
+        }
+
+        fn pack_update(&mut self, version: u8) -> Vec<u8> {
+            let outgoing = Outgoing {
+                receiver: self.receiver.own_key.to_address(),
+                receiver_key: Some(self.receiver.own_key),
+                locator: Vec::new(),
+                message: create_update(version),
+                topic: None,
+            };
+            self.sender.pack(&outgoing, 0).unwrap().payload
+        }
+
+        fn unpack_message(
+            &mut self,
+            session: Option<PeerSession>,
+            payload: &[u8],
+        ) -> Option<Message> {
+            let key = self.sender.own_key;
+            match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
+                Received::Protocol { message, .. } => Some(message),
+                Received::Routing(_) => None,
+            }
+        }
+    }
+
+    fn create_update(version: u8) -> Message {
+        let (signature, version) = (Some(Signature([version; 64])), version.into());
+        let update = Update { version, last_list: None, pending_list: None, signature };
+        Message::Update { echo: ECHO, update }
+    }
+
+    #[test]
+    fn first_transmission_of_an_update_opens_only_in_its_session() {
+        let mut pair = Pair::new();
+        let (payload, session) = (pair.pack_update(1), pair.session);
+        assert_eq!(pair.unpack_message(Some(session), &payload), Some(create_update(1)));
+        for other_session in [
+            None,
+            Some(PeerSession { echo: Token([9; 8]), ..session }),
+            Some(PeerSession { boot_nonce: BootNonce([9; 8]), ..session }),
+        ] {
+            assert_eq!(pair.unpack_message(other_session, &payload), None);
+        }
+        let reflected = PeerSession { sender: pair.receiver.own_key, ..session };
+        assert_eq!(pair.sender.sealer.open_update(&reflected, &payload), None);
+    }
+
+    #[test]
+    fn altered_or_truncated_compact_envelope_is_rejected() {
+        let mut pair = Pair::new();
+        let (payload, session) = (pair.pack_update(1), Some(pair.session));
+        for index in 0..payload.len() {
+            let mut altered = payload.clone();
+            altered[index] ^= 1;
+            assert_eq!(pair.unpack_message(session, &altered), None);
+            assert_eq!(pair.unpack_message(session, &payload[..index]), None);
+        }
+    }
+
+    /// A countersignature has no retransmission timer, so its `retry_count` is always 0.
+    #[test]
+    fn repeated_update_opens_without_a_session() {
+        let mut pair = Pair::new();
+        let [first, repeat, next] = [1, 1, 2].map(|version| pair.pack_update(version));
+        assert_eq!(pair.unpack_message(None, &repeat), Some(create_update(1)));
+        assert_eq!([first.len(), next.len()], [repeat.len() - 18; 2]);
     }
 }

@@ -3,15 +3,21 @@
 //! The key is derived from the pair's static keys, the direction and the sender's boot nonce, and
 //! the cipher nonce counts the messages of that boot. So no handshake is needed, and a restored
 //! disk cannot repeat a nonce.
+//!
+//! A *compact* envelope holds an [`Update`] without the boot nonce and the echoed token (S1). Both
+//! enter its key instead, so it opens only within the session for which it was sealed.
 
 use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, encode_versioned, hash};
+use crate::codec::{DecodeError, decode, encode, encode_versioned, hash};
 use crate::keys::{Cipher, Identity, NodeKey};
+use crate::message::{Token, Update};
 use crate::state::BootNonce;
 
 const ENVELOPE_VERSION: u8 = 1;
+/// The first byte of a compact envelope, version 1.
+pub const COMPACT_KIND: u8 = 0x41;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -41,6 +47,15 @@ pub struct Opened {
     pub sender: NodeKey,
     pub boot_nonce: BootNonce,
     pub plaintext: Vec<u8>,
+}
+
+/// What the receiver of a compact envelope must know of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct PeerSession {
+    pub sender: NodeKey,
+    pub boot_nonce: BootNonce,
+    /// The token that the receiver issued to that boot.
+    pub echo: Token,
 }
 
 /// Seals and opens the messages of one boot.
@@ -97,6 +112,34 @@ impl Sealer {
             .and_then(|cipher| cipher.decrypt(header.counter, ciphertext))
             .ok_or(EnvelopeError::Unauthenticated(source))?;
         Ok(Opened { sender, boot_nonce: header.boot_nonce, plaintext })
+    }
+
+    /// Encrypts `update` in a compact envelope. Returns `None` if `receiver` is not a valid key.
+    pub fn seal_update(
+        &mut self,
+        receiver: &NodeKey,
+        echo: Token,
+        update: &Update,
+    ) -> Option<Vec<u8>> {
+        let session =
+            PeerSession { sender: self.identity.key(), boot_nonce: self.boot_nonce, echo };
+        let cipher = self.derive_session_cipher(receiver, &session)?;
+        self.counter += 1;
+        let mut bytes = encode_versioned(COMPACT_KIND, &self.counter);
+        bytes.extend(cipher.encrypt(self.counter, &encode(update)));
+        Some(bytes)
+    }
+
+    /// Decrypts a compact envelope. Returns `None` unless it was sealed for `session`.
+    pub fn open_update(&self, session: &PeerSession, bytes: &[u8]) -> Option<Update> {
+        let body = bytes.strip_prefix(&[COMPACT_KIND])?;
+        let (counter, ciphertext) = postcard::take_from_bytes(body).ok()?;
+        let cipher = self.derive_session_cipher(&session.sender, session)?;
+        decode(&cipher.decrypt(counter, ciphertext)?).ok()
+    }
+
+    fn derive_session_cipher(&self, other: &NodeKey, session: &PeerSession) -> Option<Cipher> {
+        self.identity.derive_cipher(other, &hash("compact envelope", session))
     }
 
     fn derive_cipher(&self, other: &NodeKey, sender: &NodeKey, header: &Header) -> Option<Cipher> {

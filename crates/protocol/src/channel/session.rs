@@ -55,10 +55,13 @@ impl Session {
         self.current.as_ref().map(|current| (current.own_token, current.peer_token.token))
     }
 
+    /// The boot nonce and the echo of the peer's messages in the current session.
+    pub fn get_expected_echo(&self) -> Option<(BootNonce, Token)> {
+        self.current.as_ref().map(|current| (current.peer_nonce, current.own_token.token))
+    }
+
     pub fn is_current(&self, peer_nonce: BootNonce, echo: Token) -> bool {
-        (self.current.as_ref()).is_some_and(|current| {
-            (current.peer_nonce, current.own_token.token) == (peer_nonce, echo)
-        })
+        self.get_expected_echo() == Some((peer_nonce, echo))
     }
 
     pub fn handle_echo(

@@ -6,6 +6,7 @@ use super::Engine;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::codec::encode;
+use crate::envelope::PeerSession;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
 use crate::lock::{ChannelId, Lock};
@@ -36,6 +37,13 @@ impl Engine {
     /// The key of the channel peer `peer`.
     pub fn get_peer_key(&self, peer: Address) -> Option<NodeKey> {
         self.get_newest_channel(peer).map(|channel| channel.peer().key)
+    }
+
+    /// The current session with the channel peer `peer`, which opens its compact envelopes.
+    pub fn get_peer_session(&self, peer: Address) -> Option<PeerSession> {
+        let channel = self.get_newest_channel(peer)?;
+        let (boot_nonce, echo) = channel.session.get_expected_echo()?;
+        Some(PeerSession { sender: channel.peer().key, boot_nonce, echo })
     }
 
     /// The last time that the ledger signed, and the account's balance then.
