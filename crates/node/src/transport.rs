@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
@@ -24,11 +24,13 @@ const CHANNEL_QUERY_KIND: u8 = 0x82;
 
 const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(1800);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
+/// A prime that keeps every mesh topic within two bytes on the wire.
+const PAYMENT_TOPIC_COUNT: u32 = 16_001;
 /// The keys of payers and payees that a node remembers. A retransmission carries its sender's key.
 const KNOWN_KEY_COUNT: usize = 1024;
 /// Messages a second from nodes that are neither channel peers nor were sent a message recently.
 /// Each may cost a key agreement and a stored record.
-const STRANGER_RATE: u32 = 100;
+const STRANGER_RATE: Rate = Rate::per_second(100, 100);
 
 /// What a payload held.
 pub(crate) enum Received<'a> {
@@ -44,8 +46,7 @@ pub(crate) struct Transport {
     known_key_order: VecDeque<Address>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
     last_signatures: BTreeMap<Address, Option<Signature>>,
-    /// When the budget for strangers' messages is full again. It holds one second's worth.
-    stranger_budget_full_at: Instant,
+    stranger_bucket: TokenBucket,
 }
 
 impl Transport {
@@ -56,7 +57,7 @@ impl Transport {
             known_keys: BTreeMap::new(),
             known_key_order: VecDeque::new(),
             last_signatures: BTreeMap::new(),
-            stranger_budget_full_at: Instant::default(),
+            stranger_bucket: TokenBucket::default(),
         }
     }
 
@@ -128,7 +129,7 @@ impl Transport {
             return Some(Received::Protocol { sender, boot_nonce, message });
         }
         let known_key = peer_key.or_else(|| self.known_keys.get(&source).copied());
-        if known_key.is_none() && !self.admit_stranger(now) {
+        if known_key.is_none() && !self.stranger_bucket.try_consume(now, STRANGER_RATE, 1) {
             return None;
         }
         if kind == CHANNEL_QUERY_KIND {
@@ -139,16 +140,6 @@ impl Transport {
         let opened = self.sealer.open(source, known_key, payload).ok()?;
         let message = decode(&opened.plaintext).ok()?;
         Some(Received::Protocol { sender: opened.sender, boot_nonce: opened.boot_nonce, message })
-    }
-
-    fn admit_stranger(&mut self, now: Instant) -> bool {
-        let full_at =
-            self.stranger_budget_full_at.max(now) + Duration::from_secs(1) / STRANGER_RATE;
-        let is_admitted = full_at - now <= Duration::from_secs(1);
-        if is_admitted {
-            self.stranger_budget_full_at = full_at;
-        }
-        is_admitted
     }
 }
 
@@ -195,8 +186,9 @@ fn get_priority(message: &Message) -> Priority {
 /// Messages with one topic make their predecessors useless. Should the topics of two attempts
 /// collide, one message is lost, and retransmitted like any other.
 fn get_mesh_topic(message: &Message) -> Option<u32> {
-    let derive =
-        |bytes: &[u8]| Some(2 + u32::from(u16::from_le_bytes([bytes[0], bytes[1]])) % 16_000);
+    // Every byte counts, since a client may number its payment ids.
+    let add_byte = |sum: u32, byte: &u8| (sum << 8 | u32::from(*byte)) % PAYMENT_TOPIC_COUNT;
+    let derive = |bytes: &[u8]| Some(2 + bytes.iter().fold(0, add_byte));
     match message {
         Message::Update { .. } => Some(0),
         Message::Handshake(handshake)
@@ -207,6 +199,10 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Accept { hash, .. } | Message::Abort { hash, .. } => derive(&hash.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt) => derive(&receipt.hash.0),
+        Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
+        Message::ClosePayment { payment_id, .. } | Message::Refusal { payment_id, .. } => {
+            derive(&payment_id.0)
+        }
         _ => None,
     }
 }
@@ -291,6 +287,16 @@ mod tests {
             assert_eq!(pair.unpack_message(session, &altered), None);
             assert_eq!(pair.unpack_message(session, &payload[..index]), None);
         }
+    }
+
+    #[test]
+    fn close_requests_of_numbered_payments_have_distinct_topics() {
+        let ids = (1..=20u128).flat_map(|number| [number.to_le_bytes(), number.to_be_bytes()]);
+        let find_topic = |id| {
+            let payment_id = meshpay_protocol::PaymentId(id);
+            get_mesh_topic(&Message::ClosePayment { payment_id, payer_locator: Vec::new() })
+        };
+        assert_eq!(ids.filter_map(find_topic).collect::<std::collections::BTreeSet<_>>().len(), 40);
     }
 
     /// A countersignature has no retransmission timer, so its `retry_count` is always 0.
