@@ -54,7 +54,7 @@ impl Path {
     pub fn compute_timeout(self, retry_count: u32) -> Duration {
         let (first, limit) = match self {
             Self::Live(latency) => (MIN_TIMEOUT.max(4 * latency), MAX_TIMEOUT),
-Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
+            Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
             // A repeat need not wait for a round trip: it may overtake a slow copy.
             Self::Carried(delay) => {
                 let first = (delay * 3 / 2).max(MIN_CARRIED_TIMEOUT);

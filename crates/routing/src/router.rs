@@ -28,6 +28,8 @@ const EXPORTED_EDGE_RATE: Rate = Rate::per_second(1000, 8000);
 const TABLE_REQUEST_EDGE_COUNT: usize = 20;
 /// The edges that take as many bytes as a sketch.
 const SKETCH_EDGE_COUNT: usize = 16;
+/// The edges that a search may keep after an update, however many others are running.
+const MIN_OVERLAY_EDGE_COUNT: usize = 16;
 
 /// Finds channel paths and decides when to try them.
 ///
@@ -297,15 +299,29 @@ impl Router {
         let Some(mut search) = self.searches.remove(&id) else { return };
         update(&mut search, &mut self.shared);
         // Searches may take a third of the limit, and the table gives way to them.
-        let free_count =
-            (self.shared.table.get_channel_limit() / 3).saturating_sub(self.count_overlay_edges());
-        match search.advance(&mut self.shared, now, free_count, radio) {
-            Ok(()) => drop(self.searches.insert(id, search)),
+        let max_edge_count = self.shared.table.get_channel_limit() / 3;
+        let share = (max_edge_count / (self.searches.len() + 1)).max(MIN_OVERLAY_EDGE_COUNT);
+        let free_count = max_edge_count.saturating_sub(self.count_overlay_edges());
+        match search.advance(&mut self.shared, now, free_count.max(share), radio) {
+            Ok(()) => {
+                self.shrink_overlays(max_edge_count - search.get_overlay_edge_count());
+                self.searches.insert(id, search);
+            }
             Err(reason) => self.shared.outputs.push_back(Output::GiveUp { search: id, reason }),
         }
         let tick = self.shared.get_tick(now);
         self.prepare_import(tick, radio);
         self.shared.table.enforce_limit(tick, radio);
+    }
+
+    /// Shrinks the largest overlays until all together hold at most `max_edge_count` edges.
+    fn shrink_overlays(&mut self, max_edge_count: usize) {
+        while self.count_overlay_edges() > max_edge_count {
+            let searches = self.searches.values_mut().rev();
+            if let Some(largest) = searches.max_by_key(|search| search.get_overlay_edge_count()) {
+                largest.shrink_overlay();
+            }
+        }
     }
 
     fn count_overlay_edges(&self) -> usize {

@@ -191,6 +191,19 @@ impl Search {
         self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
     }
 
+    /// Drops at least a quarter of the overlay, keeping the payee's best ways in.
+    pub fn shrink_overlay(&mut self) {
+        let edge_count = 3 * self.overlay.get_edge_count() / 4;
+        let ways_in = select_access_edges(
+            &self.overlay,
+            self.payee,
+            Direction::Inbound,
+            self.amount_cents,
+            edge_count,
+        );
+        self.overlay = self.overlay.select_edges(ways_in);
+    }
+
     pub(super) fn diagnose_failure(&self, shared: &Shared, plan: &Plan) -> GiveUpReason {
         let channels = shared.table.get_own_channels().values();
         let mut funded = channels.filter(|channel| channel.outbound_cents >= self.amount_cents);

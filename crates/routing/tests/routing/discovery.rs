@@ -151,3 +151,17 @@ fn random_graph_learned_over_the_radio_joins_the_tables_of_payer_and_payee() {
     assert!(paid_share >= 0.95, "{paid_share}");
     assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
 }
+
+#[test]
+fn new_search_keeps_its_hints_beside_many_stalled_ones() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    (100..160).for_each(|payee| network.start_idle_search(5, payee));
+    for payee in 500..520 {
+        let payment = network.pay_invoice(5, payee, 10);
+        assert!(matches!(payment.result, Some(Ok(_))), "payee {payee}: {payment:?}");
+        let payment = network.pay_address(5, payee + 50, 600);
+        assert!(payment.duration < Duration::from_secs(3), "payee {}: {payment:?}", payee + 50);
+    }
+    assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
+}
