@@ -20,12 +20,12 @@ pub(crate) struct RttEstimator {
 
 impl RttEstimator {
     pub fn add_sample(&mut self, sample: Duration) {
-        if self.mean_us == 0 {
-            self.mean_us = sample.min(MAX_RTT_SAMPLE).as_micros() as u32 + 1;
-            return;
-        }
         // One answer from a neighbour that was paused must not dominate the estimate.
         let sample_us = sample.min(2 * self.get_timeout()).min(MAX_RTT_SAMPLE).as_micros() as u32;
+        if self.mean_us == 0 {
+            self.mean_us = sample_us + 1;
+            return;
+        }
         self.deviation_us = (3 * self.deviation_us + sample_us.abs_diff(self.mean_us)) / 4;
         self.mean_us = (7 * self.mean_us + sample_us).div_ceil(8);
     }

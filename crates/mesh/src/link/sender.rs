@@ -116,7 +116,9 @@ impl Sender {
         let frame = self.window.get_mut(usize::from(sequence.wrapping_sub(self.base_sequence)));
         if let Some(frame) = frame.filter(|frame| frame.state == State::Queued) {
             frame.state = State::InFlight(now);
-            frame.first_sent_at.get_or_insert(now);
+            if frame.transmission_count == 1 {
+                frame.first_sent_at = Some(now);
+            }
         }
     }
 
@@ -159,6 +161,10 @@ impl Sender {
         }
         if read_count > 0 {
             self.window.drain(..read_count);
+            // A stall gives one sample, since each can triple the timeout.
+            if self.is_stalled {
+                self.window.iter_mut().for_each(|frame| frame.first_sent_at = None);
+            }
             self.base_sequence = acknowledgement.next_sequence;
             (self.is_established, self.is_stalled) = (true, false);
         }
@@ -214,5 +220,38 @@ impl Sender {
         }
         let backoff = timeout * 3u32.pow(self.timeout_count.clamp(2, 8) as u32 - 2);
         backoff.min(MAX_PROBE_INTERVAL).max(timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the timeout after a neighbour acknowledges `frame_count` frames, one by one, at the
+    /// end of a pause of 30 s.
+    fn measure_timeout_after_pause(rtt: RttEstimator, frame_count: u8) -> Duration {
+        let (mut sender, start) = (Sender::new(rtt), Instant(0));
+        for sequence in 0..frame_count {
+            sender.push(FrameBody::default());
+            sender.start_transmission(true);
+            sender.handle_drained(start, sequence);
+        }
+        sender.handle_timeout(start + Duration::from_secs(1), 1);
+        for next_sequence in 1..=frame_count {
+            sender.handle_acknowledgement(
+                start + Duration::from_secs(30),
+                Acknowledgement { next_sequence, selective_bits: 0, is_rtt_sample: true },
+                &mut RadioEstimator::default(),
+            );
+        }
+        sender.get_timeout()
+    }
+
+    #[test]
+    fn paused_neighbor_leaves_the_timeout_under_a_second() {
+        let mut rtt = RttEstimator::default();
+        assert!(measure_timeout_after_pause(rtt, 1) < Duration::from_secs(1));
+        rtt.add_sample(Duration::from_millis(20));
+        assert!(measure_timeout_after_pause(rtt, 9) < Duration::from_secs(1));
     }
 }
