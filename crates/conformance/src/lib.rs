@@ -1,5 +1,5 @@
 //! A test harness of real protocol engines, stores and the real ledger, with control over every
-//! message, boot and clock. `docs/conformance.md` describes the tests and model checks on top of it.
+//! message, boot and clock. `docs/promises.md` describes the tests and model checks on top of it.
 
 mod cache;
 pub mod fuzz;
