@@ -25,7 +25,7 @@ const MAX_PHONES_PER_MESSAGE: usize = 64;
 const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
 /// The interval between pings to a peer that does not answer. It doubles from the start to the end.
 const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
-/// The first interval if a kiosk has reported the departure, and so will report the return.
+/// The first interval if the peer's return will be reported, by its kiosk or by itself.
 const DEPARTED_PING_INTERVAL: Duration = Duration::from_secs(40);
 
 /// A channel peer that must be heard before its pings stop.
@@ -163,7 +163,10 @@ impl Mesh {
                 if !self.is_connected() {
                     continue;
                 }
-                suspect.is_absent = !suspect.ping_interval.is_zero();
+                // The first ping is unanswered. The peer will announce itself when it attaches.
+                if !suspect.is_absent && !suspect.ping_interval.is_zero() {
+                    (suspect.is_absent, suspect.ping_interval) = (true, DEPARTED_PING_INTERVAL);
+                }
                 suspect.ping_interval =
                     (2 * suspect.ping_interval).clamp(PING_INTERVAL.start, PING_INTERVAL.end);
                 suspect.ping_at = now + suspect.ping_interval;
