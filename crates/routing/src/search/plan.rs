@@ -19,6 +19,8 @@ const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
 const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
 /// Added to the hops that no answer names, since the responder may know better why not.
 const UNCONFIRMED_PENALTY_MS: u32 = 100;
+/// The same for the last hop to the payee of a new invoice, which omits its depleted channels.
+const UNCONFIRMED_LAST_HOP_PENALTY_MS: u32 = 1000;
 const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths whose edges a search prefers to keep.
 const KEPT_PATH_COUNT: usize = 8;
@@ -154,10 +156,14 @@ impl Search {
                 is_confirmed[index] = true;
             }
         }
-        for (cost, _) in
-            costs.iter_mut().zip(is_confirmed).filter(|(_, is_confirmed)| !is_confirmed)
-        {
-            cost.iter_mut().for_each(|cost| model.add_penalty(cost, UNCONFIRMED_PENALTY_MS));
+        let payee = graph.find_vertex(self.payee).filter(|_| self.schedule.is_interactive);
+        for (index, edge) in graph.get_edges().iter().enumerate() {
+            let penalty_ms = match payee.and_then(|payee| edge.find_side(payee)) {
+                _ if is_confirmed[index] => continue,
+                Some(_) => UNCONFIRMED_LAST_HOP_PENALTY_MS,
+                None => UNCONFIRMED_PENALTY_MS,
+            };
+            costs[index].iter_mut().for_each(|cost| model.add_penalty(cost, penalty_ms));
         }
     }
 
