@@ -11,6 +11,12 @@ use meshpay_protocol::Topic;
 /// round trip plus a delayed countersignature.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+/// The queueing delay that a first timeout allows for, as a multiple of the path's idle latency. An
+/// early repeat on a long path adds to the congestion that delayed it (`journal/radio-capacity.md`).
+const QUEUEING_FACTOR: u32 = 16;
+const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
+/// The latency that is assumed toward a node of unknown position.
+const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
 /// The first timeout of a message that the mesh holds until a path returns. The mesh reports that
 /// return, so this only covers the loss of both the held copy and the report.
 const HELD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,7 +51,7 @@ impl Path {
             _ if mesh.is_partitioned() => Self::Carried(
                 mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
             ),
-            PathEstimate::Unknown => Self::Live(MIN_TIMEOUT / 2),
+            PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY),
             PathEstimate::Unreachable => Self::Held,
         }
     }
@@ -53,7 +59,10 @@ impl Path {
     /// Returns how long to wait for an answer after `retry_count` retransmissions.
     pub fn compute_timeout(self, retry_count: u32) -> Duration {
         let (first, limit) = match self {
-            Self::Live(latency) => (MIN_TIMEOUT.max(4 * latency), MAX_TIMEOUT),
+            Self::Live(latency) => {
+                let queueing_delay = (QUEUEING_FACTOR * latency).min(MAX_QUEUEING_DELAY);
+                ((MIN_TIMEOUT + queueing_delay).max(4 * latency), MAX_TIMEOUT)
+            }
             Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
             // A repeat need not wait for a round trip: it may overtake a slow copy.
             Self::Carried(delay) => {
@@ -176,7 +185,7 @@ mod tests {
 
     const RECEIVER: Address = Address([1; 6]);
     const TOPIC: Topic = Topic::ChannelQuery(RECEIVER);
-    const LIVE: Path = Path::Live(Duration::from_millis(100));
+    const LIVE: Path = Path::Live(Duration::ZERO);
 
     fn at_ms(time_ms: u64) -> Instant {
         Instant(time_ms * 1000)
@@ -194,6 +203,14 @@ mod tests {
             assert_eq!(retransmitter.poll_expired(now), Some(TOPIC));
         }
         assert_eq!(timeouts_s, [2, 4, 8, 16, 32, 64, 120, 120, 120]);
+    }
+
+    #[test]
+    fn the_first_timeout_allows_for_bounded_queueing_on_a_long_path() {
+        let timeouts_ms = [20, 250, 1000, 5000].map(|latency_ms| {
+            Path::Live(Duration::from_millis(latency_ms)).compute_timeout(0).as_millis()
+        });
+        assert_eq!(timeouts_ms, [2320, 6000, 10_000, 20_000]);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //!
 //! The first transmission of an update has a compact envelope, which a receiver in another session
 //! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
-//! draws a challenge (`journal/compact-envelopes.md`).
+//! draws a challenge (`journal/radio-capacity.md`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
