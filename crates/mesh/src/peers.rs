@@ -9,7 +9,6 @@ use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 
 const MAX_CORRESPONDENT_COUNT: usize = 4096;
-const MAX_EXPECTED_SENDER_COUNT: usize = 16;
 /// How long the location of a node other than a channel peer is remembered.
 const CORRESPONDENT_LIFETIME: Duration = Duration::from_secs(3600);
 /// For this long, a location seen in a packet is preferred to a locator from the caller.
@@ -53,8 +52,6 @@ impl Whereabouts {
 pub(crate) struct Peers {
     channel_peers: BTreeMap<Address, (NodeKind, Whereabouts)>,
     correspondents: ExpiringMap<Address, Whereabouts, MAX_CORRESPONDENT_COUNT>,
-    /// Nodes other than channel peers that are expected to send a message, and until when.
-    expected_senders: ExpiringMap<Address, (), MAX_EXPECTED_SENDER_COUNT>,
 }
 
 impl Peers {
@@ -95,22 +92,6 @@ impl Peers {
             );
         }
         heard_at >= old.heard_at && old.kiosk != Some(kiosk)
-    }
-
-    pub fn add_expected_sender(
-        &mut self,
-        now: Instant,
-        address: Address,
-        kiosk: Option<KioskId>,
-        until: Instant,
-    ) {
-        self.expected_senders.insert(now, address, (), until);
-        let old = self.get(now, address);
-        self.set(now, address, Whereabouts { kiosk: kiosk.or(old.kiosk), ..old });
-    }
-
-    pub fn list_expected_senders(&mut self, now: Instant) -> Vec<Address> {
-        self.expected_senders.iter_mut(now).map(|entry| *entry.0).collect()
     }
 
     pub fn is_kiosk(&self, address: Address) -> bool {

@@ -17,6 +17,8 @@ const CONNECTED_QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(120);
 /// A peer that has not answered for this long beyond four carry delays is taken to be down.
 const SILENCE_MARGIN: Duration = Duration::from_secs(900);
+/// The time that a fast delivery takes, as a share of the delay that the mesh expects.
+const FAST_DELIVERY_PERCENT: u32 = 70;
 
 /// Design alternatives. The defaults are the measured best.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +88,8 @@ fn judge_offer(offer: &LockOffer, delivery: Delivery) -> Result<Duration, Releas
         }
         Delivery::Carried { delay, onward_delay } => {
             let is_down = is_silent_for(4 * delay + SILENCE_MARGIN);
-            offer.time_left.checked_sub(delay + onward_delay).filter(|_| !is_down)
+            let min_delay = (delay + onward_delay) * FAST_DELIVERY_PERCENT / 100;
+            offer.time_left.checked_sub(min_delay).filter(|_| !is_down)
         }
     };
     wait.ok_or(ReleaseCause::Unreachable)
@@ -138,8 +141,8 @@ mod tests {
 
     #[test]
     fn carried_lock_waits_only_while_it_can_reach_the_payee() {
-        assert_eq!(judge_offer(&RELAYED, create_carried(400, 350)), Ok(Duration::from_secs(250)));
-        assert_eq!(judge_offer(&RELAYED, create_carried(400, 700)), REFUSED);
+        assert_eq!(judge_offer(&RELAYED, create_carried(400, 350)), Ok(Duration::from_secs(475)));
+        assert_eq!(judge_offer(&RELAYED, create_carried(400, 1100)), REFUSED);
     }
 
     #[test]

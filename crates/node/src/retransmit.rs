@@ -23,7 +23,7 @@ const HELD_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HELD_TIMEOUT: Duration = Duration::from_secs(1500);
 /// The bounds on the timeout of a message that walkers carry.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
-const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(1200);
+const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(2400);
 /// The carry delay that is assumed where the mesh has learned none.
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(200);
 
@@ -64,9 +64,8 @@ impl Path {
                 ((MIN_TIMEOUT + queueing_delay).max(4 * latency), MAX_TIMEOUT)
             }
             Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
-            // A repeat need not wait for a round trip: it may overtake a slow copy.
             Self::Carried(delay) => {
-                let first = (delay * 3 / 2).max(MIN_CARRIED_TIMEOUT);
+                let first = (delay * 5 / 2).max(MIN_CARRIED_TIMEOUT);
                 return (first + first / 2 * retry_count.min(16)).min(MAX_CARRIED_TIMEOUT);
             }
         };
@@ -218,7 +217,7 @@ mod tests {
         let mut retransmitter = Retransmitter::default();
         retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, LIVE);
         retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
-        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(450_000)));
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(750_000)));
         retransmitter.handle_reachable(at_ms(9000), RECEIVER, false);
         assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
         retransmitter.handle_reachable(at_ms(9500), RECEIVER, true);

@@ -22,7 +22,7 @@ const ROUTING_KIND: u8 = 0x81;
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
 const CHANNEL_QUERY_KIND: u8 = 0x82;
 
-const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(1800);
+const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
 /// A prime that keeps every mesh topic within two bytes on the wire.
 const PAYMENT_TOPIC_COUNT: u32 = 16_001;

@@ -17,7 +17,7 @@ use crate::api::{
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, Search};
-use crate::transport::{decode_locator, encode_locator};
+use crate::transport::encode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
@@ -138,12 +138,6 @@ impl Node {
         let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
         let is_invoice = order.invoice_id.is_some();
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
-        self.mesh.expect_message(
-            now.monotonic,
-            payee.key.to_address(),
-            decode_locator(&payee.locator),
-            timeout,
-        );
         let started = self.call_engine(now, store, |engine, context| {
             engine.start_payment(context, order, timeout, request.is_repeat)
         });

@@ -5,8 +5,9 @@ use std::time::Duration;
 use meshpay_base::Address;
 
 use crate::Radio;
-use crate::bridges::{REPORT_LIFETIME, find_phone_side};
-use crate::graph::{Edge, Graph, Vertex};
+use crate::bridges::REPORT_LIFETIME;
+use crate::carry::CarryDistances;
+use crate::graph::{Edge, Graph};
 use crate::path::{BLOCKED, Costs, add_penalty};
 use crate::units::{Delay, Tick};
 
@@ -25,8 +26,6 @@ const LOCATED_PHONE_MS: u32 = 10;
 const DRIFT_SECONDS_PER_MS: u32 = 12;
 /// The cost of a hop that has no radio path.
 const UNREACHABLE_MS: u32 = 4000;
-/// The carry delay assumed toward a node of which the mesh has learned nothing.
-const UNKNOWN_CARRY_DELAY_MS: u32 = 1000 * CARRY_SCALE;
 /// The age at which a report about a phone's balances is trusted by half. Backbone channels are
 /// reported again when they change, so their reports do not age.
 const HALF_TRUST_SECONDS: f32 = 300.0;
@@ -37,6 +36,8 @@ const STALE_BALANCE_RISK: f32 = 0.7;
 const FAILURE_MS: f32 = 400.0;
 /// Charged for a payment that leaves the sender no balance.
 const IMBALANCE_MS: f32 = 30.0;
+/// Charged in a partitioned town for locking a whole balance, since the fast channels are few.
+const SCARCITY_MS: f32 = 1500.0;
 /// The settlement and its countersignature cross the last hop too (P10).
 const LAST_HOP_EXTRA_DELAY_FACTOR: f32 = 1.3;
 
@@ -44,16 +45,20 @@ const LAST_HOP_EXTRA_DELAY_FACTOR: f32 = 1.3;
 pub struct CostModel {
     now: Tick,
     scale: u32,
-    /// In a partitioned town, the carry delay from this node to each vertex; otherwise empty.
-    distances_ms: Vec<u32>,
+    /// Present in a partitioned town.
+    distances: Option<CarryDistances>,
 }
 
 impl CostModel {
     pub fn new(graph: &Graph, own: Address, now: Tick, radio: &dyn Radio) -> Self {
         if radio.is_partitioned() {
-            Self { now, scale: CARRY_SCALE, distances_ms: estimate_distances(graph, own, radio) }
+            Self {
+                now,
+                scale: CARRY_SCALE,
+                distances: Some(CarryDistances::new(graph, own, radio)),
+            }
         } else {
-            Self { now, scale: 1, distances_ms: Vec::new() }
+            Self { now, scale: 1, distances: None }
         }
     }
 
@@ -75,17 +80,21 @@ impl CostModel {
     /// The expected delay of a lock between the ends of `edge`, if it arrives.
     pub fn get_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
         let reported_ms = self.get_reported_delay_ms(graph, edge);
-        self.scale * PROCESSING_MS + reported_ms.unwrap_or_else(|| self.guess_delay_ms(graph, edge))
+        let delay_ms = match &self.distances {
+            Some(distances) => distances.estimate_delay_ms(graph, edge, reported_ms),
+            None => reported_ms.unwrap_or(DEFAULT_DELAY_MS),
+        };
+        self.scale * PROCESSING_MS + delay_ms
     }
 
-    /// Reports cross a partitioned town slowly, but a short route stays near this node. So an edge
-    /// is taken to be as long as the way to its farther end, and a backbone edge to be busy.
-    fn guess_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
-        if self.distances_ms.is_empty() {
-            return DEFAULT_DELAY_MS;
+    /// In a partitioned town, writes the expected delays into `edges` of `graph`, for a payer that
+    /// does not know where the phones on its route are.
+    pub fn record_carry_delays(&self, graph: &mut Graph, edges: &[usize]) {
+        for &index in edges.iter().filter(|_| self.distances.is_some()) {
+            let delay_ms =
+                self.get_delay_ms(graph, &graph.get_edges()[index]) - self.scale * PROCESSING_MS;
+            graph.update_edge(index, self.now, |state| state.delay = Delay::from_ms(delay_ms));
         }
-        let [first, second] = edge.get_ends().map(|end| self.distances_ms[end]);
-        if graph.is_backbone(edge) { first.max(second) * 3 / 2 } else { first.max(second) }
     }
 
     /// The cost of each hop of `graph` for any amount.
@@ -107,7 +116,14 @@ impl CostModel {
                 };
                 let mut cost = radio_ms;
                 self.add_penalty(&mut cost, liquidity_ms);
-                if edge.get_ends()[1 - side] == target {
+                if self.distances.is_some() {
+                    let balance_cents =
+                        edge.state.liquidity[side].get_max_cents().max(amount_cents);
+                    let share = amount_cents as f32 / balance_cents.max(1) as f32;
+                    self.add_penalty(&mut cost, (SCARCITY_MS * share) as u32);
+                }
+                // Where walkers carry the locks, the commit matters more than an early receipt.
+                if edge.get_ends()[1 - side] == target && self.distances.is_none() {
                     add_penalty(
                         &mut cost,
                         (LAST_HOP_EXTRA_DELAY_FACTOR * self.get_delay_ms(graph, edge) as f32)
@@ -134,40 +150,12 @@ impl CostModel {
         let penalty_ms = match edge.state.delay {
             _ if age >= REPORT_LIFETIME => phone_count * UNLOCATED_PHONE_MS,
             // In a partitioned town, this says only that the mesh had not learned the way yet.
-            Delay::UNREACHABLE if self.distances_ms.is_empty() => UNREACHABLE_MS,
+            Delay::UNREACHABLE if self.distances.is_none() => UNREACHABLE_MS,
             Delay::UNKNOWN | Delay::UNREACHABLE => phone_count * UNLOCATED_PHONE_MS,
             _ => phone_count * LOCATED_PHONE_MS + age.as_secs() as u32 / DRIFT_SECONDS_PER_MS,
         };
         self.get_delay_ms(graph, edge) + self.scale * penalty_ms
     }
-}
-
-/// The carry delay from this node to each vertex. A phone is taken to be among its kiosks.
-fn estimate_distances(graph: &Graph, own: Address, radio: &dyn Radio) -> Vec<u32> {
-    let vertices = graph.get_vertices();
-    let estimate_distance = |vertex: &Vertex| match vertex.is_kiosk() {
-        _ if vertex.address == own => Some(0),
-        true => Delay::from_estimate(radio.estimate_path(vertex.address)).get_ms(),
-        false => None,
-    };
-    let mut distances_ms: Vec<u32> = vertices
-        .iter()
-        .map(|vertex| estimate_distance(vertex).unwrap_or(UNKNOWN_CARRY_DELAY_MS))
-        .collect();
-    let mut sums = vec![(0, 0); vertices.len()];
-    for edge in graph.get_edges() {
-        if let Some(side) = find_phone_side(graph, edge) {
-            let (sum_ms, kiosk_count) = &mut sums[edge.get_ends()[side]];
-            *sum_ms += u64::from(distances_ms[edge.get_ends()[1 - side]]);
-            *kiosk_count += 1;
-        }
-    }
-    for (index, (sum_ms, kiosk_count)) in sums.into_iter().enumerate() {
-        if kiosk_count > 0 && vertices[index].address != own {
-            distances_ms[index] = (sum_ms / kiosk_count) as u32;
-        }
-    }
-    distances_ms
 }
 
 /// `None` if the channel's total is below `amount_cents`.

@@ -7,6 +7,7 @@
 mod api;
 mod bridges;
 mod cache;
+mod carry;
 mod config;
 mod context;
 mod cost;

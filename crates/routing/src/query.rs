@@ -103,6 +103,7 @@ pub fn answer_query(
         let count = ANSWER_VICINITY_EDGE_COUNT;
         edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
     }
+    model.record_carry_delays(&mut graph, &edges);
     let graph = shared.encode_graph(&graph.select_edges(edges), now);
     shared.send_message(payer, &Message::Answer { search: query.search, graph, is_burst });
     Ok(())

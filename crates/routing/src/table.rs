@@ -199,7 +199,7 @@ impl Table {
         let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
         let mut own = self.measure_channels(peers, now, radio);
         if let (NodeKind::Phone, Some(answers)) = (self.kind, overlays.last()) {
-            adopt_delays(&mut own, answers, now);
+            adopt_delays(&mut own, answers, now, radio.is_partitioned());
         }
         graph.overwrite(&own);
         graph
@@ -373,14 +373,16 @@ fn estimate_lock_delay(channel: &ChannelInfo, radio: &dyn Radio) -> Delay {
 }
 
 /// Replaces a phone's guesses about the live paths to its peers by a kiosk's recent estimates.
-fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
+fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick, is_partitioned: bool) {
     for index in 0..own.get_edge_count() {
         let edge = own.get_edges()[index];
         let [first, second] = own.get_edge_vertices(&edge).map(|vertex| vertex.address);
         let Some((answered, _)) = answers.find_edge(first, second) else { continue };
         let answered = answers.get_edges()[answered];
-        if edge.state.delay.get_ms().is_none_or(|delay_ms| delay_ms < Delay::MAX_LIVE_MS)
-            && edge.state.delay != Delay::UNREACHABLE
+        let is_live =
+            edge.state.delay.get_ms().is_none_or(|delay_ms| delay_ms < Delay::MAX_LIVE_MS)
+                && edge.state.delay != Delay::UNREACHABLE;
+        if (is_live || is_partitioned)
             && answered.state.delay != Delay::UNKNOWN
             && answered.observed_at.get_age(now) < REPORT_INTERVAL
         {

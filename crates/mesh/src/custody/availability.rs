@@ -8,7 +8,7 @@ const MEMORY_S: f32 = 900.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Availability {
     updated_at: Instant,
-    is_up: bool,
+    pub is_up: bool,
     up_s: f32,
     total_s: f32,
 }

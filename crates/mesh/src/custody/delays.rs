@@ -26,12 +26,19 @@ const WALKERS_PER_DEPARTURE: f32 = 1.0;
 const WALKER_MEMORY_S: f32 = 3600.0;
 /// A neighbour's vector is requested again at this age.
 const VECTOR_REFRESH_AGE: Duration = Duration::from_secs(90);
+/// Kiosks with at most this delay count as one district.
+const MAX_NEAR_DELAY_S: u16 = 250;
+/// A kiosk is at the border of its district if this share of its walkers comes from afar.
+const MIN_BORDER_WALKER_SHARE: f32 = 0.15;
+/// The interval between batches of locations that walkers carry to a neighbour.
+const CARRIED_GOSSIP_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Neighbor {
     vector: DelayVector,
     vector_received_at: Option<Instant>,
     vector_sent_at: Option<Instant>,
+    gossiped_at: Option<Instant>,
     availability: Availability,
     walker_count: f32,
     travel_sum_s: f32,
@@ -95,6 +102,45 @@ impl DelayTable {
         is_due
     }
 
+    /// The neighbours that get locations now, and when each last did: the adjacent ones, and less
+    /// often those to which the fastest way is direct.
+    pub fn start_gossip_round(&mut self, now: Instant) -> Vec<(KioskId, Option<Instant>)> {
+        let observed_s = self.get_observed_s(now);
+        let due = self.neighbors.iter_mut().filter(|(kiosk, neighbor)| {
+            let cost_s = neighbor.get_cost_s(now, observed_s);
+            neighbor.availability.is_up
+                || (neighbor.gossiped_at.is_none_or(|at| now - at >= CARRIED_GOSSIP_INTERVAL)
+                    && self.vector.get_delay_s(**kiosk) >= Some(cost_s - cost_s / 8))
+        });
+        due.map(|(kiosk, neighbor)| (*kiosk, neighbor.gossiped_at.replace(now))).collect()
+    }
+
+    /// The distant kiosk from which most walkers come, if such kiosks send a fair share of them.
+    pub fn find_busiest_gap(&self) -> Option<KioskId> {
+        let counts =
+            || self.neighbors.iter().map(|(kiosk, neighbor)| (*kiosk, neighbor.walker_count));
+        let distant = || counts().filter(|(kiosk, _)| !self.is_near(*kiosk));
+        let share = distant().map(|entry| entry.1).sum::<f32>()
+            / counts().map(|entry| entry.1).sum::<f32>();
+        let busiest = distant().max_by(|first, second| first.1.total_cmp(&second.1))?;
+        (share >= MIN_BORDER_WALKER_SHARE).then_some(busiest.0)
+    }
+
+    pub fn is_near(&self, kiosk: KioskId) -> bool {
+        self.vector.get_delay_s(kiosk).is_some_and(|delay_s| delay_s <= MAX_NEAR_DELAY_S)
+    }
+
+    /// Whether `neighbor` is known to be nearer to `target` than this kiosk is.
+    pub fn is_nearer(&self, neighbor: KioskId, target: KioskId) -> bool {
+        let delays_s =
+            self.get_neighbor_delay_s(neighbor, target).zip(self.vector.get_delay_s(target));
+        delays_s.is_some_and(|(neighbor_s, own_s)| neighbor_s < own_s)
+    }
+
+    fn get_observed_s(&self, now: Instant) -> f32 {
+        self.observed_since.map_or(0.0, |since| (now - since).as_secs_f32())
+    }
+
     /// The delay from `neighbor` to `target`, as `neighbor` last stated it.
     pub fn get_neighbor_delay_s(&self, neighbor: KioskId, target: KioskId) -> Option<u16> {
         if neighbor == target {
@@ -129,7 +175,7 @@ impl DelayTable {
 
     /// How packets for `target` leave this kiosk when no adjacency brings them below `limit_s`.
     pub fn find_exit(&self, now: Instant, target: KioskId, limit_s: u16) -> Exit {
-        let observed_s = self.observed_since.map_or(0.0, |since| (now - since).as_secs_f32());
+        let observed_s = self.get_observed_s(now);
         let (mut walker_count, mut best) = (0.0, (f32::INFINITY, false));
         for (kiosk, neighbor) in &self.neighbors {
             let Some(delay_s) = self.get_neighbor_delay_s(*kiosk, target) else { continue };
@@ -201,6 +247,7 @@ impl DelayTable {
             vector: DelayVector::default(),
             vector_received_at: None,
             vector_sent_at: None,
+            gossiped_at: None,
             availability: Availability::new(now, observed_s.min(300.0)),
             walker_count: 0.0,
             travel_sum_s: 0.0,

@@ -27,9 +27,32 @@ pub(crate) struct StoredPacket {
     pub is_released: bool,
     /// Whether the store is to refuse further copies once it has dropped this one.
     pub is_finished: bool,
+    /// For a packet that walkers have taken toward a phone, the delay to that phone at the time.
+    /// This copy stays, because the phone may be walking the other way.
+    pub retained_delay_s: Option<u16>,
 }
 
 impl StoredPacket {
+    pub fn new(now: Instant, packet: Packet, tag: CustodyTag) -> Self {
+        Self {
+            packet,
+            tag,
+            stored_at: now,
+            recipients: Vec::new(),
+            predicted_count: 0,
+            is_released: false,
+            is_finished: false,
+            retained_delay_s: None,
+        }
+    }
+
+    /// Forgets the copies given so far, as if the packet had just arrived.
+    pub fn restart(&mut self, now: Instant) {
+        let tag =
+            CustodyTag { age_s: self.get_age_s(now), delay_s: CustodyTag::NO_DELAY, ..self.tag };
+        *self = Self { is_released: self.is_released, ..Self::new(now, self.packet.clone(), tag) };
+    }
+
     pub fn get_age_s(&self, now: Instant) -> u32 {
         self.tag.age_s.saturating_add((now - self.stored_at).as_secs() as u32)
     }

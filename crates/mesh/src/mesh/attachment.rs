@@ -33,6 +33,9 @@ impl Mesh {
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 phone.gradient.select_routes(now, &self.links);
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+                if let Some(home) = phone.gradient.get_home() {
+                    phone.is_partitioned = home.offer.is_partitioned;
+                }
                 self.availability.set_state(now, new.is_some());
                 self.send_advertisements(now);
                 if new != old {
@@ -148,6 +151,7 @@ impl Mesh {
             Role::Kiosk(kiosk) => find_earliest([
                 kiosk.backbone.get_next_deadline(),
                 kiosk.recompute_at,
+                kiosk.gossip_at,
                 kiosk.publish_at,
             ]),
         }
@@ -176,6 +180,7 @@ impl Mesh {
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
+                let is_gossip_due = is_due(kiosk.gossip_at);
                 let is_recompute_due = is_due(kiosk.recompute_at);
                 let mut is_publication_due = is_due(kiosk.publish_at);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
@@ -187,6 +192,9 @@ impl Mesh {
                 }
                 if is_publication_due {
                     self.publish_visitors(now);
+                }
+                if is_gossip_due {
+                    self.send_locations(now);
                 }
                 if is_recompute_due {
                     self.recompute_delays(now);

@@ -12,7 +12,7 @@ use rand::RngExt;
 
 use super::walkers::Walker;
 use super::{Mesh, Role};
-use crate::custody::{CustodyStore, StoredPacket};
+use crate::custody::{CustodyStore, Pass, StoredPacket};
 use crate::id::{Edge, KioskId};
 use crate::timer::schedule_earliest;
 use crate::wire::packet::{CustodyTag, Packet};
@@ -22,8 +22,6 @@ pub(super) const PASS_DELAY: Duration = Duration::from_millis(300);
 const RELEASE_DELAY: Duration = Duration::from_millis(1);
 /// The longest time between two passes over a store that is not empty.
 const IDLE_PASS_INTERVAL: Duration = Duration::from_secs(10);
-/// The bytes that one pass hands to one link: about two thirds of a 250 kbit/s link.
-const PASS_BYTES_PER_LINK: usize = 6000;
 /// A packet that the map claims a route for, wrongly, waits this long before the next attempt.
 const LIVE_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// How long a packet waits for an adjacency that is usually up, before walkers get it.
@@ -33,16 +31,18 @@ const MIN_PROGRESS_S: u16 = 40;
 /// Walkers who arrived up to about this long before a packet still get a copy.
 const WALKER_LEAD_TIME: Duration = Duration::from_secs(30);
 /// How many walkers whose habits predict nothing get a copy, per walker who leaves toward the target.
-const GUESSES_PER_DEPARTURE: f32 = 2.0;
+const GUESSES_PER_DEPARTURE: f32 = 6.0;
 /// About one in this many predictions of a walker's direction is right.
-const PREDICTIONS_PER_COPY: usize = 2;
-/// Pointers and announcements are as many as the node's messages, and their loss costs less.
+const PREDICTIONS_PER_COPY: usize = 4;
+/// Gossip crosses each gap at several kiosks, so it needs fewer copies.
 const CONTROL_COPY_COUNT: u8 = 2;
 const CONTROL_ADJACENCY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The most walkers who get a packet, per copy that is meant to reach a better kiosk.
 const MAX_WALKERS_PER_COPY: usize = 8;
 /// A phone drops a kiosk's copy after this long without reaching a better kiosk.
 const MAX_CARRY_TIME: Duration = Duration::from_secs(900);
+/// How long a kiosk keeps a packet for a phone, although walkers have taken it.
+const RETENTION_TIME: Duration = Duration::from_secs(1500);
 /// How long a packet with no direction waits for one before it is sprayed.
 const SPRAY_DELAY: Duration = Duration::from_secs(10);
 /// A spray makes this many copies divided by the number of packets in the store.
@@ -50,70 +50,13 @@ const SPRAY_COPY_BUDGET: usize = 2048;
 /// A node relies on spraying if it has a kiosk, or as a kiosk a neighbour, less often than this.
 const SPARSE_AVAILABILITY: f32 = 0.25;
 
-/// The transfers of one pass over the store.
-#[derive(Default)]
-struct Pass {
-    /// Packets and the links that they are sent on. Those without a link are routed.
-    transfers: Vec<(Option<LinkId>, Packet)>,
-    byte_counts: Vec<(Option<LinkId>, usize)>,
-    /// Whether a transfer was put off because its link was busy.
-    is_incomplete: bool,
-}
-
-impl Pass {
-    /// Adds a copy of `entry` for `link`, unless the link has had its share of this pass.
-    fn add_copy(
-        &mut self,
-        now: Instant,
-        link: Option<LinkId>,
-        entry: &StoredPacket,
-    ) -> Option<&mut Packet> {
-        let index =
-            self.byte_counts.iter().position(|count| count.0 == link).unwrap_or_else(|| {
-                self.byte_counts.push((link, 0));
-                self.byte_counts.len() - 1
-            });
-        if self.byte_counts[index].1 >= PASS_BYTES_PER_LINK {
-            self.is_incomplete = true;
-            return None;
-        }
-        self.byte_counts[index].1 += entry.packet.get_size_bytes();
-        self.transfers.push((link, entry.copy_packet(now)));
-        self.transfers.last_mut().map(|transfer| &mut transfer.1)
-    }
-
-    /// Adds a copy of `entry` that the phone `carrier` takes into custody.
-    fn add_carried_copy(
-        &mut self,
-        now: Instant,
-        (carrier, link): (Address, LinkId),
-        entry: &mut StoredPacket,
-    ) -> Option<&mut CustodyTag> {
-        let tag = self.add_copy(now, Some(link), entry)?.custody.as_mut()?;
-        tag.carrier = Some(carrier);
-        entry.recipients.push(carrier);
-        Some(tag)
-    }
-}
-
 impl Mesh {
     pub(super) fn take_custody(&mut self, now: Instant, mut packet: Packet) {
         let age_s = packet.held_since.map_or(0, |since| (now - since).as_secs() as u32);
         let tag =
             packet.custody.take().unwrap_or_else(|| CustodyTag::new(self.rng.random(), age_s));
         self.statistics.custody_count += 1;
-        self.store.insert(
-            now,
-            StoredPacket {
-                packet,
-                tag,
-                stored_at: now,
-                recipients: Vec::new(),
-                predicted_count: 0,
-                is_released: false,
-                is_finished: false,
-            },
-        );
+        self.store.insert(now, StoredPacket::new(now, packet, tag));
         self.schedule_pass(now + PASS_DELAY);
     }
 
@@ -139,11 +82,17 @@ impl Mesh {
         let walkers = self.find_walkers(now);
         let mut pass = Pass::default();
 
-        store.retain(now, |entry| match &self.role {
-            _ if entry.is_released => pass.add_copy(now, None, entry).is_none(),
-            _ if !self.config.options.relay => true,
-            Role::Phone(_) => self.advance_at_phone(now, entry, spray_count, &mut pass),
-            Role::Kiosk(_) => self.advance_at_kiosk(now, entry, &walkers, spray_count, &mut pass),
+        store.retain(now, |entry| {
+            self.follow_destination(now, entry);
+            match &self.role {
+                _ if entry.is_released => pass.add_copy(now, None, entry).is_none(),
+                _ if !self.config.options.relay => true,
+                _ if entry.retained_delay_s.is_some() => now - entry.stored_at < RETENTION_TIME,
+                Role::Phone(_) => self.advance_at_phone(now, entry, spray_count, &mut pass),
+                Role::Kiosk(_) => {
+                    self.advance_at_kiosk(now, entry, &walkers, spray_count, &mut pass)
+                }
+            }
         });
 
         self.store = store;
@@ -196,6 +145,9 @@ impl Mesh {
         }
         let progress_s = delay_s.saturating_sub(MIN_PROGRESS_S).max(1);
         self.hand_to_walkers(now, entry, (target, progress_s), walkers, pass);
+        if entry.is_finished && entry.tag.location_version.is_some() {
+            (entry.is_finished, entry.retained_delay_s) = (false, Some(delay_s));
+        }
         !entry.is_finished
     }
 
@@ -213,7 +165,10 @@ impl Mesh {
         if walkers.is_empty() || copy_count == 0 {
             return;
         }
-        let exit = kiosk.delays.find_exit(now, target, progress_s);
+        let exit = *pass
+            .exits
+            .entry(target)
+            .or_insert_with(|| kiosk.delays.find_exit(now, target, progress_s));
         let timeout =
             if entry.packet.is_control { CONTROL_ADJACENCY_TIMEOUT } else { ADJACENCY_TIMEOUT };
         if exit.is_adjacency_expected && waited < timeout {

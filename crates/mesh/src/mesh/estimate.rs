@@ -19,7 +19,7 @@ const DEFAULT_BACKBONE_HOP_COUNT: u32 = 10;
 const HOST_ROUTE_HOP_COUNT: u32 = 3;
 
 /// In a partitioned town, a phone takes a kiosk with at most this carry delay to have a live path.
-const MAX_LIVE_CARRY_DELAY: Duration = Duration::from_secs(100);
+pub(super) const MAX_LIVE_CARRY_DELAY: Duration = Duration::from_secs(100);
 
 impl Mesh {
     /// What to expect of a message sent to `destination` now. A kiosk knows its distance to every
@@ -45,8 +45,10 @@ impl Mesh {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
+        // Away from all kiosks, a phone searches the phones around it in any town.
+        let is_partitioned = self.is_partitioned() && self.get_kiosk_hop_count().is_some();
         if matches!(self.role, Role::Phone(_))
-            && self.is_partitioned()
+            && is_partitioned
             && !whereabouts.is_recently_live(now)
             && self
                 .estimate_carry_delay(now, destination, locator)
@@ -86,7 +88,7 @@ impl Mesh {
         match hop_count.or_else(host_route) {
             Some(hop_count) => self.estimate_hops(hop_count),
             None if endpoint.get_phone().is_some()
-                && !(self.is_partitioned() && endpoint.kiosk.is_some()) =>
+                && !(is_partitioned && endpoint.kiosk.is_some()) =>
             {
                 PathEstimate::Unknown
             }

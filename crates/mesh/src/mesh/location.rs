@@ -34,11 +34,7 @@ impl Kiosk {
 impl Mesh {
     /// Tells a phone's home kiosk to the channel peers that were last told another.
     pub(super) fn send_announcements(&mut self, now: Instant) {
-        let mut receivers = self.peers.take_uninformed(self.get_endpoint().kiosk);
-        if self.is_partitioned() {
-            receivers.extend(self.peers.list_expected_senders(now));
-        }
-        for peer in receivers {
+        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
             let destination = self.resolve_endpoint(now, peer, None);
             self.send_control(now, destination, Priority::Upkeep, &Control::Announce);
         }
@@ -219,6 +215,7 @@ impl Mesh {
                 self.record_source(now, packet);
                 self.send_control(now, packet.source, Priority::Upkeep, &Control::Announce);
             }
+            (Control::Locations(records), ..) => self.handle_locations(now, packet, records),
             (Control::Announce, ..) => self.record_source(now, packet),
             (Control::Delays { kiosk, vector, requested }, ..) => {
                 self.handle_delays(now, kiosk, vector, requested)

@@ -4,8 +4,10 @@ mod attachment;
 mod custody;
 mod estimate;
 mod forwarding;
+mod gossip;
 mod location;
 mod presence;
+mod redirection;
 mod search;
 mod walkers;
 
@@ -20,7 +22,7 @@ use self::presence::Presence;
 use self::search::Search;
 use self::walkers::Walker;
 use crate::backbone::Backbone;
-use crate::custody::{Availability, CustodyStore, DelayTable};
+use crate::custody::{Availability, CustodyStore, DelayTable, LocationTable};
 use crate::directory::Directory;
 use crate::gradient::Gradient;
 use crate::hold::HoldBuffer;
@@ -37,8 +39,8 @@ use crate::{
 };
 
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
-/// The lifetime of pointers and announcements where they have to be carried.
-const CARRIED_CONTROL_LIFETIME: Duration = Duration::from_secs(1800);
+/// The lifetime of the locations of phones where they may have to be carried.
+const CARRIED_CONTROL_LIFETIME: Duration = Duration::from_secs(900);
 const PHONE_STORE_BYTES: usize = 384 * 1024;
 const KIOSK_STORE_BYTES: usize = 4 * 1024 * 1024;
 
@@ -54,6 +56,8 @@ struct Phone {
 
     /// The delay vector that the phone was last given, and whose it is.
     delays: Option<(KioskId, DelayVector)>,
+    /// What the latest home kiosk advertised. It still holds on the way between two districts.
+    is_partitioned: bool,
 }
 
 #[derive(Debug)]
@@ -61,6 +65,8 @@ struct Kiosk {
     backbone: Backbone,
     directory: Directory,
     delays: DelayTable,
+    locations: LocationTable,
+    gossip_at: Option<Instant>,
     recompute_at: Option<Instant>,
     publish_at: Option<Instant>,
     publish_bucket: TokenBucket,
@@ -69,6 +75,8 @@ struct Kiosk {
     border_until: Instant,
     /// Whether this kiosk has no live path to most of the kiosks that it knows of.
     is_partitioned: bool,
+    /// The kiosks that the node knows of from other sources than the mesh.
+    town_kiosk_count: usize,
 }
 
 #[derive(Debug)]
@@ -122,17 +130,21 @@ impl Mesh {
                 probe_at: None,
                 announce_at: None,
                 delays: None,
+                is_partitioned: false,
             })),
             NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
                 backbone: Backbone::new(now, id, rng.random()),
                 directory: Directory::default(),
                 delays: DelayTable::default(),
+                locations: LocationTable::default(),
+                gossip_at: None,
                 recompute_at: None,
                 publish_at: None,
                 publish_bucket: TokenBucket::default(),
                 walkers: Vec::new(),
                 border_until: now,
                 is_partitioned: false,
+                town_kiosk_count: 0,
             })),
         };
         let store_bytes =
@@ -270,23 +282,6 @@ impl Mesh {
         }
     }
 
-    /// Notes that `sender`, which was given this node's locator, may use it for `duration`. In a
-    /// partitioned town a phone then tells `sender` of its moves, as it does its channel peers.
-    pub fn expect_message(
-        &mut self,
-        now: Instant,
-        sender: Address,
-        locator: Option<Locator>,
-        duration: Duration,
-    ) {
-        self.peers.add_expected_sender(
-            now,
-            sender,
-            locator.map(|locator| locator.kiosk),
-            now + duration,
-        );
-    }
-
     /// Where this node is, or was when it last reached a kiosk.
     pub fn get_locator(&self) -> Option<Locator> {
         self.get_endpoint().kiosk.map(|kiosk| Locator { kiosk })
@@ -323,6 +318,7 @@ impl Mesh {
                 kiosk.backbone.get_size_bytes()
                     + kiosk.directory.get_size_bytes()
                     + kiosk.delays.get_size_bytes()
+                    + kiosk.locations.get_size_bytes()
             }
         };
         role_bytes
@@ -412,7 +408,9 @@ impl Mesh {
         let kiosk = if self.peers.is_kiosk(destination) {
             Some(destination.into())
         } else {
-            self.peers.get(now, destination).select_kiosk(now, locator.map(|locator| locator.kiosk))
+            let whereabouts = self.peers.get(now, destination);
+            let gossiped = self.find_gossiped_kiosk(now, destination);
+            gossiped.or_else(|| whereabouts.select_kiosk(now, locator.map(|locator| locator.kiosk)))
         };
         Endpoint::new(destination, kiosk)
     }
@@ -427,19 +425,16 @@ impl Mesh {
         let is_between_kiosks =
             destination.address.is_none() && matches!(self.role, Role::Kiosk(_));
         let source = if is_between_kiosks { self.id.into() } else { self.get_endpoint() };
-        let carry =
-            self.is_partitioned() && matches!(control, Control::Moved { .. } | Control::Announce);
+        let carry = self.is_control_carried(control);
         let lifetime = if carry { CARRIED_CONTROL_LIFETIME } else { CONTROL_LIFETIME };
         let packet = Packet::new(priority, source, destination, now + lifetime, encode(control));
         self.unrouted.push_back(Packet { is_control: true, carry, ..packet });
     }
 
-    /// Whether this node, or a phone's home kiosk, has no live path to most of the town.
+    /// Whether this node, or a phone's latest home kiosk, has no live path to most of the town.
     pub fn is_partitioned(&self) -> bool {
         match &self.role {
-            Role::Phone(phone) => {
-                phone.gradient.get_home().is_some_and(|home| home.offer.is_partitioned)
-            }
+            Role::Phone(phone) => phone.is_partitioned,
             Role::Kiosk(kiosk) => kiosk.is_partitioned,
         }
     }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::custody::PASS_DELAY;
+use super::estimate::MAX_LIVE_CARRY_DELAY;
 use super::{Kiosk, Mesh, Role};
-use crate::Priority;
 use crate::id::KioskId;
 use crate::timer::schedule_earliest;
 use crate::wire::control::{Control, DelayVector, Registration};
 use crate::wire::packet::Endpoint;
+use crate::{Event, Priority};
 
 /// A walker is predicted to pass a kiosk that is this much nearer to one of its destinations.
 const PREDICTION_MARGIN_S: u16 = 60;
@@ -25,6 +26,8 @@ const GROWTH_DELAY: Duration = Duration::from_secs(3);
 /// The interval between vectors to an adjacent kiosk: this much per entry, and at least a minute.
 const SEND_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(300);
 const MIN_SEND_INTERVAL: Duration = Duration::from_secs(60);
+/// After this long, a kiosk's map shows all kiosks that it has a live path to.
+const MAP_CONVERGENCE_TIME: Duration = Duration::from_secs(45);
 
 /// A phone that has just arrived from another kiosk.
 #[derive(Clone, Debug)]
@@ -37,17 +40,39 @@ pub(super) struct Walker {
 }
 
 impl Kiosk {
+    pub(super) fn count_known_kiosks(&self) -> usize {
+        let heard_count = self.backbone.get_kiosk_count().max(self.delays.vector.len());
+        heard_count.max(self.town_kiosk_count).max(2)
+    }
+
     /// Returns whether `is_partitioned` changed.
     pub(super) fn update_partitioned(&mut self) -> bool {
-        let known_count = self.backbone.get_kiosk_count().max(self.delays.vector.len()).max(2);
-        let is_partitioned = 2 * self.backbone.get_reachable_count() <= known_count;
+        let is_partitioned = 2 * self.backbone.get_reachable_count() <= self.count_known_kiosks();
+        if !is_partitioned {
+            // Nobody updates the records while resolvers are in use.
+            self.locations = Default::default();
+        }
         std::mem::replace(&mut self.is_partitioned, is_partitioned) != is_partitioned
     }
 }
 
 impl Mesh {
+    /// Tells a kiosk that its town has at least `kiosk_count` kiosks. It then recognizes a
+    /// partition without waiting for walkers from the other parts.
+    pub fn set_town_kiosk_count(&mut self, now: Instant, kiosk_count: usize) {
+        let map_started_at = Instant(now.0.saturating_sub(MAP_CONVERGENCE_TIME.as_micros() as u64));
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && kiosk.backbone.is_settled(map_started_at)
+        {
+            kiosk.town_kiosk_count = kiosk_count;
+            self.links.has_changed |= kiosk.update_partitioned();
+            self.propagate_changes(now);
+        }
+    }
+
     /// Counts a new visitor that walked here, and gives it the delay vector if custody is in use.
     pub(super) fn handle_visitor(&mut self, now: Instant, registration: &Registration) {
+        self.gossip_visitor(now, registration);
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         let phone = registration.binding.phone;
         let journey = registration.former_kiosks[0].zip(registration.travel_s);
@@ -110,6 +135,17 @@ impl Mesh {
     ) {
         match &mut self.role {
             Role::Phone(phone) => {
+                // The phone may have walked to a channel peer faster than its messages travelled.
+                let is_near = |vector: &DelayVector, peer: Address| {
+                    let delay_s = vector.get_delay_s(peer.into());
+                    delay_s
+                        .is_some_and(|delay_s| u64::from(delay_s) <= MAX_LIVE_CARRY_DELAY.as_secs())
+                };
+                let approached = self.peers.iter_channel_peers().filter(|peer| {
+                    is_near(&vector, *peer)
+                        && phone.delays.as_ref().is_some_and(|old| !is_near(&old.1, *peer))
+                });
+                self.events.extend(approached.map(Event::Reachable));
                 let previous = phone.delays.replace((owner, vector));
                 if let Some((kiosk, vector)) =
                     previous.filter(|previous| Some(previous.0) == requested)

@@ -100,6 +100,16 @@ pub(crate) struct Binding {
     pub version: Version,
 }
 
+/// A binding as the kiosks of a partitioned town gossip it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LocationRecord {
+    pub binding: Binding,
+    /// The kiosk at which the phone entered its current district.
+    pub anchor: KioskId,
+    /// The seconds since the registration.
+    pub age_s: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub binding: Binding,
@@ -149,6 +159,8 @@ pub(crate) enum Control {
     Announce,
     /// The delay vector of `kiosk`. A phone answers with the vector of `requested`, if it has it.
     Delays { kiosk: KioskId, vector: DelayVector, requested: Option<KioskId> },
+    /// For a neighbouring kiosk in a partitioned town: where phones have registered lately.
+    Locations(Vec<LocationRecord>),
     /// The current edges of a nearby kiosk.
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.

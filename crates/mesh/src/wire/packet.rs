@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 use meshpay_base::{Address, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::control::Control;
+use super::control::{Control, Version};
 use super::{WireError, check_length, decode_prefix, encode, encode_flag};
 use crate::id::{Edge, KioskId, ShortId};
 use crate::{MAX_PAYLOAD_BYTES, Priority};
@@ -144,13 +144,22 @@ pub(crate) struct CustodyTag {
     pub copy_count: u8,
     /// The phone that is to store this copy.
     pub carrier: Option<Address>,
+    /// The registration of the destination that the packet follows, if a kiosk has looked it up.
+    pub location_version: Option<Version>,
 }
 
 impl CustodyTag {
     pub const NO_DELAY: u16 = u16::MAX;
 
     pub fn new(id: u32, age_s: u32) -> Self {
-        Self { id, age_s, delay_s: Self::NO_DELAY, copy_count: 0, carrier: None }
+        Self {
+            id,
+            age_s,
+            delay_s: Self::NO_DELAY,
+            copy_count: 0,
+            carrier: None,
+            location_version: None,
+        }
     }
 }
 

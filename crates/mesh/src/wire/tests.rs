@@ -73,7 +73,7 @@ proptest! {
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));
-        let custody = tag.map(|(id, age_s, delay_s, copy_count, carrier)| CustodyTag {
+        let custody = tag.map(|(id, age_s, delay_s, copy_count, carrier)| CustodyTag { location_version: Some(super::control::Version { boot: copy_count, sequence: delay_s }),
             id, age_s, delay_s, copy_count, carrier: carrier.map(Address),
         });
         let packet = Packet { is_control, carry, topic, progress, detour, custody, payload, ..packet };

@@ -6,6 +6,8 @@ use meshpay_mesh::Message;
 
 use crate::network::{Network, create_carried_message, create_message, get_address};
 
+const NODE_COUNT: usize = 48;
+
 /// Lets `phone` stay at each of `nodes` for 30 s, with a minute out of range after each.
 fn walk_past(network: &mut Network, phone: usize, nodes: &[usize]) {
     for &node in nodes {
@@ -17,9 +19,9 @@ fn walk_past(network: &mut Network, phone: usize, nodes: &[usize]) {
 }
 
 /// Kiosks 0, 1 and 2 along a road and out of each other's range, after walkers have passed both
-/// ways. Each has a resident (3 to 5), so none of them sprays. Phones 12 to 15 are unused.
+/// ways. Each has a resident (3 to 5), so none of them sprays. Phones from 12 are unused.
 fn build_road() -> Network {
-    let mut network = Network::new(&format!("KKK{}", "P".repeat(13)));
+    let mut network = Network::new(&format!("KKK{}", "P".repeat(NODE_COUNT - 3)));
     (0..3).for_each(|kiosk| _ = network.connect(kiosk, kiosk + 3));
     for phone in 6..12 {
         walk_past(&mut network, phone, if phone % 2 == 0 { &[0, 1, 2] } else { &[2, 1, 0] });
@@ -50,10 +52,60 @@ fn a_packet_follows_a_phone_that_has_left_for_another_district() {
     let locator = network.meshes[12].get_locator();
     network.connect(12, 1);
     network.send(3, Message { locator, ..create_carried_message(12, b"follows") });
-    // One walker brings the forwarding pointer back, and the next one takes the packet.
+    // One walker brings the new location back, and the next one takes the packet.
     walk_past(&mut network, 13, &[2, 1, 0, 1]);
     walk_past(&mut network, 14, &[2, 0, 1]);
     assert!(network.find_delivery(12, b"follows").is_some());
+}
+
+#[test]
+fn a_retained_copy_reaches_a_phone_that_passes_the_carriers() {
+    let mut network = build_road();
+    let link = network.connect(12, 1);
+    walk_past(&mut network, 13, &[2, 1, 0]);
+    network.send(3, create_carried_message(12, b"retained"));
+    // More walkers take a copy than a kiosk hands out, and none of them arrives.
+    for kiosk in [2, 1, 0] {
+        let links: Vec<_> = (16..NODE_COUNT).map(|phone| network.connect(phone, kiosk)).collect();
+        network.run_for_ms(200_000);
+        links.into_iter().for_each(|link| network.disconnect(link));
+        network.run_for_ms(10_000);
+    }
+    assert_eq!(network.find_delivery(12, b"retained"), None);
+    network.disconnect(link);
+    walk_past(&mut network, 12, &[0]);
+    assert!(network.find_delivery(12, b"retained").is_some());
+}
+
+#[test]
+fn gossip_locates_a_phone_in_another_district() {
+    let mut network = build_road();
+    network.connect(12, 1);
+    let get_delay = |network: &Network, node| {
+        network.meshes[0].estimate_carry_delay(network.now, get_address(node), None)
+    };
+    assert_eq!(get_delay(&network, 12), None);
+    walk_past(&mut network, 13, &[2, 1, 0]);
+    assert!(get_delay(&network, 12).is_some());
+    assert_eq!(get_delay(&network, 12), get_delay(&network, 1));
+}
+
+#[test]
+fn a_kiosk_infers_a_partition_from_the_size_of_its_town() {
+    let mut network = Network::new("KKP");
+    let links = network.connect_path(&[0, 1, 2]);
+    for (delay_ms, kiosk_count, expected) in
+        [(20_000, 10, false), (60_000, 3, false), (0, 10, true)]
+    {
+        network.run_for_ms(delay_ms);
+        network.meshes[1].set_town_kiosk_count(network.now, kiosk_count);
+        network.drain_outputs(1);
+        assert_eq!(network.meshes[1].is_partitioned(), expected);
+    }
+    network.run_for_ms(1000);
+    network.disconnect(links[1]);
+    network.run_for_ms(10_000);
+    assert!(network.meshes[2].is_partitioned());
 }
 
 #[test]

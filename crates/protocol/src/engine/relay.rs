@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_base::Address;
+use meshpay_base::{Address, NodeKind};
 
 use super::{Context, Engine, LockOffer};
 use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
@@ -80,7 +80,7 @@ impl Engine {
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest_channel(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        Self::check_capacity(channel, &lock)?;
+        self.check_capacity(channel, &lock)?;
         let now = context.now;
         let time_left = lock.deadline - now.wall;
         let wait = context.admission.admit(&LockOffer {
@@ -100,7 +100,7 @@ impl Engine {
 
     /// Checks the funds and the queue of `channel`, and the share of each that the incoming channel
     /// of `lock` holds. The lock then waits in the queue for a slot.
-    fn check_capacity(channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
+    fn check_capacity(&self, channel: &Channel, lock: &Lock) -> Result<(), ReleaseCause> {
         let spendable = channel.get_spendable();
         if spendable < lock.amount {
             return Err(ReleaseCause::NoLiquidity);
@@ -112,9 +112,11 @@ impl Engine {
         let free_count = MAX_QUEUED_LOCK_COUNT.saturating_sub(queued.len()) as u64;
         let unresolved = channel.iter_unresolved_locks();
         let held_cents = unresolved.filter(is_from_source).map(|open| open.amount.0).sum();
+        // A phone has so few channels that the rest of its funds would stay unused.
+        let is_kiosk = self.config.kind == NodeKind::Kiosk;
         if free_count == 0
             || exceeds_share(queued.filter(is_from_source).count() as u64, 1, free_count)
-            || exceeds_share(held_cents, lock.amount.0, spendable.0)
+            || (is_kiosk && exceeds_share(held_cents, lock.amount.0, spendable.0))
         {
             return Err(ReleaseCause::TooManyLocks);
         }

@@ -34,7 +34,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(90);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
-const MIN_DELAY_FACTOR: f32 = 0.6;
+const MIN_DELAY_FACTOR: f32 = 0.75;
 /// The hedge delay starts after this multiple of the route's expected delay.
 const HEDGE_DELAY_FACTOR: f32 = 1.5;
 const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;

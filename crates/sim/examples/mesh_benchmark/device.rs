@@ -111,14 +111,6 @@ impl Device for MeshDevice {
             Input::Timeout => mesh.handle_timeout(now),
             Input::Command(Command::Announce) => mesh.announce_location(now),
             Input::Command(Command::Send(step)) => {
-                let chain = &self.chains[step.chain_index];
-                let payee = get_address(chain.nodes[chain.nodes.len() - 2]);
-                mesh.expect_message(
-                    now,
-                    payee,
-                    None,
-                    Duration::from_micros((chain.deadline_us - time_us).unsigned_abs()),
-                );
                 let locator = mesh.get_locator().map_or(Vec::new(), |locator| encode(&locator));
                 build_message(&self.chains, step, time_us, &locator)
                     .into_iter()
