@@ -20,8 +20,9 @@ const FUNDING_SCALE: f64 = 100.0;
 /// No payment is offered while the mesh learns its first routes. That time would dominate a short
 /// run, and costs LDK more than meshpay (`journal/ldk-benchmark.md`).
 const WARM_UP_S: u32 = 40;
-/// The search doubles or halves the rate at most this many times.
-const MAX_DOUBLING_COUNT: i32 = 6;
+/// The search raises or lowers the rate by this factor. A run far above capacity is very slow.
+const STEP_FACTOR: f64 = std::f64::consts::SQRT_2;
+const MAX_STEP_COUNT: i32 = 12;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,9 +39,9 @@ pub struct Args {
     #[arg(long, default_value_t = 180, value_parser = value_parser!(u32).range(1..))]
     duration_s: u32,
     /// The first rates to try for meshpay and for LDK, in payments per hour
-    #[arg(long, num_args = 2, default_values_t = [320_000, 80_000], value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, num_args = 2, default_values_t = [540_000, 120_000], value_parser = value_parser!(u32).range(1..))]
     start_rates: Vec<u32>,
-    /// How often the gap between a passed and a failed rate, a factor of 2 at first, is bisected
+    /// How often the gap between a passed and a failed rate, a factor of 1.41 at first, is bisected
     #[arg(long, default_value_t = 2)]
     bisection_count: u8,
     /// The threads of each system's runs. The two systems run at the same time
@@ -99,12 +100,12 @@ fn search_rate(
     mut try_rate: impl FnMut(f64) -> anyhow::Result<bool>,
 ) -> anyhow::Result<(Option<f64>, Option<f64>)> {
     let (mut passed, mut failed) = (None::<f64>, None::<f64>);
-    let (mut doublings, mut bisections) = (0..MAX_DOUBLING_COUNT, 0..bisection_count);
+    let (mut steps, mut bisections) = (0..MAX_STEP_COUNT, 0..bisection_count);
     loop {
         let next_rate = match (passed, failed) {
             (None, None) => Some(start_rate),
-            (Some(low), None) => doublings.next().map(|_| low * 2.0),
-            (None, Some(high)) => doublings.next().map(|_| high / 2.0),
+            (Some(low), None) => steps.next().map(|_| low * STEP_FACTOR),
+            (None, Some(high)) => steps.next().map(|_| high / STEP_FACTOR),
             (Some(low), Some(high)) => bisections.next().map(|_| (low * high).sqrt()),
         };
         let Some(rate) = next_rate.map(f64::round) else { return Ok((passed, failed)) };
@@ -153,9 +154,11 @@ mod tests {
     #[test]
     fn search_brackets_the_limit_from_either_side_and_ends_without_one() {
         let search_limit = |limit: f64| search_rate(6400.0, 2, |rate| Ok(rate <= limit)).unwrap();
-        assert_eq!(search_limit(20_000.0), (Some(18_102.0), Some(21_527.0)));
-        assert_eq!(search_limit(1000.0), (Some(951.0), Some(1131.0)));
-        assert_eq!(search_limit(0.0), (None, Some(100.0)));
-        assert_eq!(search_limit(f64::MAX), (Some(409_600.0), None));
+        for limit in [1000.0, 20_000.0] {
+            let (Some(passed), Some(failed)) = search_limit(limit) else { panic!("{limit}") };
+            assert!(passed <= limit && limit < failed && failed < 1.1 * passed);
+        }
+        assert!(matches!(search_limit(0.0), (None, Some(99.0..=101.0))));
+        assert!(matches!(search_limit(f64::MAX), (Some(409_000.0..=410_000.0), None)));
     }
 }

@@ -32,6 +32,14 @@ fn read_rows(output: &Output, path: &Path) -> Vec<Row> {
     csv::Reader::from_path(path).unwrap().deserialize().collect::<Result<_, _>>().unwrap()
 }
 
+/// Returns meshpay's value, LDK's and their ratio.
+fn read_figure(directory: &Path, name: &str) -> [f64; 3] {
+    let text = std::fs::read_to_string(directory.join("out/ratios.json")).unwrap();
+    let figures: Vec<serde_json::Value> = serde_json::from_str(&text).unwrap();
+    let figure = figures.iter().find(|figure| figure["name"] == name).unwrap();
+    ["meshpay", "ldk", "ratio"].map(|key| figure[key].as_f64().unwrap())
+}
+
 fn write_scenario() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in SCENARIO_FILES {
@@ -57,16 +65,27 @@ fn comparison_pairs_the_payments_that_both_systems_finish() {
     let directory = write_scenario();
     let output = run_benchmark(directory.path(), "compare . --out out");
     assert_eq!(read_rows(&output, &directory.path().join("out/meshpay/results.csv")).len(), 5);
-    let text = std::fs::read_to_string(directory.path().join("out/ratios.json")).unwrap();
-    let figures: Vec<serde_json::Value> = serde_json::from_str(&text).unwrap();
-    let find_values = |name: &str| {
-        let figure = figures.iter().find(|figure| figure["name"] == name).unwrap();
-        ["meshpay", "ldk", "ratio"].map(|key| figure[key].as_f64().unwrap())
-    };
+    let find_values = |name| read_figure(directory.path(), name);
     assert_eq!(find_values("counter payments that both finish")[0], 3.0);
     assert_eq!(find_values("payments saved by their deadline"), [4.0, 4.0, 1.0]);
     let [meshpay_s, ldk_s, ratio] = find_values("their median time (s)");
     assert!((ratio - ldk_s / meshpay_s).abs() < 1e-9);
+}
+
+#[test]
+fn capacity_is_the_highest_rate_whose_run_passed() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "capacity --out out --node-count 40 --duration-s 2 --bisection-count 0 \
+                     --start-rates 8000000 1600000 --threads 1";
+    let output = run_benchmark(directory.path(), arguments);
+    let rows = read_rows(&output, &directory.path().join("out/runs.csv"));
+    let [meshpay, ldk, _] = read_figure(directory.path(), "highest rate that passed (per hour)");
+    for row in rows {
+        let [rate, share] =
+            ["payments_per_hour", "on_time_of_ceiling"].map(|key| row[key].parse::<f64>().unwrap());
+        let capacity = if row["system"] == "ldk" { ldk } else { meshpay };
+        assert_eq!(share >= 0.9, rate <= capacity, "{row:?}");
+    }
 }
 
 #[test]
