@@ -29,7 +29,7 @@ code. The signal fires when the spawning *thread* ends, so no child is spawned f
 - **The drain took half an hour.** A remote payment without liquidity retries until its deadline, which
   costs the simulator nothing. The first `village` run on real processes spent 21 minutes in the storm
   and then waited, with idle channels, for 11 such payments. The drain now ends when nothing has been
-  saved for 30 s, and a payer without channels gives up at once. A 6,300-node drain and close takes
+  saved for 30 s, and a payer without channels gives up at once. A 6,300-node drain and close then took
   about 50 s. Payments that the drain answers are never on time, so no share changes; the time to a
   definite answer of those payments is shorter than in the simulator.
 - **Payment bytes were five times the simulator's** (5,555 against 1,098 a hop) in a short run. The
@@ -38,6 +38,27 @@ code. The signal fires when the spawning *thread* ends, so no child is spawned f
 - **A saturated machine ended the run.** Saving the payees' addresses started 3 s before the storm, took
   longer than that, and reached a node that a fault had just stopped. The refresh now skips such nodes,
   which keep the address saved at the start, and it no longer delays cutting off the ledger.
-- **More machines were expected to be needed for 6,300 processes.** One 8-vCPU machine holds them at a
-  quarter of its processors in the steady state. The limit is the gossip before the storm and the
-  burst at time 0, and there a machine on a busy host is about half as fast as one on a quiet host.
+- **One 8-vCPU machine seemed enough for 6,300 processes.** An early node used a quarter of its
+  processors in the steady state. The limits are the gossip before the storm, the burst at time 0 and
+  the drain; see below and `emulator-process.md`.
+- **The pre-storm resumes stalled the disk.** On a 32-core machine that also ran other work, a run ended
+  with "the ledger did not answer within 30s". All 11,404 channels resumed at once, 4,228 threads waited
+  in the block layer's `rq_qos_wait`, and writes fell from 120 MB/s (16 nodes starting at a time) to
+  about 10 MB/s.
+
+  | option | verdict |
+  | --- | --- |
+  | A lock that limits concurrent commits across processes | Rejected. A node that is stopped while it holds the lock blocks others. |
+  | Homes on tmpfs | Rejected as the default, since it takes the fsync out of every latency. |
+  | The nodes join 4 ms apart | Chosen. The last node has 35 s of gossip where the simulator gives it 60 s. |
+
+  On a quiet 32-core machine, three alternating runs each: the peak of blocked threads was 5,079, 5,521
+  and 5,966 before and 1, 899 and 2 after. The payments saved in the first 40 s were 211, 207 and 213
+  before and 213, 214 and 213 after. The newer commit also has the scheduling changes of
+  `emulator-process.md`.
+- **The drain broke promise 3's time limit.** It started 11,404 contacts at once, which saturated 8 vCPUs.
+  The checker allows 13.6 s for one exchange over a direct link, and reported 12 that took longer; in
+  the four that were traced the ends agreed after 14 to 28 s. The checker was left as it is. With 400
+  contacts a second the same scenario had no violation. `islands` still had 3,195, because its drain
+  releases about 2,000 waiting payments (66 s of the simulator's 103 s). The drain therefore also waits
+  while a machine has more than 8 runnable or blocked threads per core.

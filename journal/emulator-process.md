@@ -70,3 +70,36 @@ round trip of the next probe, which the gateway routes through its own node-faci
 
 The emulator's and the gateways' threads ask for niceness -20. With hundreds of runnable nodes per
 core they otherwise get a small share of it. Its gain was not measured alone.
+
+## Collapse on a small machine
+
+With a later node, which sends more frames, 6,300 processes on one 8-vCPU machine saved no payment at
+all. The machine was saturated from the first pre-storm link on and had not recovered when the run was
+stopped. A profile was flat: about 70,000 context switches a second, each into a process with cold
+caches.
+
+`port-halder`, seed 1, one run each; each row includes the rows above it.
+
+| change | payments saved after 30 to 40 s | |
+| --- | --- | --- |
+| none | 0 | |
+| The node's socket is registered for reading only (`strace` showed a second `epoll_wait` after every send). Batches are paced on loopback too, and a gateway does not wait on the nodes' socket between batches. | 0 | The wrong guess: the cost per frame was not the cause. |
+| Nodes run at niceness 19 | 146 to 202 | 590,076 session timeouts and 14,015 frames dropped in 180 s |
+| A timeout repeats one segment, not the window; kiosks run at niceness 10 | not kept | 197,396 timeouts and 720 frames dropped; counter payments on time fell from 76.2% to 73.0%, with a newer node as well |
+
+The cause was scheduling weight. Niceness -20 weighs as much as 87 normal threads, and each core had
+several hundred runnable nodes. The gateways got 10% of a core each, sockets with 8 MiB overflowed,
+and the retransmissions of both layers kept the nodes runnable. Raising the nodes' niceness also needs
+no privilege. It follows the number of nodes per core, so that a small test on a busy machine is not
+starved by other programs.
+
+Not built: lazy acknowledgements, which would save two of a frame's five datagrams but no wake-up of a
+node; and a `timerfd` in place of Tokio's timer wheel, which wakes an idle node up to three times per
+timer.
+
+## Where the late frames are
+
+`lag_windows` was added to find out. On a quiet 32-core machine, in three runs of 45 s, 159,000 to
+176,000 frames were late in the first 10 s, when every radio link of the town comes up in the same
+millisecond, and none after that. The burst is not staggered, since the simulator has it too.
+Between virtual machines, 0.5% to 5% of the later frames are late as well, depending on the machines.

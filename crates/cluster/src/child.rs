@@ -15,8 +15,13 @@ const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
 /// The increase of niceness that halves a thread's scheduling weight on Linux.
 const NICENESS_PER_HALVING: i32 = 3;
 const MAX_NICENESS: i32 = 19;
+/// A machine with more threads per core that are runnable or wait for the disk is saturated.
+const MAX_ACTIVE_THREADS_PER_CORE: usize = 8;
 /// A kiosk relays for many phones, so it gets 8 times a phone's weight.
 const KIOSK_NICENESS_OFFSET: i32 = -3 * NICENESS_PER_HALVING;
+
+static CORE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 /// If a cluster runner started this process, makes the kernel kill it when that runner dies. This
 /// also ends a stopped process. It has no effect outside Linux.
@@ -41,8 +46,6 @@ pub(crate) fn raise_file_limit() {
 /// scheduler as one thread of this process on each core, so that they cannot starve the emulator, the
 /// gateways and the clients (`journal/emulator-process.md`).
 pub(crate) fn compute_node_niceness(kind: NodeKind, node_count: usize) -> i32 {
-    static CORE_COUNT: LazyLock<usize> =
-        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
     let own_niceness = rustix::process::getpriority_process(None).unwrap_or(0);
     let halving_count = (node_count / *CORE_COUNT).max(1).ilog2().cast_signed();
     let phone_niceness = MAX_NICENESS.min(own_niceness + halving_count * NICENESS_PER_HALVING);
@@ -50,6 +53,16 @@ pub(crate) fn compute_node_niceness(kind: NodeKind, node_count: usize) -> i32 {
         NodeKind::Phone => phone_niceness,
         NodeKind::Kiosk => own_niceness.max(phone_niceness + KIOSK_NICENESS_OFFSET),
     }
+}
+
+/// Returns whether threads queue up for this machine's processors or disk. Outside Linux it is `false`.
+pub(crate) fn is_machine_saturated() -> bool {
+    let text = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let counts = text.lines().filter_map(|line| match line.split_once(' ')? {
+        ("procs_running" | "procs_blocked", count) => count.parse::<usize>().ok(),
+        _ => None,
+    });
+    counts.sum::<usize>() > MAX_ACTIVE_THREADS_PER_CORE * *CORE_COUNT
 }
 
 /// Returns a command that runs `subcommand` of this executable and appends its diagnostics to

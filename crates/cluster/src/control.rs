@@ -77,6 +77,8 @@ pub(crate) enum Request {
     CrashNode { node: NodeId, downtime_ms: u64 },
     /// [`Progress`].
     GetProgress,
+    /// `bool`: whether threads queue up for the processors or the disk of the share's machine.
+    IsSaturated,
     /// [`Activity`].
     GetActivity,
     /// `BTreeMap<NodeId, Vec<Channel>>`, of the nodes that answer.

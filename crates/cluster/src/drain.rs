@@ -15,10 +15,12 @@ use crate::Cluster;
 use crate::control::{Activity, Progress, Request};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The drain starts 400 contacts a second. All 11,400 of a large town at once saturate 8 cores for
+/// The drain starts at most 400 contacts a second. All 11,400 of a large town at once saturate 8 cores for
 /// longer than the checker allows for one exchange (`journal/cluster-runner.md`).
 const CONTACT_BATCH_PAIR_COUNT: usize = 40;
 const CONTACT_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// While a machine is saturated, the next batch waits for up to this many intervals.
+const MAX_BATCH_INTERVAL_COUNT: usize = 50;
 /// A payment that finds no liquidity is retried until its deadline, which may be an hour away. The
 /// drain does not wait for that in real time.
 const SAVE_TIMEOUT_US: u64 = 30 * SECOND_US;
@@ -65,7 +67,17 @@ impl Cluster {
                 time,
                 entry: Entry::Contact { node_a, node_b, end: None },
             }));
+            self.wait_for_capacity().await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_capacity(&self) -> Result<()> {
+        for _ in 0..MAX_BATCH_INTERVAL_COUNT {
             sleep(CONTACT_BATCH_INTERVAL).await;
+            if !self.shares.call_all::<bool>(&Request::IsSaturated).await?.contains(&true) {
+                break;
+            }
         }
         Ok(())
     }

@@ -270,6 +270,7 @@ impl Share {
                 encode_response(run?.request_crash(node, Duration::from_millis(downtime_ms)))
             }
             Request::GetProgress => encode_response(Ok(run?.get_progress())),
+            Request::IsSaturated => encode_response(Ok(crate::child::is_machine_saturated())),
             Request::GetActivity => encode_response(Ok(site?.get_activity().await)),
             Request::ListChannels => encode_response(Ok(site?.list_channels().await)),
             Request::StartCloses => encode_response(Ok(site?.start_closes().await)),
