@@ -6,6 +6,7 @@ pub mod api;
 mod challenge_limit;
 mod config;
 mod delayed_ack;
+mod duplicate_filter;
 mod io;
 mod node;
 mod pathfinding;

@@ -322,6 +322,7 @@ impl Node {
                 let radio = MeshRadio { mesh: &self.mesh, now: instant };
                 self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
             }
+            Some(Received::Duplicate) => true,
             None => false,
         };
         self.counters.rejected_message_count += u64::from(!is_valid);

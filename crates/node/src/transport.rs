@@ -17,6 +17,8 @@ use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
+use crate::duplicate_filter::DuplicateFilter;
+
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
@@ -34,14 +36,21 @@ const STRANGER_RATE: Rate = Rate::per_second(100, 100);
 
 /// What a payload held.
 pub(crate) enum Received<'a> {
-    Protocol { sender: NodeKey, boot_nonce: BootNonce, message: Message },
+    Protocol {
+        sender: NodeKey,
+        boot_nonce: BootNonce,
+        message: Message,
+    },
     Routing(&'a [u8]),
+    /// A copy of a protocol message that this boot has handled.
+    Duplicate,
 }
 
 #[derive(Debug)]
 pub(crate) struct Transport {
     own_key: NodeKey,
     sealer: Sealer,
+    duplicates: DuplicateFilter,
     known_keys: BTreeMap<Address, NodeKey>,
     known_key_order: VecDeque<Address>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
@@ -54,6 +63,7 @@ impl Transport {
         Self {
             own_key: identity.key(),
             sealer: Sealer::new(identity, boot_nonce),
+            duplicates: DuplicateFilter::default(),
             known_keys: BTreeMap::new(),
             known_key_order: VecDeque::new(),
             last_signatures: BTreeMap::new(),
@@ -138,6 +148,9 @@ impl Transport {
             return Some(Received::Protocol { sender, boot_nonce: BootNonce([0; 8]), message });
         }
         let opened = self.sealer.open(source, known_key, payload).ok()?;
+        if !self.duplicates.insert_envelope(payload) {
+            return Some(Received::Duplicate);
+        }
         let message = decode(&opened.plaintext).ok()?;
         Some(Received::Protocol { sender: opened.sender, boot_nonce: opened.boot_nonce, message })
     }
