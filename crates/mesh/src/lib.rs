@@ -24,3 +24,4 @@ pub use config::{MeshConfig, MeshOptions};
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
 pub use wire::WireError;
+pub use wire::frame::clear_acknowledgement;

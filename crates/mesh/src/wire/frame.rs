@@ -38,6 +38,13 @@ pub(crate) struct FrameHeader {
     pub is_retransmission: bool,
 }
 
+/// Returns `frame` as its sender would have sent it had nothing arrived. A fault test can replay such
+/// frames on a new link, which the acknowledgements of an old one would restart.
+pub fn clear_acknowledgement(frame: &[u8]) -> Result<Vec<u8>, WireError> {
+    let (header, records) = FrameHeader::decode(frame)?;
+    Ok(FrameHeader { acknowledgement: Acknowledgement::default(), ..header }.encode(records))
+}
+
 impl FrameHeader {
     /// The frame that consists of this header and `records`.
     pub fn encode(&self, records: &[u8]) -> Vec<u8> {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use meshpay_base::{LinkId, LinkKind};
+use meshpay_mesh::clear_acknowledgement;
 use meshpay_node::Input;
 use meshpay_scenario::NodeId;
 use rand::RngExt;
@@ -54,7 +55,7 @@ impl FrameRecorder {
     pub fn record_frame(&mut self, link: LinkId, bytes: &[u8], is_payment: bool) {
         if let Some(recording) = self.0.get_mut(&link).filter(|r| r.frames.len() < MAX_FRAME_COUNT)
         {
-            recording.frames.push(bytes.to_vec());
+            recording.frames.push(clear_acknowledgement(bytes).expect("a node sends valid frames"));
             recording.has_payment_traffic |= is_payment;
         }
     }
