@@ -41,14 +41,28 @@ impl QueueLimit {
     }
 }
 
-/// Where a packet came from. Flows share a link equally.
+/// Two nodes in direct contact must be able to agree, however much else their link carries.
+const DIRECT_FLOW_WEIGHT: usize = 16;
+
+/// Where a packet came from. Flows share a link by their weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flow {
-    /// This node's own messages, unless they come out of custody.
+    /// This node's messages for the link's neighbour. Those without a topic are a flow apart: they
+    /// do not supersede each other, so answers to replayed messages can pile up.
+    Direct {
+        has_topic: bool,
+    },
+    /// This node's other messages, unless they come out of custody.
     Own,
     /// Packets that waited at this node, and its control packets.
     Stored,
     Link(LinkId),
+}
+
+impl Flow {
+    fn get_weight(self) -> usize {
+        if matches!(self, Self::Direct { .. }) { DIRECT_FLOW_WEIGHT } else { 1 }
+    }
 }
 
 #[derive(Debug)]
@@ -86,8 +100,9 @@ impl FairQueue {
     /// the longest flow.
     pub fn push(&mut self, flow: Flow, packet: Packet, limit_bytes: usize) -> Vec<Packet> {
         let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
-        let start_tag = predecessor
-            .map_or(self.virtual_time, |last| last.start_tag + last.packet.get_size_bytes() as u64);
+        let start_tag = predecessor.map_or(self.virtual_time, |last| {
+            last.start_tag + last.packet.get_size_bytes().div_ceil(flow.get_weight()) as u64
+        });
         let index = self.entries.partition_point(|entry| entry.start_tag <= start_tag);
         self.byte_count += packet.get_size_bytes();
         if self.entries.capacity() == 0 {

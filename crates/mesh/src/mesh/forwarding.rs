@@ -99,13 +99,16 @@ impl Mesh {
         mut packet: Packet,
     ) {
         self.statistics.forwarded_count += 1;
-        let is_own = self.is_source(&packet) && packet.custody.is_none() && !packet.is_control;
-        let flow = ingress.map_or(if is_own { Flow::Own } else { Flow::Stored }, Flow::Link);
-        // Two channel peers in direct contact must be able to agree, however much else the link carries.
-        if is_own
-            && packet.priority == Priority::Lock
-            && self.find_direct_link(&packet) == Some(link)
-        {
+        let flow = match ingress {
+            Some(ingress) => Flow::Link(ingress),
+            None if !packet.is_local || packet.custody.is_some() => Flow::Stored,
+            None if self.find_direct_link(&packet) == Some(link) => {
+                Flow::Direct { has_topic: packet.topic.is_some() }
+            }
+            None => Flow::Own,
+        };
+        // A lock for the neighbour must not wait for the resolutions of others.
+        if matches!(flow, Flow::Direct { .. }) && packet.priority == Priority::Lock {
             packet.priority = Priority::Resolve;
         }
         for dropped in self.links.send_packet(link, flow, packet) {

@@ -259,7 +259,7 @@ impl Mesh {
         let destination = self.resolve_endpoint(now, destination, locator);
         let packet =
             Packet::new(priority, self.get_endpoint(), destination, now + lifetime, payload);
-        let packet = Packet { carry, topic, ..packet };
+        let packet = Packet { carry, topic, is_local: true, ..packet };
         if topic.is_some() {
             self.links.remove_superseded(&packet);
             self.held.take_matching(|held| packet.supersedes(held));

@@ -179,6 +179,9 @@ pub(crate) struct Packet {
     pub payload: Vec<u8>,
     /// When this node first found no route for the packet. Not transmitted.
     pub held_since: Option<Instant>,
+    /// Whether this is a message of this node that has crossed no link. Not transmitted: a source
+    /// address alone may be that of a replayed packet.
+    pub is_local: bool,
     /// The bulk frames that had left the link when the packet was queued on it. Not transmitted.
     pub earlier_bulk_frame_count: u32,
 }
@@ -204,6 +207,7 @@ impl Packet {
             custody: None,
             payload,
             held_since: None,
+            is_local: false,
             earlier_bulk_frame_count: 0,
         }
     }
