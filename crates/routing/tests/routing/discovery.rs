@@ -153,15 +153,22 @@ fn random_graph_learned_over_the_radio_joins_the_tables_of_payer_and_payee() {
 }
 
 #[test]
-fn new_search_keeps_its_hints_beside_many_stalled_ones() {
-    let mut network = create_town(30, 600);
-    network.run_before_storm();
-    (100..160).for_each(|payee| network.start_idle_search(5, payee));
-    for payee in 500..520 {
-        let payment = network.pay_invoice(5, payee, 10);
-        assert!(matches!(payment.result, Some(Ok(_))), "payee {payee}: {payment:?}");
-        let payment = network.pay_address(5, payee + 50, 600);
-        assert!(payment.duration < Duration::from_secs(3), "payee {}: {payment:?}", payee + 50);
+fn new_search_keeps_its_hints_for_a_retry_beside_many_stalled_ones() {
+    for funded_kiosk in [6, 7] {
+        let mut network = create_town(30, 600);
+        network.run_before_storm();
+        // No message arrives from now on, so only the hints name the payee's new channels.
+        network.mesh.is_fragmented = true;
+        for kiosk in [6, 7] {
+            network.set_channel([kiosk, 500], [BALANCE_CENTS; 2]);
+        }
+        let hints = network.get_hints(500, None);
+        for peer in network.balances[500].clone().into_keys().filter(|&peer| peer != funded_kiosk) {
+            network.set_channel([peer, 500], [0, BALANCE_CENTS]);
+        }
+        (100..160).for_each(|payee| network.start_idle_search(5, payee));
+        let payment = network.run_payment([5, 500], &hints, 10, Duration::from_secs(30), true);
+        assert!(matches!(payment.result, Some(Ok(_))), "{payment:?}");
+        assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
     }
-    assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
 }
