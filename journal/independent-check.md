@@ -27,13 +27,14 @@ reviewed the project.
 | 2 | reading, two tests | **Money loss.** A ledger visit had no bound and no order. Proofs were filed again at every visit, so 256 free channels with 64 one-cent payments each filled the ledger's 16,384 actions. 562 padded disputes exceeded its 16 MiB. Either way a real dispute went unanswered. The tests measured the cost per channel; the whole theft was not run. | A visit holds 192 KiB, largest stake first, and repeats until nothing is left. |
 | 3 | reading, two tests | Relays forwarded routes with loops. One lock froze several channels of one kiosk, and 64 one-cent locks took every slot of a channel. | A relay refuses a loop. Jamming over distinct routes is a stated limit. |
 | 4 | reading, a test | A payer that vanishes before its decision makes L4 close every channel on the route. | A stated limit. A payee cannot simply release the lock: an earlier boot may have filed its proof. |
-| 5 | reading | Any key could make a node store 100 permanent records a second, by closing payments that never existed. | 2 a second. The records are still permanent. |
+| 5 | reading | Any key could make a node store 100 permanent records a second, by closing payments that never existed. | 20 a second. The records are still permanent. |
 | 6 | reading | The error for an expired request said "nothing was paid", also for a copy of a request that had paid. | It tells the client to query the id. |
 | 7 | reading | A crash between the writes of the channel list and the store lost a payout's history row. | The store keeps what it has recorded. |
 | 8 | audit | A payer offers each relay the payer's own fee until a relay demands more. In 422 of 1,209 payments it paid more than the relays ask, always within its maximum. | Documented. |
 | 9 | a burst scenario | **A wedged channel**, 13 minutes after the lock slots went from 64 to 256. After one reboot, two channels with up to 512 locks did not resume for 853 s over a link with 4 s contacts. None of 41 later payments was saved, against 39 before. | A node fills 64 slots over the radio. `tests/burst.rs`. |
 | 10 | audit | A relay's fee was missing from its history when the ledger paid the lock (2 of 2 long runs with a forced close). | Recorded with the payout. |
 | 11 | 210 random burst scenarios | On a 20 to 125 kbit/s link, or with 64-byte frames and 150 ms of latency, an exchange under a burst overran the checker's time for it (6 of 60). On the default link none did (0 of 150). | A stated limit of the checker. |
+| 12 | audit, after the fixes | The first fix for 5 allowed 2 records a second, which was the reviewer's guess. Clients that repeat requests to restarting nodes need more: in 2 of 2 long runs, payments stayed `recovering` for over 180 s on live links. | 20 a second after a burst of 1,024; both seeds pass. |
 
 The fault search has at most 70 payments per town, so it could not find 9 or 11. Scenarios have one fee
 policy and close channels only after the drain, so they could not show 8 or 10.

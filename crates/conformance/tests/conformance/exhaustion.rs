@@ -162,9 +162,9 @@ fn closures_of_unknown_payments_are_rate_limited() {
         }
         world.get_packets().iter().filter(|packet| packet.get_kind() == Kind::Refusal).count()
     };
-    assert_eq!(count_refusals(&mut world, 0..400), 257);
+    assert_eq!(count_refusals(&mut world, 0..1600), 1025);
     world.advance_time(std::time::Duration::from_secs(10));
-    assert_eq!(count_refusals(&mut world, 300..400), 20);
+    assert_eq!(count_refusals(&mut world, 1200..1600), 200);
 }
 
 /// Each peer pays a cent per slot, and countersigns no settlement.

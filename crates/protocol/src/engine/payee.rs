@@ -21,8 +21,8 @@ use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
-/// permanent record.
-const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(2, 256);
+/// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
+const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(20, 1024);
 
 /// The payer's key and the payment id.
 pub(super) type SaleKey = (NodeKey, PaymentId);
