@@ -83,6 +83,9 @@ pub enum Event {
         source: Address,
         /// The sender's bytes.
         payload: Vec<u8>,
+        /// Whether the message was relayed or carried although its source is a neighbour now. A
+        /// source uses its direct link, so such a message is probably old.
+        is_detoured: bool,
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),

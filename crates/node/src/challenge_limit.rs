@@ -4,17 +4,22 @@
 //! is answered with a challenge, and the live peer answers that with one of its own. A carrier that
 //! replays a recording would make both nodes send more than it does. Equal challenges have the same
 //! effect, so only the first within an interval is sent; the live boot's challenge is never equal to
-//! that of a replayed boot.
+//! that of a replayed boot. Recordings of many boots still draw many different challenges, so those
+//! that a direct link shows to be old have a rate limit (`journal/fault-search.md`).
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_protocol::envelope::PeerSession;
 use meshpay_protocol::message::{Handshake, Token};
 use meshpay_protocol::{Message, Outgoing};
 
 /// Shorter than any retransmission timeout, so that a lost challenge is sent again.
 const INTERVAL: Duration = Duration::from_millis(250);
+
+/// Admits the live messages that were under way when a direct link came up.
+const DETOURED_RATE: Rate = Rate { token_interval: Duration::from_secs(1), burst_token_count: 8 };
 
 /// A challenge's token and echo.
 type Challenge = (Token, Option<Token>);
@@ -23,9 +28,26 @@ type Challenge = (Token, Option<Token>);
 pub(crate) struct ChallengeLimit {
     recent: BTreeSet<Challenge>,
     by_age: VecDeque<(Instant, Challenge)>,
+    detoured_bucket: TokenBucket,
 }
 
 impl ChallengeLimit {
+    /// Whether to handle `message`, which was relayed although its sender is a neighbour. `session`
+    /// is the current one with that sender.
+    pub fn admit_detoured(
+        &mut self,
+        now: Instant,
+        message: &Message,
+        session: Option<PeerSession>,
+    ) -> bool {
+        let may_draw_challenge = match message {
+            Message::Handshake(_) => true,
+            Message::Update { echo, .. } => session.is_none_or(|session| session.echo != *echo),
+            _ => false,
+        };
+        !may_draw_challenge || self.detoured_bucket.try_consume(now, DETOURED_RATE, 1)
+    }
+
     /// Whether to send `outgoing`.
     pub fn admit(&mut self, now: Instant, outgoing: &Outgoing) -> bool {
         let Message::Handshake(Handshake { token: Some(issued), echo, snapshot: None, .. }) =
@@ -79,5 +101,14 @@ mod tests {
         assert!(!limit.admit(start + INTERVAL / 2, &make_challenge(1)));
         assert!(limit.admit(start + INTERVAL / 2, &make_challenge(2)));
         assert!(limit.admit(start + INTERVAL, &make_challenge(1)));
+    }
+
+    #[test]
+    fn detoured_handshakes_beyond_the_burst_are_dropped() {
+        let (mut limit, message) = (ChallengeLimit::default(), make_challenge(1).message);
+        let now = Instant(0) + Duration::from_secs(60);
+        let admitted = (0..100).filter(|_| limit.admit_detoured(now, &message, None));
+        assert!((8..=9).contains(&admitted.count()));
+        assert!(limit.admit_detoured(now + DETOURED_RATE.token_interval, &message, None));
     }
 }

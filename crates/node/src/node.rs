@@ -280,8 +280,8 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         match event {
-            meshpay_mesh::Event::Delivered { source, payload } => {
-                self.handle_payload(now, store, source, &payload)?;
+            meshpay_mesh::Event::Delivered { source, payload, is_detoured } => {
+                self.handle_payload(now, store, source, &payload, is_detoured)?;
             }
             meshpay_mesh::Event::Reachable(address) => {
                 let is_neighbor = matches!(
@@ -304,11 +304,18 @@ impl Node {
         store: &dyn Store,
         source: Address,
         payload: &[u8],
+        is_detoured: bool,
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let is_valid = match self.transport.unpack(instant, source, peer_key, session, payload) {
+            Some(Received::Protocol { message, .. })
+                if is_detoured
+                    && !self.challenge_limit.admit_detoured(instant, &message, session) =>
+            {
+                false
+            }
             Some(Received::Protocol { sender, boot_nonce, message }) => {
                 if peer_key == Some(sender) {
                     self.delayed_acks.handle_received(instant, source, &message);

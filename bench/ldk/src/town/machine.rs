@@ -260,7 +260,7 @@ impl Process {
         tuning: &Tuning,
     ) -> anyhow::Result<()> {
         let (source, payload) = match event {
-            Event::Delivered { source, payload } => (source, Some(payload)),
+            Event::Delivered { source, payload, .. } => (source, Some(payload)),
             Event::Reachable(source) => (source, None),
             Event::Undeliverable { .. } => return Ok(()),
         };

@@ -144,7 +144,9 @@ impl Mesh {
         }
         self.statistics.delivered_count += 1;
         self.statistics.delivered_hop_count += u64::from(packet.progress.hop_count);
-        self.events.push_back(Event::Delivered { source, payload: packet.payload });
+        let is_detoured = (packet.progress.hop_count > 1 || packet.custody.is_some())
+            && self.links.find_radio_link(source).is_some();
+        self.events.push_back(Event::Delivered { source, payload: packet.payload, is_detoured });
     }
 
     /// Remembers how to answer the source of `packet`.
