@@ -2,7 +2,7 @@
 //!
 //! Link messages go first, then `Resolve`, `Lock`, `Discovery` and `Upkeep` packets. The last two
 //! are *bulk*: each has a token bucket and a small guaranteed share, and never shares a frame with
-//! a payment.
+//! a payment. Link messages get a limited share while payments wait.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +15,10 @@ use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
 use crate::wire::packet::Packet;
 
 const MAX_LINK_MESSAGE_COUNT: usize = 256;
+/// The bytes of link messages that may pass waiting payments at once.
+const LINK_MESSAGE_BURST_BYTES: usize = 256;
+/// Beyond that burst, link messages get one byte for this many payment bytes.
+const PAYMENT_BYTES_PER_LINK_BYTE: usize = 3;
 /// `Lock` bytes after which waiting bulk traffic gets one frame.
 const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 /// The same for `Resolve`.
@@ -59,6 +63,8 @@ pub(crate) struct Scheduler {
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
     bulk_buckets: [TokenBucket; 2],
     payment_bytes_since_bulk: usize,
+    /// The bytes by which link messages exceed their share.
+    excess_link_bytes: usize,
     /// The bulk frames built so far.
     pub bulk_frame_count: u32,
     /// Bit `i` is set if stream `i` may have data.
@@ -150,11 +156,7 @@ impl Scheduler {
             self.fill_bulk(now, capacity, &mut body);
         }
         if !body.is_bulk {
-            self.fill(now, Stream::Link, capacity, &mut body);
-            body.payment_byte_count = [Priority::Resolve, Priority::Lock]
-                .map(|priority| self.fill(now, Stream::Packets(priority), capacity, &mut body))
-                .iter()
-                .sum();
+            self.fill_urgent(now, capacity, &mut body);
             if self.get_bulk_ready_time().is_some() {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
@@ -165,6 +167,25 @@ impl Scheduler {
         let has_payments = self.has_backlog(Priority::Resolve) || self.has_backlog(Priority::Lock);
         self.payment_limit.add_frame(now, body.records.len(), has_payments);
         (!body.records.is_empty()).then_some(body)
+    }
+
+    /// Appends link messages and payments to `body`.
+    fn fill_urgent(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
+        let priorities = [Priority::Resolve, Priority::Lock];
+        if !priorities.iter().any(|priority| self.has_backlog(*priority)) {
+            self.excess_link_bytes = 0;
+        }
+        if self.excess_link_bytes < LINK_MESSAGE_BURST_BYTES {
+            self.excess_link_bytes += self.fill(now, Stream::Link, capacity, body);
+        }
+        body.payment_byte_count = priorities
+            .map(|priority| self.fill(now, Stream::Packets(priority), capacity, body))
+            .iter()
+            .sum();
+        let share_bytes = body.payment_byte_count.div_ceil(PAYMENT_BYTES_PER_LINK_BYTE);
+        self.excess_link_bytes = self.excess_link_bytes.saturating_sub(share_bytes);
+        // Any space that the payments left, which is all of it if they had expired.
+        self.fill(now, Stream::Link, capacity, body);
     }
 
     fn fill_bulk(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
