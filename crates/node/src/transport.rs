@@ -263,7 +263,7 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Routing(_) => None,
+                Received::Routing(_) | Received::Duplicate => None,
             }
         }
     }
