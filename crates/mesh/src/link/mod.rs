@@ -202,8 +202,17 @@ impl Link {
         Some(Frame { link, bytes, payment_byte_count })
     }
 
+    /// Data may share the reserved slot with an acknowledgement if others are queued. A stream of
+    /// acknowledgements would otherwise keep all data out.
     fn has_data_credit(&self) -> bool {
-        self.driver_queue.len() + 1 < LINK_QUEUE_FRAME_COUNT
+        match LINK_QUEUE_FRAME_COUNT.saturating_sub(self.driver_queue.len()) {
+            0 => false,
+            1 => {
+                self.receiver.pending_ack.is_some()
+                    && self.driver_queue.iter().any(|frame| frame.sequence.is_none())
+            }
+            _ => true,
+        }
     }
 
     fn has_queued_bulk(&self) -> bool {
