@@ -24,7 +24,8 @@ const FAST_DELIVERY_PERCENT: u32 = 70;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdmissionOptions {
-    /// Whether a lock with a distant deadline is signed toward a peer with no live path.
+    /// Whether a lock with a distant deadline is signed toward a peer with no live path. Off,
+    /// fewer funds are locked, and few payments cross a partition (`journal/carried-locks.md`).
     pub carry_locks: bool,
 }
 

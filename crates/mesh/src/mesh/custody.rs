@@ -32,7 +32,7 @@ const MIN_PROGRESS_S: u16 = 40;
 const WALKER_LEAD_TIME: Duration = Duration::from_secs(30);
 /// How many walkers whose habits predict nothing get a copy, per walker who leaves toward the target.
 const GUESSES_PER_DEPARTURE: f32 = 6.0;
-/// About one in this many predictions of a walker's direction is right.
+/// One in this many predictions of a walker's direction is assumed to be right.
 const PREDICTIONS_PER_COPY: usize = 4;
 /// Gossip crosses each gap at several kiosks, so it needs fewer copies.
 const CONTROL_COPY_COUNT: u8 = 2;
