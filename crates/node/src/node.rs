@@ -1,28 +1,30 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
+mod effects;
+mod messages;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, Now};
-use meshpay_mesh::{Mesh, MeshConfig, PathEstimate};
+use meshpay_base::{Instant, LinkId, Now};
+use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
-    ChannelPhase, Context, Effect, Engine, EngineConfig, Identity, NodeKey, Outgoing, Payment,
-    Store, StoreError, Topic,
+    ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, Store, StoreError,
 };
 use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
-use crate::api::{ApiError, Response, Statistics, WalletEvent};
+use crate::api::{ApiError, Response, Statistics};
 use crate::challenge_limit::ChallengeLimit;
 use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
-use crate::pathfinding::{MeshRadio, Pathfinder, Step};
-use crate::retransmit::{Path, Retransmitter};
-use crate::transport::{Received, Transport, decode_locator};
+use crate::pathfinding::{MeshRadio, Pathfinder};
+use crate::retransmit::Retransmitter;
+use crate::transport::Transport;
 use crate::visits::Visits;
 use crate::waiters::Waiters;
 
@@ -270,184 +272,5 @@ impl Node {
             self.emit_when_durable(Output::Reply { id, result });
         }
         Ok(())
-    }
-
-    fn handle_mesh_event(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        event: meshpay_mesh::Event,
-    ) -> Result<(), StoreError> {
-        let instant = now.monotonic;
-        match event {
-            meshpay_mesh::Event::Delivered { source, payload, is_detoured } => {
-                self.handle_payload(now, store, source, &payload, is_detoured)?;
-            }
-            meshpay_mesh::Event::Reachable(address) => {
-                let is_neighbor = matches!(
-                    self.mesh.estimate_path(instant, address, None),
-                    PathEstimate::Live { hop_count: 0 | 1, .. }
-                );
-                self.retransmitter.handle_reachable(instant, address, is_neighbor)
-            }
-            meshpay_mesh::Event::Undeliverable { destination, .. } => {
-                let path = Path::estimate(&self.mesh, instant, destination, None);
-                self.retransmitter.handle_undeliverable(destination, path)
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_payload(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        source: Address,
-        payload: &[u8],
-        is_detoured: bool,
-    ) -> Result<(), StoreError> {
-        let instant = now.monotonic;
-        let peer_key = self.engine.get_peer_key(source);
-        let session = self.engine.get_peer_session(source);
-        let is_valid = match self.transport.unpack(instant, source, peer_key, session, payload) {
-            Some(Received::Protocol { message, .. })
-                if is_detoured
-                    && !self.challenge_limit.admit_detoured(instant, &message, session) =>
-            {
-                false
-            }
-            Some(Received::Protocol { sender, boot_nonce, message }) => {
-                if peer_key == Some(sender) {
-                    self.delayed_acks.handle_received(instant, source, &message);
-                }
-                self.call_engine(now, store, |engine, context| {
-                    engine.handle_message(context, sender, boot_nonce, message)
-                })?;
-                true
-            }
-            Some(Received::Routing(body)) => {
-                let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
-            }
-            Some(Received::Duplicate) => true,
-            None => false,
-        };
-        self.counters.rejected_message_count += u64::from(!is_valid);
-        Ok(())
-    }
-
-    /// Passes outputs between the components, and starts a commit. It sets `needs_exchange` again
-    /// if an effect may have caused more work.
-    fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
-        self.handle_effects(now, store);
-        self.run_pathfinder(now, store);
-        self.start_due_visit(now.monotonic);
-        if let Some(batch) =
-            self.call_engine(now, store, |engine, context| engine.begin_commit(context))
-        {
-            self.counters.commit_count += 1;
-            self.outputs.push_back(Output::Commit(batch));
-        }
-        self.needs_exchange = self.handle_effects(now, store);
-    }
-
-    fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
-        while let Some(step) =
-            self.pathfinder.poll_step(&MeshRadio { mesh: &self.mesh, now: now.monotonic })
-        {
-            self.take_step(now, store, step);
-        }
-    }
-
-    fn take_step(&mut self, now: Now, store: &dyn Store, step: Step) {
-        match step {
-            Step::Attempt(id, hops) => self.call_engine(now, store, |engine, context| {
-                engine.start_attempt(context, id, &hops)
-            }),
-            Step::GiveUp(id, reason) => {
-                self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
-            }
-            Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
-            Step::Send(message) => self.mesh.send(now.monotonic, message),
-        }
-    }
-
-    /// Returns whether there was any effect.
-    fn handle_effects(&mut self, now: Now, store: &dyn Store) -> bool {
-        let (instant, mut has_effect) = (now.monotonic, false);
-        while let Some(effect) = self.engine.poll_effect() {
-            has_effect = true;
-            match effect {
-                Effect::Send(outgoing) => {
-                    if let Some(outgoing) = self.delayed_acks.filter_outgoing(instant, outgoing) {
-                        self.send(instant, &outgoing);
-                    }
-                }
-                Effect::Payment(payment) => self.announce_payment(instant, payment),
-                Effect::AttemptFailed { id, route, hop_index, cause } => {
-                    let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                    if let Some(step) = self.pathfinder.handle_attempt_failed(
-                        &radio,
-                        id,
-                        (&route, hop_index),
-                        cause,
-                    ) {
-                        self.take_step(now, store, step);
-                    }
-                }
-                Effect::Received(receipt) => {
-                    self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))
-                }
-                Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
-                Effect::PeerResumed(peer) => {
-                    self.pathfinder.router.handle_peer_restarted(instant, peer)
-                }
-                Effect::LedgerVisitNeeded => self.visits.request_visit(instant),
-                Effect::Barrier => self.outputs.extend(self.held_outputs.pop_front()),
-                Effect::History(event) => self.outputs.push_back(Output::History(*event)),
-            }
-        }
-        has_effect
-    }
-
-    fn send(&mut self, now: Instant, outgoing: &Outgoing) {
-        if !self.challenge_limit.admit(now, outgoing) {
-            return;
-        }
-        let receiver = outgoing.receiver;
-        let retry_count = outgoing.topic.map_or(0, |topic| {
-            let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
-            self.retransmitter.handle_send(now, topic, receiver, path)
-        });
-        if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
-            (outgoing.topic, outgoing.receiver_key)
-        {
-            self.transport.remember_key(receiver, key);
-        }
-        if let Some(message) = self.transport.pack(outgoing, retry_count) {
-            self.counters.payment_message_count += 1;
-            self.counters.payment_message_bytes += message.payload.len() as u64;
-            self.mesh.send(now, message);
-        }
-    }
-
-    fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
-        self.pathfinder.handle_status(now, &payment);
-        self.outputs.push_back(Output::Wallet(WalletEvent::Payment(payment.clone())));
-        for id in self.waiters.take_satisfied(&payment) {
-            self.outputs
-                .push_back(Output::Reply { id, result: Ok(Response::Payment(payment.clone())) });
-        }
-    }
-
-    fn announce_channel(&mut self, now: Instant, peer: Address) {
-        let Some(channel) = self.engine.get_channel_with(peer) else { return };
-        match channel.phase {
-            ChannelPhase::Disputed { .. } | ChannelPhase::Closed { .. } => {
-                self.mesh.remove_peer(peer)
-            }
-            _ => self.mesh.add_peer(peer, channel.peer_kind),
-        }
-        self.pathfinder.update_channel(now, peer, &channel);
     }
 }

@@ -1,0 +1,105 @@
+//! Carries out the engine's effects and the router's steps.
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_protocol::{ChannelPhase, Effect, Payment, Store};
+
+use super::Node;
+use crate::api::{Response, WalletEvent};
+use crate::io::Output;
+use crate::pathfinding::{MeshRadio, Step};
+
+impl Node {
+    /// Passes outputs between the components, and starts a commit. It sets `needs_exchange` again
+    /// if an effect may have caused more work.
+    pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
+        self.handle_effects(now, store);
+        self.run_pathfinder(now, store);
+        self.start_due_visit(now.monotonic);
+        if let Some(batch) =
+            self.call_engine(now, store, |engine, context| engine.begin_commit(context))
+        {
+            self.counters.commit_count += 1;
+            self.outputs.push_back(Output::Commit(batch));
+        }
+        self.needs_exchange = self.handle_effects(now, store);
+    }
+
+    pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
+        while let Some(step) =
+            self.pathfinder.poll_step(&MeshRadio { mesh: &self.mesh, now: now.monotonic })
+        {
+            self.take_step(now, store, step);
+        }
+    }
+
+    fn take_step(&mut self, now: Now, store: &dyn Store, step: Step) {
+        match step {
+            Step::Attempt(id, hops) => self.call_engine(now, store, |engine, context| {
+                engine.start_attempt(context, id, &hops)
+            }),
+            Step::GiveUp(id, reason) => {
+                self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
+            }
+            Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
+            Step::Send(message) => self.mesh.send(now.monotonic, message),
+        }
+    }
+
+    /// Returns whether there was any effect.
+    fn handle_effects(&mut self, now: Now, store: &dyn Store) -> bool {
+        let (instant, mut has_effect) = (now.monotonic, false);
+        while let Some(effect) = self.engine.poll_effect() {
+            has_effect = true;
+            match effect {
+                Effect::Send(outgoing) => {
+                    if let Some(outgoing) = self.delayed_acks.filter_outgoing(instant, outgoing) {
+                        self.send(instant, &outgoing);
+                    }
+                }
+                Effect::Payment(payment) => self.announce_payment(instant, payment),
+                Effect::AttemptFailed { id, route, hop_index, cause } => {
+                    let radio = MeshRadio { mesh: &self.mesh, now: instant };
+                    if let Some(step) = self.pathfinder.handle_attempt_failed(
+                        &radio,
+                        id,
+                        (&route, hop_index),
+                        cause,
+                    ) {
+                        self.take_step(now, store, step);
+                    }
+                }
+                Effect::Received(receipt) => {
+                    self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))
+                }
+                Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
+                Effect::PeerResumed(peer) => {
+                    self.pathfinder.router.handle_peer_restarted(instant, peer)
+                }
+                Effect::LedgerVisitNeeded => self.visits.request_visit(instant),
+                Effect::Barrier => self.outputs.extend(self.held_outputs.pop_front()),
+                Effect::History(event) => self.outputs.push_back(Output::History(*event)),
+            }
+        }
+        has_effect
+    }
+
+    fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
+        self.pathfinder.handle_status(now, &payment);
+        self.outputs.push_back(Output::Wallet(WalletEvent::Payment(payment.clone())));
+        for id in self.waiters.take_satisfied(&payment) {
+            self.outputs
+                .push_back(Output::Reply { id, result: Ok(Response::Payment(payment.clone())) });
+        }
+    }
+
+    fn announce_channel(&mut self, now: Instant, peer: Address) {
+        let Some(channel) = self.engine.get_channel_with(peer) else { return };
+        match channel.phase {
+            ChannelPhase::Disputed { .. } | ChannelPhase::Closed { .. } => {
+                self.mesh.remove_peer(peer)
+            }
+            _ => self.mesh.add_peer(peer, channel.peer_kind),
+        }
+        self.pathfinder.update_channel(now, peer, &channel);
+    }
+}

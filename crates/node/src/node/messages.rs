@@ -1,0 +1,97 @@
+//! Passes messages between the mesh and the engine or the router.
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_mesh::PathEstimate;
+use meshpay_protocol::{Outgoing, Store, StoreError, Topic};
+
+use super::Node;
+use crate::pathfinding::MeshRadio;
+use crate::retransmit::Path;
+use crate::transport::{Received, decode_locator};
+
+impl Node {
+    pub(super) fn handle_mesh_event(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        event: meshpay_mesh::Event,
+    ) -> Result<(), StoreError> {
+        let instant = now.monotonic;
+        match event {
+            meshpay_mesh::Event::Delivered { source, payload, is_detoured } => {
+                self.handle_payload(now, store, source, &payload, is_detoured)?;
+            }
+            meshpay_mesh::Event::Reachable(address) => {
+                let is_neighbor = matches!(
+                    self.mesh.estimate_path(instant, address, None),
+                    PathEstimate::Live { hop_count: 0 | 1, .. }
+                );
+                self.retransmitter.handle_reachable(instant, address, is_neighbor)
+            }
+            meshpay_mesh::Event::Undeliverable { destination, .. } => {
+                let path = Path::estimate(&self.mesh, instant, destination, None);
+                self.retransmitter.handle_undeliverable(destination, path)
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_payload(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        source: Address,
+        payload: &[u8],
+        is_detoured: bool,
+    ) -> Result<(), StoreError> {
+        let instant = now.monotonic;
+        let peer_key = self.engine.get_peer_key(source);
+        let session = self.engine.get_peer_session(source);
+        let is_valid = match self.transport.unpack(instant, source, peer_key, session, payload) {
+            Some(Received::Protocol { message, .. })
+                if is_detoured
+                    && !self.challenge_limit.admit_detoured(instant, &message, session) =>
+            {
+                false
+            }
+            Some(Received::Protocol { sender, boot_nonce, message }) => {
+                if peer_key == Some(sender) {
+                    self.delayed_acks.handle_received(instant, source, &message);
+                }
+                self.call_engine(now, store, |engine, context| {
+                    engine.handle_message(context, sender, boot_nonce, message)
+                })?;
+                true
+            }
+            Some(Received::Routing(body)) => {
+                let radio = MeshRadio { mesh: &self.mesh, now: instant };
+                self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
+            }
+            Some(Received::Duplicate) => true,
+            None => false,
+        };
+        self.counters.rejected_message_count += u64::from(!is_valid);
+        Ok(())
+    }
+
+    pub(super) fn send(&mut self, now: Instant, outgoing: &Outgoing) {
+        if !self.challenge_limit.admit(now, outgoing) {
+            return;
+        }
+        let receiver = outgoing.receiver;
+        let retry_count = outgoing.topic.map_or(0, |topic| {
+            let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
+            self.retransmitter.handle_send(now, topic, receiver, path)
+        });
+        if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
+            (outgoing.topic, outgoing.receiver_key)
+        {
+            self.transport.remember_key(receiver, key);
+        }
+        if let Some(message) = self.transport.pack(outgoing, retry_count) {
+            self.counters.payment_message_count += 1;
+            self.counters.payment_message_bytes += message.payload.len() as u64;
+            self.mesh.send(now, message);
+        }
+    }
+}
