@@ -7,27 +7,14 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
+use super::lookup::Step;
 use super::{Mesh, Role};
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
 use crate::wire::control::Control;
-use crate::wire::packet::{CustodyTag, MAX_REDIRECT_COUNT, Packet};
+use crate::wire::packet::{CustodyTag, Packet};
 use crate::{Event, Priority};
-
-/// How long a kiosk waits for a lost phone's forwarding pointer before it asks the resolvers.
-const POINTER_TIMEOUT: Duration = Duration::from_millis(2400);
-/// A kiosk searches its vicinity for a phone that it lost at most this long ago.
-const MAX_SEARCHED_ABSENCE: Duration = Duration::from_secs(8);
-/// A host route this young is not the one on which a returning packet failed.
-const FRESH_ROUTE_AGE: Duration = Duration::from_millis(60);
-
-/// What a kiosk does with a packet for a phone, once the packet has reached its target.
-enum Step {
-    Send(LinkId),
-    Retarget,
-    Hold,
-}
 
 impl Mesh {
     /// Handles a packet that arrived on `link`.
@@ -268,82 +255,6 @@ impl Mesh {
                 Step::Hold => return None,
             }
         }
-    }
-
-    fn locate_phone(&mut self, now: Instant, packet: &mut Packet) -> Step {
-        let Some(phone) = packet.destination.address else { return Step::Hold };
-        if std::mem::take(&mut packet.progress.is_bounced)
-            && self.search.get_route_age(now, phone).is_some_and(|age| age > FRESH_ROUTE_AGE)
-        {
-            self.search.remove_host_route(now, phone);
-        }
-        if let Some(link) = self.find_host_link(now, phone) {
-            packet.progress.is_descending = true;
-            packet.destination.kiosk = Some(self.id);
-            packet.detour = Default::default();
-            return Step::Send(link);
-        }
-        let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
-        let is_carried = packet.carry && kiosk.is_partitioned;
-        if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
-            let absence = now - *visitor.lost_at.get_or_insert(now);
-            if absence < MAX_SEARCHED_ABSENCE
-                && !packet.is_control
-                && packet.priority < Priority::Upkeep
-            {
-                self.start_search(now, phone);
-            }
-            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 || is_carried {
-                packet.destination.kiosk = Some(self.id);
-                return Step::Hold;
-            }
-        } else if let Some(home) =
-            kiosk.directory.find_remote(now, phone).filter(|home| *home != self.id)
-            && (packet.progress.redirect_count < MAX_REDIRECT_COUNT || is_carried)
-        {
-            packet.progress.redirect_count =
-                MAX_REDIRECT_COUNT.min(packet.progress.redirect_count + 1);
-            packet.set_target(home);
-            return Step::Retarget;
-        }
-        if is_carried && packet.destination.kiosk.is_some() {
-            return Step::Hold;
-        }
-        self.handle_unknown_phone(now, phone, packet)
-    }
-
-    /// Continues the lookup of `phone`, of which this kiosk has no usable binding.
-    fn handle_unknown_phone(&mut self, now: Instant, phone: Address, packet: &mut Packet) -> Step {
-        if let Role::Kiosk(kiosk) = &mut self.role
-            && let Some(index) = packet.progress.lookup_count.checked_sub(1)
-        {
-            // The binding may be on its way to this resolver.
-            if packet.priority.is_payment() && !packet.is_control {
-                kiosk.directory.add_waiter(now, phone, packet.source);
-            }
-            // This kiosk was a resolver only during a cut that has since ended.
-            if packet.held_since.is_some()
-                && kiosk.backbone.find_next_resolver(phone, index) != Some(self.id)
-            {
-                packet.progress.lookup_count = 0;
-            }
-        }
-        self.target_resolver(packet)
-    }
-
-    /// Sends a packet for a phone to the next resolver that it has not tried.
-    fn target_resolver(&self, packet: &mut Packet) -> Step {
-        let (Role::Kiosk(kiosk), Some(phone)) = (&self.role, packet.destination.get_phone()) else {
-            return Step::Hold;
-        };
-        let Some(resolver) = kiosk.backbone.find_next_resolver(phone, packet.progress.lookup_count)
-        else {
-            return Step::Hold;
-        };
-        packet.progress.lookup_count += 1;
-        packet.progress.redirect_count = 0;
-        packet.set_target(resolver);
-        Step::Retarget
     }
 
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {

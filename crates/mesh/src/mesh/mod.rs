@@ -6,6 +6,7 @@ mod estimate;
 mod forwarding;
 mod gossip;
 mod location;
+mod lookup;
 mod presence;
 mod redirection;
 mod search;

@@ -223,3 +223,20 @@ fn a_phone_that_moves_before_its_first_publication_is_found() {
     network.run_for_ms(10_000);
     assert!(network.is_delivered(ALICE, BOB, 1000));
 }
+
+#[test]
+fn a_lookup_that_failed_during_a_cut_starts_again_after_it() {
+    for kiosk in [0, 1, 2, 7, 8] {
+        let (mut network, _) = build_town();
+        network.run_for_ms(60_000);
+        let previous = (kiosk + KIOSK_COUNT - 1) % KIOSK_COUNT;
+        network.disconnect(previous);
+        network.disconnect(kiosk + 1);
+        network.run_for_ms(3000);
+        network.send(kiosk, create_message(BOB, b"held"));
+        network.run_for_ms(1000);
+        network.connect(previous, kiosk);
+        network.run_for_ms(2000);
+        assert!(network.find_delivery(BOB, b"held").is_some(), "kiosk {kiosk}");
+    }
+}
