@@ -25,11 +25,18 @@ impl Database {
         data_directory.join(FILE_NAME).exists()
     }
 
-    /// Opens or creates the database. It fails while another process has it open.
+    /// Opens or creates the database, and verifies its checksums. It fails while another process has
+    /// it open.
     pub fn open(data_directory: &Path) -> Result<Self, ServerError> {
         let path = data_directory.join(FILE_NAME);
         let open = || -> Result<_, redb::Error> {
-            let database = redb::Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
+            if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+                return Err(redb::Error::Corrupted("the file is empty".into()));
+            }
+            let database = redb::Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .set_check_integrity_on_open(true)
+                .create(&path)?;
             std::fs::File::open(data_directory)?.sync_all()?;
             Ok(database)
         };

@@ -1,6 +1,7 @@
 //! Tests of the ledger's rules and of its server.
 
 mod close;
+mod compatibility;
 mod fixture;
 mod open;
 mod properties;

@@ -196,3 +196,23 @@ async fn start_after_a_clock_jump_needs_the_flag() {
     assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::ClockJump { .. })));
     assert!(Server::bind(ServerConfig { accepts_clock_jump: true, ..config }).await.is_ok());
 }
+
+/// The damaged records still decode and add up, but the money would belong to another key.
+#[tokio::test]
+async fn damaged_database_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = RunningServer::start(build_config(directory.path())).await;
+    let account = create_identity(1);
+    server.client.deposit(&server.operator, build_deposit(1, &account, FUNDING)).await.unwrap();
+    server.stop().await;
+    let path = directory.path().join("ledger.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    for index in 0..bytes.len() {
+        bytes[index] ^= u8::from(bytes[index..].starts_with(&account.key().0));
+    }
+    for content in [bytes, Vec::new()] {
+        std::fs::write(&path, content).unwrap();
+        let result = Server::bind(build_config(directory.path())).await;
+        assert!(matches!(result, Err(ServerError::Database { .. })));
+    }
+}
