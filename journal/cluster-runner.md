@@ -62,3 +62,11 @@ code. The signal fires when the spawning *thread* ends, so no child is spawned f
   contacts a second the same scenario had no violation. `islands` still had 3,195, because its drain
   releases about 2,000 waiting payments (66 s of the simulator's 103 s). The drain therefore also waits
   while a machine has more than 8 runnable or blocked threads per core.
+  The same stretch then had no violation (one run, with a newer node as well), and its contacts took
+  88 s to start.
+- **The first full hour did not close.** A payer signed a lock, and its channel learned of it 55 minutes
+  later, when the payment had long failed. The payee still held the last lock and waited for the
+  payer's abort, which the mesh did not deliver in the 9 minutes that the drain and close were given.
+  The lock bound needs one exchange between payer and payee. The simulator's drain provides it, but the
+  cluster's counted only payments without a final status as open. Both now use `OpenAttempts`. None of
+  the shorter runs had shown it. The run was interrupted, so it has no report.

@@ -4,7 +4,7 @@
 
 mod harness;
 
-use meshpay_history::{Entry, FaultKind, NodeEvent, StateCause};
+use meshpay_history::{Entry, FaultKind, NodeEvent, PaymentStatus, StateCause};
 use rustix::process::{Signal, kill_process};
 
 use self::harness::{Runner, Town, is_stopped, wait_until};
@@ -94,6 +94,19 @@ fn client_repeats_its_request_after_the_payer_restarts() {
     let history = town.read_history();
     assert!(history.iter().any(|entry| matches!(entry, Entry::Request { is_repeat: true, .. })));
     assert_eq!(town.read_column("results.csv", "status"), ["failed"]);
+}
+
+#[test]
+fn drain_connects_the_ends_of_a_failed_payment_whose_lock_is_open() {
+    let town = Town::create(8, "3.01,0,2,100,2,address\n", "3,2,pause,600,\n");
+    town.start_command(RUN).expect_exit(0);
+    let history = town.read_history();
+    let drain_index = history.iter().position(|entry| *entry == Entry::Drain).unwrap();
+    let (storm, drain) = history.split_at(drain_index);
+    assert!(
+        storm.iter().any(|it| matches!(it, Entry::Reply { status: PaymentStatus::Failed, .. }))
+    );
+    assert!(drain.contains(&Entry::Contact { node_a: 0, node_b: 2, end: None }));
 }
 
 /// Starts a run and waits until its node 2 is frozen.

@@ -79,6 +79,8 @@ pub(crate) enum Request {
     GetProgress,
     /// `bool`: whether threads queue up for the processors or the disk of the share's machine.
     IsSaturated,
+    /// `Vec<u32>`: the payments that have an open lock at their payer, whatever their status.
+    ListLockedPayments,
     /// [`Activity`].
     GetActivity,
     /// `BTreeMap<NodeId, Vec<Channel>>`, of the nodes that answer.

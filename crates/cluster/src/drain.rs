@@ -58,6 +58,8 @@ impl Cluster {
         let time = Time::from_us(self.scenario.settings.duration_us);
         self.records.push(Record { time, entry: Entry::Drain });
         let mut open_payments = self.get_full_progress().await?.open_payments;
+        let lists: Vec<Vec<u32>> = self.shares.call_all(&Request::ListLockedPayments).await?;
+        open_payments.extend(lists.into_iter().flatten());
         open_payments.retain(|index| (*index as usize) < self.scenario.payments.len());
         let pairs = Vec::from_iter(list_drain_pairs(&self.scenario, open_payments));
         for pairs in pairs.chunks(CONTACT_BATCH_PAIR_COUNT) {

@@ -271,6 +271,12 @@ impl Share {
             }
             Request::GetProgress => encode_response(Ok(run?.get_progress())),
             Request::IsSaturated => encode_response(Ok(crate::child::is_machine_saturated())),
+            Request::ListLockedPayments => {
+                let run = run?.clone();
+                encode_response(
+                    tokio::task::spawn_blocking(move || run.list_locked_payments()).await?,
+                )
+            }
             Request::GetActivity => encode_response(Ok(site?.get_activity().await)),
             Request::ListChannels => encode_response(Ok(site?.list_channels().await)),
             Request::StartCloses => encode_response(Ok(site?.start_closes().await)),

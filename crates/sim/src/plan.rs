@@ -1,10 +1,10 @@
 //! The decisions that the simulator and the real-process cluster share, so that both run a scenario
 //! in the same way: node settings, payment ids, history records and the drain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
-use meshpay_history::{Entry, PaymentName};
+use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent, PaymentName};
 use meshpay_node::{MIN_MTU_BYTES, NodeConfig};
 use meshpay_protocol::{Amount, FeePolicy, PaymentId};
 use meshpay_scenario::{Contacts, Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
@@ -188,5 +188,34 @@ pub fn truncate_scenario(scenario: &mut Scenario, until_us: u64) {
     if let Contacts::Stored(contacts) = &mut scenario.contacts {
         contacts.retain(|contact| contact.start_us < until_us);
         contacts.iter_mut().for_each(|contact| contact.end_us = contact.end_us.min(until_us));
+    }
+}
+
+/// The attempts whose lock is still open at the payer, each with its payment's index.
+#[derive(Debug, Default)]
+pub struct OpenAttempts(BTreeMap<Fingerprint, u32>);
+
+impl OpenAttempts {
+    /// Applies an event of any node. Each node's events must come in order.
+    pub fn handle_event(&mut self, event: &NodeEvent) {
+        match event {
+            NodeEvent::Attempt { payment, hash, .. } => {
+                self.0.extend(parse_payment_id(PaymentId(payment.0)).map(|index| (*hash, index)));
+            }
+            NodeEvent::Lock {
+                hash,
+                reference: None,
+                change: LockChange::Settled | LockChange::Released,
+                ..
+            } => {
+                self.0.remove(hash);
+            }
+            _ => {}
+        }
+    }
+
+    /// Iterates over the payment index of each open attempt.
+    pub fn iter_indices(&self) -> impl Iterator<Item = u32> {
+        self.0.values().copied()
     }
 }

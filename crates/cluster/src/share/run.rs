@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use meshpay_daemon::HistoryLine;
 use meshpay_history::{Entry, PaymentStatus, Record, Time};
 use meshpay_scenario::{FaultTimeline, NodeId};
+use meshpay_sim::plan::OpenAttempts;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::task::JoinSet;
@@ -137,6 +138,16 @@ impl Run {
             }
         }
         progress
+    }
+
+    /// Reads every node's events, since a payer that is down cannot be asked.
+    pub fn list_locked_payments(&self) -> Result<Vec<u32>> {
+        let mut attempts = OpenAttempts::default();
+        for node in self.nodes.values() {
+            let lines = read_lines::<HistoryLine>(&node.history_path)?;
+            lines.iter().for_each(|line| attempts.handle_event(&line.event));
+        }
+        Ok(attempts.iter_indices().collect())
     }
 
     /// Returns the events of `node`, or with none the share's own records.

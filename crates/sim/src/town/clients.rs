@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent};
+use meshpay_history::{Entry, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
 use meshpay_node::{Input, RequestId};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{Activity, Amount, Payment, PaymentId, PaymentStatus, Receipt, SecretHash};
+use meshpay_protocol::{Activity, Amount, Payment, PaymentStatus, Receipt, SecretHash};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
 use super::{Town, TownError};
-use crate::plan::{self, build_payment_id, parse_payment_id};
+use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
@@ -88,8 +88,7 @@ pub(super) struct Clients {
     orders: HashMap<u32, Order>,
     /// The orders that are not final, as payer and index.
     unfinished: BTreeSet<(NodeId, u32)>,
-    /// The attempts whose first lock is not known to be resolved.
-    open_attempts: BTreeMap<Fingerprint, u32>,
+    open_attempts: OpenAttempts,
     paid_hashes: HashSet<SecretHash>,
     /// By node id, the requests without a reply.
     requests: Vec<BTreeMap<RequestId, Purpose>>,
@@ -103,7 +102,7 @@ impl Clients {
             preparations: BTreeMap::new(),
             orders: HashMap::new(),
             unfinished: BTreeSet::new(),
-            open_attempts: BTreeMap::new(),
+            open_attempts: OpenAttempts::default(),
             paid_hashes: HashSet::new(),
             requests: vec![BTreeMap::new(); scenario.nodes.len()],
             next_request_id: 0,
@@ -117,25 +116,11 @@ impl Clients {
     /// Iterates over the payments that are not final or may hold a lock, possibly with repeats.
     pub fn iter_open_indices(&self) -> impl Iterator<Item = u32> {
         let unfinished = self.unfinished.iter().map(|(_, index)| index);
-        unfinished.chain(self.preparations.keys()).chain(self.open_attempts.values()).copied()
+        unfinished.chain(self.preparations.keys()).copied().chain(self.open_attempts.iter_indices())
     }
 
     pub fn track_attempts(&mut self, event: &NodeEvent) {
-        match event {
-            NodeEvent::Attempt { payment, hash, .. } => {
-                self.open_attempts
-                    .extend(parse_payment_id(PaymentId(payment.0)).map(|index| (*hash, index)));
-            }
-            NodeEvent::Lock {
-                hash,
-                reference: None,
-                change: LockChange::Settled | LockChange::Released,
-                ..
-            } => {
-                self.open_attempts.remove(hash);
-            }
-            _ => {}
-        }
+        self.open_attempts.handle_event(event);
     }
 }
 
