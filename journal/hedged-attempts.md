@@ -15,6 +15,13 @@ funds and costs radio time.
 | hedged | 86.7%, 86.5%, 83.4% | 82.5% | 0.80 s | 927 |
 | one at a time (`routing.hedge=false`) | 85.5%, 84.5%, 79.9% | 82.1% | 0.80 s | 860 |
 
+`islands` with 630 nodes (seed 1, 20 minutes of payments, c17605f); about 670 payments, so two points are within noise:
+
+| | committed by the deadline, of the ceiling | saved | most capacity locked |
+| --- | --- | --- | --- |
+| hedged | 70.4% | 51.0% | 9.2% |
+| one at a time | 68.2% | 49.0% | 9.0% |
+
 Hedging was chosen. In the connected town it gains 2.2 points of counter payments for 8% more bytes. Remote
 payments gain little, because they [probe first](probe-before-lock.md).
 

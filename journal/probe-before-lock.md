@@ -26,6 +26,10 @@ At full size and 60,000 payments an hour (seed 2, an earlier version of option 3
 89.89% to 89.44%, with 883 against 978 bytes per hop. Probes count as overhead: the 10 s windows within 5% fell
 from 99.38% to 99.16%.
 
+Where walkers carry the messages, a probe does not arrive, since it is never taken into custody. On `islands` with
+630 nodes (seed 1, 20 minutes of payments, c17605f), option 2 saved 4.1% of the ceiling by the deadline and locking at
+once 51.0%. At most 0.04% and 9.2% of the capacity was locked. Carried probes were not built.
+
 Option 3 was chosen: it has the share of option 2 and the latency of option 1.
 
 ## Variants

@@ -30,9 +30,32 @@ at full size.
 
 The preset has a backbone of kiosks, and the router had been tuned on nothing else. We kept the contacts
 and payments of a 1,260-node town (seed 1, 15 minutes, about 600 counter payments) and replaced its channels.
-Graphs whose relays are phones fell far below their ceiling. Counter payments on time, as a share of it:
+Graphs whose relays are phones fell far below their ceiling. Payments on time, as a share of it:
 
-Payment timelines showed locks that waited for minutes at a flat phone, and only two attempts within 5 s.
+| channel graph | counter, before (ac2147e) | counter, after (c17605f) | remote, after |
+| --- | --- | --- | --- |
+| the preset | 97.3% | 98.6% | 100.0% |
+| the same, unrelated to geography | 97.0% | 96.7% | 97.6% |
+| a dense backbone | 99.0% | 99.0% | 99.2% |
+| 15% of the backbone | 87.5% | 90.9% | 100.0% |
+| fees of 3 cents and 1% | 97.3% | 98.8% | 100.0% |
+| `max_hops` 4 | 98.3% | 97.7% | 97.8% |
+| a quarter of the funds | 94.9% | 96.7% | 101.1% |
+| all funds at one end | 87.9% | 86.8% | 103.5% |
+| the preset on random nodes, so that phones are hubs | 84.5% | 90.8% | 101.8% |
+| scale-free, kiosks as hubs | 94.8% | 96.4% | 98.6% |
+| scale-free, phones as hubs | 88.3% | 94.5% | 99.2% |
+| random, degree 6 | 82.0% | 91.9% | 96.6% |
+| random, degree 4 | 78.4% | 86.0% | 89.8% |
+| the same with `max_hops` 10 | 63.8% | 85.3% | 94.3% |
+| small world, degree 6 | 70.2% | 84.7% | 93.8% |
+| the preset, cold start, from time 0 | 94.8% | 95.0% | 98.1% |
+| random, cold start, from time 0 | 53.3% | 79.5% | 96.1% |
+
+The later version also has a better mesh. Graphs without hubs remain below 95%: a route of five or six phones
+leaves time for about two attempts, and the bound knows in advance which phones are reachable.
+
+Before the changes, payment timelines showed locks that waited for minutes at a flat phone, and only two attempts within 5 s.
 
 | change, by itself | measured on | before | after |
 | --- | --- | --- | --- |
@@ -73,3 +96,17 @@ funded path had a node down (0.7%). The router answered `no_liquidity` although 
 We expected the imbalance charge to matter over ten days. It does not: what crosses a cut is fixed by who pays
 whom, whatever the routes. None of the five was kept. Splitting a payment over several paths could save at
 most the 0.6% and part of the depleted cuts, but the payee settles one attempt per payment (P6), so it was not built.
+
+## Ten days
+
+The simulator reports routing and channel state, but not a node's memory. A temporary counting allocator recorded the
+heap that each node freed when it lost power (`ten-days`, 630 nodes, seed 1, 81c38a2; about 330 phones and 18 kiosks a
+day; the store is not included).
+
+| median heap | day 1 | day 2 | day 5 | day 10 |
+| --- | --- | --- | --- | --- |
+| phone | 46.3 kB | 48.3 kB | 46.6 kB | 47.1 kB |
+| kiosk | 189 kB | 197 kB | 202 kB | 199 kB |
+
+Reboots could hide a leak, so we also grouped by uptime. Phones held 48 kB after one day, 51 kB after four and 55 kB
+after ten (3 phones); kiosks showed no trend up to six days.

@@ -86,10 +86,6 @@ impl Plan {
         path.is_empty() || self.count_unlocated_relays(path) >= POOR_PATH_RELAY_COUNT
     }
 
-    pub fn is_payee_phone(&self) -> bool {
-        self.ends.is_some_and(|[_, payee]| !self.graph.get_vertices()[payee].is_kiosk())
-    }
-
     /// Whether a hop of `path` is more likely to fail than to succeed.
     pub fn is_doubtful(&self, path: &[Hop]) -> bool {
         path.iter().any(|hop| self.model.is_doubtful(self.costs[hop.edge][hop.side]))

@@ -94,7 +94,7 @@ impl Search {
         let is_risky = self.attempt_count > 0
             || self.probes.sent_count > 0
             || plan.count_unlocated_relays(path) > 0
-            || (!self.schedule.is_interactive && plan.is_payee_phone());
+            || (!self.schedule.is_interactive && plan.graph.is_phone(self.payee));
         let is_useful = options.probe_risky_routes && is_risky && !radio.is_partitioned();
         if path.len() == 1 || !(is_useful || options.probe_first) {
             return None;
