@@ -57,11 +57,17 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
     }
 }
 
-/// Returns the fault of a channel that has a lock with the hash of `lock`. What payer and payee
-/// lose excuses no lock: each channel that keeps one copy keeps its locks.
+/// Returns the fault of a channel that has a lock with the hash of `lock`, or that such a lock
+/// names as its next hop, for whose resume it waits (S4). What payer and payee lose excuses no
+/// lock: each channel that keeps one copy keeps its locks.
 fn find_lock_fault(run: &Run, lock: &Lock) -> Option<String> {
-    (run.iter_locks(lock.hash))
-        .find_map(|lock| run.channels[lock.channel_index].find_fault(Time::MAX))
+    let route = run.find_attempt(lock).map_or(&[][..], |attempt| &attempt.route);
+    let mut channels = run.iter_locks(lock.hash).flat_map(|lock| {
+        let next_node = route.iter().skip_while(|&&node| node != lock.receiver).nth(1);
+        let next_channel = next_node.and_then(|&node| run.find_channel(lock.receiver, node));
+        [&run.channels[lock.channel_index]].into_iter().chain(next_channel)
+    });
+    channels.find_map(|channel| channel.find_fault(Time::MAX))
 }
 
 fn find_payment_fault(run: &Run, index: u32) -> Option<String> {

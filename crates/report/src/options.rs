@@ -15,8 +15,8 @@ const EXCHANGE_MESSAGE_BYTES: f64 = 1500.0;
 const EXCHANGE_LOSS_PROBABILITY: f64 = 1e-9;
 /// A link backs off during a run of losses. The slack covers its first tries, and each further try
 /// of one such run may wait for the link's longest probe interval.
-const QUICK_TRY_COUNT: f64 = 6.0;
-const PROBE_INTERVAL_US: f64 = 4e6;
+const QUICK_TRY_COUNT: f64 = 12.0;
+const PROBE_INTERVAL_US: f64 = 1e6;
 
 /// How the history is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

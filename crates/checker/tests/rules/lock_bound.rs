@@ -151,3 +151,13 @@ fn unforwarded_lock_may_outlast_the_deadline_only_by_a_wrong_clock() {
             .assert_violations(expected);
     }
 }
+
+#[test]
+fn open_lock_is_listed_apart_only_if_its_next_channel_lost_both_copies() {
+    for (kind, expected) in [(FaultKind::EmptyDisk, &[][..]), (FaultKind::Reboot, &[LockBound])] {
+        let mut history = History::new(&[]);
+        history.add_lock(0, AMOUNT + FEE).push_reply(PaymentStatus::Failed, None);
+        history.restart_node(RELAY, FaultKind::EmptyDisk).restart_node(PAYEE, kind);
+        history.close_channels().assert_violations(expected);
+    }
+}
