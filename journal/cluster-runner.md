@@ -70,3 +70,8 @@ code. The signal fires when the spawning *thread* ends, so no child is spawned f
   The lock bound needs one exchange between payer and payee. The simulator's drain provides it, but the
   cluster's counted only payments without a final status as open. Both now use `OpenAttempts`. None of
   the shorter runs had shown it. The run was interrupted, so it has no report.
+- **A node that restarted during a partition had no `partition` record.** The records covered only
+  nodes with a session at the start, behind a gateway that came back. A run on four machines (seed 101)
+  therefore reported 6 exchanges as overdue "over a direct link" that did not exist: in each, one end had
+  just restarted on a machine that was cut off. Outages are now kept per node, and end when the node has
+  a session again. The checker, the seed and the fault schedule were not changed.

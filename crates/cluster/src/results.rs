@@ -33,17 +33,14 @@ impl Outcome {
     }
 }
 
-/// Returns the partition records of an outage that its gateway survived. The share itself records
-/// the other kind, a power loss, when it restarts.
-fn build_partition_records(outage: &Outage) -> impl Iterator<Item = Record> {
-    let ends_us = outage.end_us.into_iter();
-    ends_us.flat_map(move |end_us| {
-        let duration_s = Time(end_us - outage.start_us).to_seconds();
-        outage.nodes.iter().map(move |&node| Record {
-            time: Time(outage.start_us),
-            entry: Entry::Fault { node, kind: FaultKind::Partition, duration_s, value_s: 0.0 },
-        })
-    })
+/// The emulator cannot tell a partition from a power loss, and one outage may hold both. The share
+/// adds the record of a power loss when it restarts.
+fn build_partition_record(&Outage { node, start_us, end_us }: &Outage) -> Record {
+    let duration_s = Time(end_us - start_us).to_seconds();
+    Record {
+        time: Time(start_us),
+        entry: Entry::Fault { node, kind: FaultKind::Partition, duration_s, value_s: 0.0 },
+    }
 }
 
 impl Cluster {
@@ -70,7 +67,7 @@ impl Cluster {
     pub async fn write_results(&mut self) -> Result<Outcome> {
         self.shares.call_all::<()>(&Request::StopNodes).await?;
         let mut summary = self.emulator.stop_process().await?;
-        self.records.extend(summary.outages.iter().flat_map(build_partition_records));
+        self.records.extend(summary.outages.iter().map(build_partition_record));
         let lists: Vec<Vec<(NodeId, u64)>> =
             self.shares.call_all(&Request::ListOriginatedBytes).await?;
         for (node, byte_count) in lists.into_iter().flatten() {

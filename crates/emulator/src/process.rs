@@ -53,7 +53,7 @@ pub struct Summary {
     pub traffic: Traffic,
     /// How well the emulator kept up.
     pub performance: Performance,
-    /// When running nodes were cut off from the emulator.
+    /// When nodes were cut off from the emulator.
     pub outages: Vec<Outage>,
 }
 
@@ -84,15 +84,15 @@ pub struct Performance {
     pub overflow_frame_count: u64,
 }
 
-/// An interval in which a gateway did not answer, so that its nodes had no links.
+/// An interval in which a node had no links because its gateway had stopped answering.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outage {
-    /// The nodes behind the gateway.
-    pub nodes: Vec<NodeId>,
+    /// The node, which need not have been running.
+    pub node: NodeId,
     /// When the gateway was last heard, from the start of the storm.
     pub start_us: i64,
-    /// When it was heard again. Absent if it never was: its machine lost power.
-    pub end_us: Option<i64>,
+    /// When the node had a session through an answering gateway again.
+    pub end_us: i64,
 }
 
 /// Returns the system time in microseconds since the Unix epoch.

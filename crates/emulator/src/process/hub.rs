@@ -35,8 +35,6 @@ pub(super) struct Hub<'a> {
     dirty_nodes: Vec<NodeId>,
     resets: Vec<(SocketAddr, Vec<u8>)>,
     outages: Vec<Outage>,
-    /// The index in `outages` of each gateway that is cut off.
-    open_outages: FxHashMap<SocketAddr, usize>,
     frame_counts_by_second: FxHashMap<u64, u64>,
     performance: Performance,
 }
@@ -64,7 +62,6 @@ impl<'a> Hub<'a> {
             dirty_nodes: Vec::new(),
             resets: Vec::new(),
             outages: Vec::new(),
-            open_outages: FxHashMap::default(),
             frame_counts_by_second: FxHashMap::default(),
             performance: Performance::default(),
         }
@@ -139,19 +136,25 @@ impl<'a> Hub<'a> {
     }
 
     fn handle_probe(&mut self, now: Instant, source: SocketAddr, envelope: Envelope<'_>) {
-        if envelope.decode_body().is_ok_and(|probe| self.peers.handle_probe(now, source, probe))
-            && let Some(index) = self.open_outages.remove(&source)
-        {
-            self.outages[index].end_us = Some(self.get_time_us(now));
+        if envelope.decode_body().is_ok_and(|probe| self.peers.handle_probe(now, source, probe)) {
             for node in self.list_nodes_behind(source) {
-                self.set_node_running(now, node, true);
+                if self.nodes[node as usize].session.is_some() {
+                    self.connect_node(now, node);
+                }
             }
         }
     }
 
+    /// Powers `node` on in the model, and ends its outage if it is in one.
+    fn connect_node(&mut self, now: Instant, node: NodeId) {
+        if let Some(start_us) = self.nodes[node as usize].outage_start_us.take() {
+            self.outages.push(Outage { node, start_us, end_us: self.get_time_us(now) });
+        }
+        self.set_node_running(now, node, true);
+    }
+
     fn list_nodes_behind(&self, gateway: SocketAddr) -> Vec<NodeId> {
-        let is_behind =
-            |slot: &NodeSlot| slot.session.as_ref().is_some_and(|s| s.address == gateway);
+        let is_behind = |slot: &NodeSlot| slot.last_address == Some(gateway);
         (0..).zip(&self.nodes).filter(|(_, slot)| is_behind(slot)).map(|(node, _)| node).collect()
     }
 
@@ -176,7 +179,8 @@ impl<'a> Hub<'a> {
             }
             self.end_session(now, node);
             self.nodes[node as usize].session = Some(Session::new(packet.session, source));
-            self.set_node_running(now, node, true);
+            self.nodes[node as usize].last_address = Some(source);
+            self.connect_node(now, node);
         }
         let Some(session) = &mut self.nodes[node as usize].session else { return };
         for request in session.stream.handle_segment(now, segment) {
@@ -237,14 +241,13 @@ impl<'a> Hub<'a> {
     }
 
     fn start_outage(&mut self, now: Instant, gateway: SocketAddr, last_heard: Instant) {
-        let nodes = self.list_nodes_behind(gateway);
-        for &node in &nodes {
+        let start_us = self.get_time_us(last_heard);
+        for node in self.list_nodes_behind(gateway) {
+            self.nodes[node as usize].outage_start_us.get_or_insert(start_us);
             self.set_node_running(now, node, false);
             self.nodes[node as usize].session.iter_mut().for_each(Session::end_links);
             self.dirty_nodes.push(node);
         }
-        self.open_outages.insert(gateway, self.outages.len());
-        self.outages.push(Outage { nodes, start_us: self.get_time_us(last_heard), end_us: None });
     }
 
     fn deliver_events(&mut self, now: Instant) {

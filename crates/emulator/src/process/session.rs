@@ -19,6 +19,10 @@ const RETIRED_SESSION_COUNT: usize = 8;
 #[derive(Default)]
 pub(super) struct NodeSlot {
     pub session: Option<Session>,
+    /// The address of the latest session, also after its end.
+    pub last_address: Option<SocketAddr>,
+    /// The start of the outage that the node is in.
+    pub outage_start_us: Option<i64>,
     /// Ended sessions, whose delayed packets must not replace the current one.
     retired_ids: VecDeque<u64>,
 }

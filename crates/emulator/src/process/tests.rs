@@ -8,6 +8,7 @@ use meshpay_scenario::{
     Channel, Contact, Contacts, Fault, FaultKind, Node, NodeKind, SECOND_US, Scenario, Settings,
 };
 
+use super::Outage;
 use super::hub::Hub;
 use super::peers::{PROBE_NODE, Probe};
 
@@ -193,6 +194,36 @@ fn partition_ends_links_at_both_ends_and_is_reported() {
     }
     let outages = network.hub.into_summary(network.now).outages;
     let [outage] = &outages[..] else { panic!("expected one outage: {outages:?}") };
-    assert_eq!(outage.nodes, [1]);
-    assert_eq!((outage.end_us.unwrap() - outage.start_us) / 100_000, 100);
+    assert_eq!(outage.node, 1);
+    assert_eq!((outage.end_us - outage.start_us) / 100_000, 100);
+}
+
+#[test]
+fn outage_includes_a_node_that_restarts_during_it() {
+    let mut scenario = build_scenario();
+    let (time_us, duration_us) = (2 * SECOND_US, 5 * SECOND_US);
+    scenario.faults.push(Fault { time_us, node: 1, kind: FaultKind::Reboot, duration_us });
+    let (mut network, _) = Network::connect(&scenario);
+    network.advance_ms(2000);
+    network.is_partitioned[1] = true;
+    network.advance_ms(4000);
+    network.clients[1] = Client::new(1, 20, network.now);
+    network.advance_ms(6000);
+    network.is_partitioned[1] = false;
+    network.advance_ms(5000);
+    let outages = network.hub.into_summary(network.now).outages;
+    let [Outage { node: 1, start_us, end_us }] = outages[..] else { panic!("{outages:?}") };
+    assert!((10_000_000..11_700_000).contains(&(end_us - start_us)), "{outages:?}");
+}
+
+#[test]
+fn outage_of_a_lost_gateway_ends_with_a_session_through_another() {
+    let scenario = build_scenario();
+    let (mut network, _) = Network::connect(&scenario);
+    network.is_partitioned[1] = true;
+    network.advance_ms(10_000);
+    let hello = Client::new(1, 20, network.now).poll_datagram(network.now).unwrap();
+    network.hub.handle_datagram(network.now, get_address(2), &hello);
+    let outages = network.hub.into_summary(network.now).outages;
+    assert!(matches!(outages[..], [Outage { node: 1, end_us: 11_000_000, .. }]), "{outages:?}");
 }
