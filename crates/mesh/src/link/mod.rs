@@ -29,6 +29,9 @@ pub const MIN_MTU_BYTES: usize = 16;
 /// Larger frames would delay urgent ones for too long.
 const MAX_MTU_BYTES: usize = 2048;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a frame waited this long in the driver's queue, which has no priorities, the queue gets one
+/// data frame at a time. A full queue at 250 kbit/s takes 136 ms.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 
@@ -58,6 +61,8 @@ struct Link {
     sender: Sender,
     receiver: Receiver,
     driver_queue: VecDeque<QueuedFrame>,
+    /// Whether the last drained frame exceeded [`MAX_QUEUE_DELAY`].
+    is_driver_slow: bool,
     max_resolve_wait_frame_count: u32,
 }
 
@@ -71,6 +76,7 @@ impl Link {
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
             driver_queue: VecDeque::new(),
+            is_driver_slow: false,
             max_resolve_wait_frame_count: 0,
         }
     }
@@ -128,6 +134,7 @@ impl Link {
 
     fn handle_drained(&mut self, now: Instant, frame_count: usize) {
         for frame in self.driver_queue.drain(..frame_count.min(self.driver_queue.len())) {
+            self.is_driver_slow = now - frame.queued_at > MAX_QUEUE_DELAY;
             if let Some(sequence) = frame.sequence {
                 self.sender.handle_drained(now, sequence);
             }
@@ -207,6 +214,9 @@ impl Link {
     fn has_data_credit(&self) -> bool {
         match LINK_QUEUE_FRAME_COUNT.saturating_sub(self.driver_queue.len()) {
             0 => false,
+            _ if self.is_driver_slow => {
+                self.driver_queue.iter().all(|frame| frame.sequence.is_none())
+            }
             1 => {
                 self.receiver.pending_ack.is_some()
                     && self.driver_queue.iter().any(|frame| frame.sequence.is_none())
