@@ -38,6 +38,17 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
     }
 }
 
+/// Each of these failed once (`journal/fault-search.md`).
+#[test]
+fn direct_exchanges_finish_in_time_on_links_full_of_replays() {
+    for seed in [11_308, 200_616, 201_185] {
+        let mut case = generate_case(seed, &[]).unwrap();
+        case.options.replay_rate = 0.6;
+        let failure = run_case(&case).failure.map(|failure| failure.to_string());
+        assert_eq!(failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn seed_replays_exactly() {
     let run_seed = |seed| run_case(&generate_case(seed, &[]).unwrap()).coverage;

@@ -6,6 +6,8 @@ mod receiver;
 mod scheduler;
 mod sender;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;

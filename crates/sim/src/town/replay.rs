@@ -84,3 +84,57 @@ impl Town<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use meshpay_base::{Address, Instant, NodeKind};
+    use meshpay_mesh::{Mesh, MeshConfig, Message, Priority};
+
+    use super::*;
+
+    const NOW: Instant = Instant(0);
+    const LINK: LinkId = LinkId(0);
+    const MTU_BYTES: usize = 100;
+
+    fn boot_mesh(node: u8) -> Mesh {
+        let config = MeshConfig::new(Address([node; 6]), NodeKind::Phone);
+        let mut mesh = Mesh::new(config, [node; 32], NOW);
+        mesh.handle_link_up(NOW, LINK, LinkKind::Radio, MTU_BYTES);
+        mesh
+    }
+
+    /// A change of the link layer that stops replays would otherwise only make the search pass.
+    #[test]
+    fn recording_delivers_every_message_to_a_new_boot() {
+        let (mut meshes, mut recorder) = ([boot_mesh(0), boot_mesh(1)], FrameRecorder::default());
+        recorder.start_recording(LINK, MTU_BYTES);
+        for index in 0..20 {
+            let message = Message {
+                destination: Address([1; 6]),
+                locator: None,
+                priority: Priority::Resolve,
+                lifetime: Duration::from_secs(60),
+                carry: false,
+                topic: None,
+                payload: vec![index; 150],
+            };
+            meshes[0].send(NOW, message);
+            for sender in [0, 1].repeat(4) {
+                while let Some(frame) = meshes[sender].poll_frame(NOW) {
+                    if sender == 0 {
+                        recorder.record_frame(LINK, &frame.bytes, frame.payment_byte_count > 0);
+                    }
+                    meshes[sender].handle_link_drained(NOW, LINK, 1);
+                    meshes[1 - sender].handle_frame(NOW, LINK, &frame.bytes);
+                }
+            }
+        }
+        let mut receiver = boot_mesh(1);
+        for bytes in recorder.take_recordings(None).flat_map(|recording| recording.frames) {
+            receiver.handle_frame(NOW, LINK, &bytes);
+        }
+        assert_eq!(receiver.get_statistics().delivered_count, 20);
+    }
+}

@@ -1,0 +1,76 @@
+//! What a link sends while it is overloaded.
+
+use meshpay_base::Address;
+
+use super::*;
+use crate::wire::packet::Endpoint;
+
+const START: Instant = Instant(0);
+
+/// Returns an established link with `packet_count` resolutions in transit.
+fn create_loaded_link(packet_count: usize) -> Link {
+    let mut link = Link::new(512, 0, RttEstimator::default());
+    link.neighbor_session = Some(0);
+    for _ in 0..packet_count {
+        link.push_packet(Flow::Link(LinkId(1)), create_packet());
+    }
+    link
+}
+
+fn create_packet() -> Packet {
+    let endpoint = Endpoint::new(Address([1; 6]), None);
+    let expires_at = START + Duration::from_secs(60);
+    Packet::new(Priority::Resolve, endpoint, endpoint, expires_at, vec![0; 400])
+}
+
+fn poll_frames(link: &mut Link, now: Instant) -> Vec<Frame> {
+    std::iter::from_fn(|| link.poll_frame(now, LinkId(0))).collect()
+}
+
+#[test]
+fn link_messages_do_not_starve_payments() {
+    let mut link = create_loaded_link(10);
+    while link.scheduler.push_link_message(vec![0; 30]) {}
+    let frames = poll_frames(&mut link, START);
+    assert_eq!(frames[0].payment_byte_count, 0);
+    assert!(frames[1].payment_byte_count > 400);
+}
+
+#[test]
+fn queued_acknowledgements_do_not_keep_data_out() {
+    let mut link = create_loaded_link(0);
+    let receive_frame = |link: &mut Link, sequence| {
+        let bytes = FrameHeader { sequence: Some(sequence), ..FrameHeader::default() }.encode(&[]);
+        link.handle_frame(START, &bytes, &mut RadioEstimator::default(), &mut Vec::new()).unwrap();
+        poll_frames(link, START).remove(0)
+    };
+    for sequence in 0..3 {
+        receive_frame(&mut link, sequence);
+    }
+    link.push_packet(Flow::Own, create_packet());
+    assert!(receive_frame(&mut link, 3).payment_byte_count > 400);
+}
+
+#[test]
+fn slow_driver_gets_one_data_frame_at_a_time() {
+    for (delay_ms, expected_count) in [(100, 3), (900, 1)] {
+        let (mut link, now) = (create_loaded_link(20), START + Duration::from_millis(delay_ms));
+        let frame_count = poll_frames(&mut link, START).len();
+        link.handle_drained(now, frame_count);
+        assert_eq!(poll_frames(&mut link, now).len(), expected_count);
+    }
+}
+
+#[test]
+fn direct_flow_outweighs_a_transit_flow() {
+    let mut queue = queue::FairQueue::default();
+    for (flow, is_local) in
+        [(Flow::Link(LinkId(1)), false), (Flow::Direct { has_topic: false }, true)]
+    {
+        for _ in 0..10 {
+            queue.push(flow, Packet { is_local, ..create_packet() }, usize::MAX);
+        }
+    }
+    let packets = std::iter::from_fn(|| queue.pop(START)).take(11);
+    assert_eq!(packets.filter(|packet| packet.is_local).count(), 10);
+}
