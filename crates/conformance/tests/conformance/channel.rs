@@ -105,6 +105,19 @@ fn close_flag_pays_nothing_while_a_lock_is_open() {
     }
 }
 
+#[test]
+fn locks_wait_for_a_free_slot() {
+    let mut world = World::new(&Setup::build_line(2));
+    let payment_count = MAX_LOCK_COUNT + 10;
+    for _ in 0..payment_count {
+        world.pay(&[0, 1], 1);
+    }
+    world.deliver_channel_messages();
+    assert_eq!(count_locks(&world, 0, 1), MAX_LOCK_COUNT);
+    world.assert_heals();
+    assert!((0..payment_count).all(|payment| world.count_sales(payment) == 1));
+}
+
 /// X31
 #[test]
 fn two_full_lists_merge() {

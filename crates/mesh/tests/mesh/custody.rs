@@ -18,6 +18,16 @@ fn walk_past(network: &mut Network, phone: usize, nodes: &[usize]) {
     }
 }
 
+/// Lets all phones from 16 stay at each of `kiosks` for 30 s.
+fn move_crowd(network: &mut Network, kiosks: [usize; 2]) {
+    for kiosk in kiosks {
+        let links: Vec<_> = (16..NODE_COUNT).map(|phone| network.connect(phone, kiosk)).collect();
+        network.run_for_ms(30_000);
+        links.into_iter().for_each(|link| network.disconnect(link));
+        network.run_for_ms(60_000);
+    }
+}
+
 /// Kiosks 0, 1 and 2 along a road and out of each other's range, after walkers have passed both
 /// ways. Each has a resident (3 to 5), so none of them sprays. Phones from 12 are unused.
 fn build_road() -> Network {
@@ -61,19 +71,17 @@ fn a_packet_follows_a_phone_that_has_left_for_another_district() {
 #[test]
 fn a_retained_copy_reaches_a_phone_that_passes_the_carriers() {
     let mut network = build_road();
-    let link = network.connect(12, 1);
-    walk_past(&mut network, 13, &[2, 1, 0]);
-    network.send(3, create_carried_message(12, b"retained"));
-    // More walkers take a copy than a kiosk hands out, and none of them arrives.
-    for kiosk in [2, 1, 0] {
-        let links: Vec<_> = (16..NODE_COUNT).map(|phone| network.connect(phone, kiosk)).collect();
-        network.run_for_ms(200_000);
-        links.into_iter().for_each(|link| network.disconnect(link));
-        network.run_for_ms(10_000);
-    }
+    let link = network.connect(12, 2);
+    (13..16).for_each(|phone| walk_past(&mut network, phone, &[1, 2, 1]));
+    assert!(network.meshes[1].estimate_carry_delay(network.now, get_address(12), None).is_some());
+    move_crowd(&mut network, [2, 1]);
+    network.send(4, create_carried_message(12, b"retained"));
+    network.run_for_ms(900_000);
+    // The kiosk hands out all of its copies, and none of them arrives.
+    move_crowd(&mut network, [0, 1]);
     assert_eq!(network.find_delivery(12, b"retained"), None);
     network.disconnect(link);
-    walk_past(&mut network, 12, &[0]);
+    walk_past(&mut network, 12, &[1]);
     assert!(network.find_delivery(12, b"retained").is_some());
 }
 
