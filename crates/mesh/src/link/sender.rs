@@ -14,6 +14,8 @@ pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
 /// Transmissions of one frame after which a link is stalled even though the neighbour is heard.
 const MAX_TRANSMISSION_COUNT: u8 = 8;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A timer that is this late shows that the node itself was paused.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -139,6 +141,7 @@ impl Sender {
         acknowledgement: Acknowledgement,
         radio: &mut RadioEstimator,
     ) {
+        self.discard_paused_samples(now);
         self.timeout_count = 0;
         let read_count =
             usize::from(acknowledgement.next_sequence.wrapping_sub(self.base_sequence));
@@ -163,7 +166,7 @@ impl Sender {
             self.window.drain(..read_count);
             // A stall gives one sample, since each can triple the timeout.
             if self.is_stalled {
-                self.window.iter_mut().for_each(|frame| frame.first_sent_at = None);
+                self.discard_samples();
             }
             self.base_sequence = acknowledgement.next_sequence;
             (self.is_established, self.is_stalled) = (true, false);
@@ -185,6 +188,7 @@ impl Sender {
 
     /// Marks overdue frames for retransmission, and stalls the link after `timeout_limit` timeouts.
     pub fn handle_timeout(&mut self, now: Instant, timeout_limit: u8) {
+        self.discard_paused_samples(now);
         let timeout = self.get_timeout();
         let oldest_index =
             usize::from(self.window.front().is_some_and(|frame| frame.state == State::Suspended));
@@ -209,6 +213,18 @@ impl Sender {
         output.extend(self.window.iter_mut().flat_map(|frame| frame.body.packets.drain(..)));
     }
 
+    /// Acknowledgements that waited for this node say nothing about the link.
+    fn discard_paused_samples(&mut self, now: Instant) {
+        if self.get_next_deadline().is_some_and(|deadline| deadline + MAX_TIMER_LAG < now) {
+            self.discard_samples();
+        }
+    }
+
+    /// No frame that was already sent will measure a round trip.
+    fn discard_samples(&mut self) {
+        self.window.iter_mut().for_each(|frame| frame.first_sent_at = None);
+    }
+
     fn get_eligible_count(&self) -> usize {
         if self.is_stalled { 1 } else { WINDOW_FRAME_COUNT }
     }
@@ -228,15 +244,21 @@ mod tests {
     use super::*;
 
     /// Returns the timeout after a neighbour acknowledges `frame_count` frames, one by one, at the
-    /// end of a pause of 30 s.
-    fn measure_timeout_after_pause(rtt: RttEstimator, frame_count: u8) -> Duration {
+    /// end of a pause of 30 s: the sender's if `is_own_pause`, and otherwise the neighbour's.
+    fn measure_timeout_after_pause(
+        rtt: RttEstimator,
+        frame_count: u8,
+        is_own_pause: bool,
+    ) -> Duration {
         let (mut sender, start) = (Sender::new(rtt), Instant(0));
         for sequence in 0..frame_count {
             sender.push(FrameBody::default());
             sender.start_transmission(true);
             sender.handle_drained(start, sequence);
         }
-        sender.handle_timeout(start + Duration::from_secs(1), 1);
+        if !is_own_pause {
+            sender.handle_timeout(sender.get_next_deadline().unwrap(), 1);
+        }
         for next_sequence in 1..=frame_count {
             sender.handle_acknowledgement(
                 start + Duration::from_secs(30),
@@ -250,8 +272,15 @@ mod tests {
     #[test]
     fn paused_neighbor_leaves_the_timeout_under_a_second() {
         let mut rtt = RttEstimator::default();
-        assert!(measure_timeout_after_pause(rtt, 1) < Duration::from_secs(1));
+        assert!(measure_timeout_after_pause(rtt, 1, false) < Duration::from_secs(1));
         rtt.add_sample(Duration::from_millis(20));
-        assert!(measure_timeout_after_pause(rtt, 9) < Duration::from_secs(1));
+        assert!(measure_timeout_after_pause(rtt, 9, false) < Duration::from_secs(1));
+    }
+
+    #[test]
+    fn own_pause_leaves_the_timeout_unchanged() {
+        let mut rtt = RttEstimator::default();
+        rtt.add_sample(Duration::from_millis(20));
+        assert_eq!(measure_timeout_after_pause(rtt, 9, true), rtt.get_timeout());
     }
 }
