@@ -16,12 +16,13 @@ every other run. Its false alarms, and three bugs from the first seeds, are in
 
 ## What it found later
 
-Every finding is a direct exchange that outlasted its time bound. In none was money wrong.
+All but the last are direct exchanges that outlasted their time bound.
 
 | seed | cause | fix |
 | --- | --- | --- |
 | 146962 | After a restart during a pause, the ends of a link disagreed on sequence numbers for good. | Restart the link on an impossible acknowledgement. With this change alone, the seed passes on the old code. |
 | 11308 | A 13 s pause of the neighbour was the link's first round-trip sample, so one lost frame cost 9 s. | Clamp the first sample too, and take one sample per stall. |
+| 41996 | Acknowledgements that had waited for a paused node counted as round trips, and raised the timeout of its new links to 12.5 s. The seed failed only once the checker's bound for lossy links was shortened. | Take no sample after a missed timer. |
 | many | Replays filled the links. | See below. |
 | 304055 | Both ends of a channel lost their disks, which is outside the guarantee. Locks routed toward that channel waited for it, and the checker did not name that fault. | In the checker. |
 
@@ -62,3 +63,10 @@ With working replays, all at 0.6 and from seed 200000 on:
   the other, which then sent no data for 15 s.
 - Two earlier changes did not help against replays: on the code of 35017b5, 49 of 200 seeds failed without
   them, 54 with a flow for stored packets, and 48 with priority for a neighbour's locks.
+
+## What remains
+
+The time bound of an exchange is computed for an idle link without reordering. The search also saturates
+links and delays frames by up to 2 s, so the bound is met with high probability there, not by construction.
+Before the last change of the table, 1 of 10,000 seeds at the search's own rates (300593) missed it by about a
+second. A much longer search may find such a seed again.

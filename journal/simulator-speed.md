@@ -9,7 +9,7 @@ times on a 32-core AMD EPYC VM that other work kept busy, so differences under a
 
 ## Where the time goes
 
-A storm second has about 11,000 frames and costs 90 ms on one thread. The profile is flat: no function has
+A storm second has about 10,000 frames and costs 90 ms on one thread. The profile is flat: no function has
 4%, and the largest are the first to touch a node's or a link's memory.
 
 | part | share of the storm |

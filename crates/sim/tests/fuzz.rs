@@ -41,7 +41,7 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
 /// Each of these failed once (`journal/fault-search.md`).
 #[test]
 fn direct_exchanges_finish_in_time_on_links_full_of_replays() {
-    for seed in [11_308, 200_616, 201_185] {
+    for seed in [11_308, 41_996, 200_616, 201_185] {
         let mut case = generate_case(seed, &[]).unwrap();
         case.options.replay_rate = 0.6;
         let failure = run_case(&case).failure.map(|failure| failure.to_string());
