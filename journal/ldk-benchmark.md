@@ -53,3 +53,10 @@ learns its routes in the first half minute of the storm, and that would dominate
 | the same with no payment in the first 40 s | 92.1, 91.8, 86.7 | 91.6 |
 
 LDK would have failed a rate that it sustains. Both systems now get 40 s without payments.
+
+## A retry loop in LDK's wallet
+
+In the last minutes of the one-hour run of seed 101, the simulation slowed tenfold, with three quarters of
+its time in the route search. The wallet retried a failed attempt after 1 ms without limit, and an attempt
+that the payer's own node refuses fails at once. After 100 attempts a payment now retries a hundred times
+per timeout. The published runs were made before that change, so they had more retries, not fewer.

@@ -17,6 +17,10 @@ use crate::ldk::{Attempt, AttemptId, Hop, Invoice, Outcome};
 const MIN_CARRY_US: u64 = 120 * SECOND_US;
 /// A payer with no route looks again this many times within the payment's timeout.
 const SEARCH_COUNT: u64 = 100;
+/// Later retries are paced like searches. An attempt that the payer's own node refuses takes no
+/// simulated time, so without this limit one payment could run a search every millisecond.
+const IMMEDIATE_RETRY_COUNT: u32 = 100;
+const IMMEDIATE_RETRY_US: u64 = 1000;
 
 /// A payment that is not final.
 #[derive(Default)]
@@ -147,8 +151,12 @@ impl Town<'_> {
             Outcome::Failed(id) => {
                 let Some(order) = self.wallets.find_order(id) else { return };
                 order.route.clear();
-                // An attempt that the payer's own node refuses takes no simulated time.
-                self.tasks.push(time_us + 1000, Task::Attempt { index: id.payment_index });
+                let index = id.payment_index;
+                let delay_us = match order.attempt_count {
+                    ..=IMMEDIATE_RETRY_COUNT => IMMEDIATE_RETRY_US,
+                    _ => self.get_payment(index).timeout_us.div_ceil(SEARCH_COUNT),
+                };
+                self.tasks.push(time_us + delay_us.cast_signed(), Task::Attempt { index });
             }
             Outcome::Claimed { hash, amount_cents: amount } => {
                 if let Some(index) = self.wallets.indices_by_hash.remove(&hash) {
