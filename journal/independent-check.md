@@ -33,7 +33,7 @@ reviewed the project.
 | 8 | audit | A payer offers each relay the payer's own fee until a relay demands more. In 422 of 1,209 payments it paid more than the relays ask, always within its maximum. | Documented. |
 | 9 | a burst scenario | **A wedged channel**, 13 minutes after the lock slots went from 64 to 256. After one reboot, two channels with up to 512 locks did not resume for 853 s over a link with 4 s contacts. None of 41 later payments was saved, against 39 before. | A node fills 64 slots over the radio. `tests/burst.rs`. |
 | 10 | audit | A relay's fee was missing from its history when the ledger paid the lock (2 of 2 long runs with a forced close). | Recorded with the payout. |
-| 11 | 210 random burst scenarios | On a 20 to 125 kbit/s link, or with 64-byte frames and 150 ms of latency, an exchange under a burst overran the checker's time for it (6 of 60). On the default link none did (0 of 150). | A stated limit of the checker. |
+| 11 | 210 random burst scenarios | On a 20 to 125 kbit/s link, or with 64-byte frames and 150 ms of latency, an exchange under a burst overran the checker's time for it (6 of 60). On the default link none did (0 of 150). | After changes to the mesh, 2 of those 6 remain, both at 20 kbit/s. A stated limit. |
 | 12 | audit, after the fixes | The first fix for 5 allowed 2 records a second, which was the reviewer's guess. Clients that repeat requests to restarting nodes need more: in 2 of 2 long runs, payments stayed `recovering` for over 180 s on live links. | 20 a second after a burst of 1,024; both seeds pass. |
 
 The fault search has at most 70 payments per town, so it could not find 9 or 11. Scenarios have one fee
@@ -53,6 +53,19 @@ model `abort-after-wipe` cover what they leave out.
 | A relay may hold an unsigned lock 2 s past the deadline, or until an exchange if a clock is wrong | Sound. The promised bound always allows that exchange. |
 | A relay may wait with a lock that arrived in a resume, or that it signed onward | Sound (S4, P8). |
 | A node need not resume at a version that its peer has since lost | Sound. Its own disk is still checked, and the loss of both is outside the guarantee. |
+| The exchange grew from 13.2 to 13.6 s, and from 25 to 92 s at 20% loss | The first limit was too short: it failed 4 further seeds at 20% loss. The second assumed probes 4 s apart, and they are now 1 s apart, so it is 51 s shorter again. |
+| A node that restarts during its machine's partition counts as partitioned | Sound. The emulator gave it no links. |
 
 The narrower rules first failed 4 of 4,938 seeds. All four came from truncating a pause's duration by
-1 µs, which the 5 s had hidden. They found no bug in the node.
+1 µs, which the 5 s had hidden. One was too narrow: a recovered lock also waits for its route's next channel
+if both copies of that are lost (seed 304055). That excuse is back, with a test.
+
+The shorter exchange then found a real bug that the longer one had hidden. In seed 41996 a resume on a
+direct link took 42 s: the node had taken acknowledgements that queued during its own pause as round-trip
+samples. The link no longer does.
+
+## A false alarm of the audit
+
+One long run reported a receipt whose deadline was 60 s after the client's. The request began 43 µs after
+the audit had sent the signal that ends a 60 s clock step, and the node had not handled it yet. A clock
+fault now lasts until the node shows the true time. The check itself is unchanged.

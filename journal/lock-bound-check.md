@@ -49,6 +49,8 @@ that is still a violation.
 - I expected every lock to appear in a reported state at both ends. One message can advance an end
   by two versions, adding and releasing a lock at once, so a resolution dates the lock too.
 
+The [independent check](independent-check.md) later narrowed several of these changes.
+
 ## What it does not check
 
 A lock that is still undelivered at the deadline is timed from its arrival. Its delivery is covered

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -71,13 +71,13 @@ impl Injector {
             FaultKind::ClockStep => {
                 set_clock_offset(node, *CLOCK_OFFSETS_S.choose(&mut self.rng).unwrap());
                 sleep_randomly(&mut self.rng, 100..2_000).await;
-                set_clock_offset(node, 0);
+                self.correct_clock(node).await;
             }
             FaultKind::ClockReset => {
                 node.home.write_clock_offset(EPOCH_OFFSET_S).unwrap();
                 self.restart_node(node, kind).await;
                 sleep_randomly(&mut self.rng, 100..2_000).await;
-                set_clock_offset(node, 0);
+                self.correct_clock(node).await;
             }
             FaultKind::FullDisk => {
                 node.service.set_disk_full(true);
@@ -92,6 +92,20 @@ impl Injector {
                 self.restart_node(node, kind).await;
             }
             _ => self.restart_node(node, kind).await,
+        }
+    }
+
+    /// Returns once the node shows the true time, since it handles SIGHUP some time after it is sent.
+    async fn correct_clock(&self, node: &Node) {
+        set_clock_offset(node, 0);
+        let read_time_s = || UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let is_correct = || async {
+            let time_s = read_time_s();
+            node.client.get_info().await.is_ok_and(|info| [info.time, read_time_s()] == [time_s; 2])
+        };
+        if !wait_until(is_correct).await {
+            let stall = format!("node {} kept a wrong clock", self.index);
+            self.network.lock_record().stalls.push(stall);
         }
     }
 
