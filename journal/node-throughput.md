@@ -45,3 +45,22 @@ state held about 500 locks, and the resume message of 100 kB could not cross a l
 
 So 256 is the limit of a valid state, which both ends and the ledger must agree on, and how many slots a node
 *fills* is its own policy: 64 over the radio, and all of them when its neighbours are on a local network.
+
+## The result
+
+The final code misses the CPU target by a hair, at 4.9 times ([figures](../docs/benchmarks.md#one-nodes-throughput)).
+Unsigned accepts would close that gap.
+
+## Payments that fail at start-up
+
+About one benchmark payment in 100,000 ends `failed` at its deadline. The first guess was a collision of mesh topics,
+which lets one accept supersede another. It was wrong.
+
+One of 104 runs with `history_log` on showed four such payments. All had started in the nodes' first 20 ms of paying.
+Their locks reached the payee, which accepted them, and the payer never committed, although thousands of later
+payments of the same pair succeeded. No topic had collided.
+
+By the code, an accept that is sent while the mesh knows no route is repeated after 30 s (`HELD_TIMEOUT`), unless the
+mesh reports that the path has returned. That is just past these payments' deadline. Where the held copies were lost
+was not traced. The likely fix is to treat any authenticated message from the receiver as that report. It is not
+built, since it changes retransmission in every town and needs its own measurements.
