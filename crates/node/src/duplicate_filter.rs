@@ -4,7 +4,7 @@
 //! recordings could fill the node's own share of its links. A retransmission is sealed anew and is
 //! never a copy.
 
-use std::collections::{BTreeSet, VecDeque};
+use crate::fifo_map::FifoMap;
 
 /// How many messages are remembered. A copy of an older one is handled again.
 const CAPACITY: usize = 1024;
@@ -14,24 +14,14 @@ type Fingerprint = [u8; 8];
 
 #[derive(Debug, Default)]
 pub(crate) struct DuplicateFilter {
-    seen: BTreeSet<Fingerprint>,
-    by_age: VecDeque<Fingerprint>,
+    seen: FifoMap<Fingerprint, (), CAPACITY>,
 }
 
 impl DuplicateFilter {
     /// Remembers the authenticated `envelope`, and returns whether it is new.
     pub fn insert_envelope(&mut self, envelope: &[u8]) -> bool {
         let Some(&fingerprint) = envelope.last_chunk() else { return true };
-        if !self.seen.insert(fingerprint) {
-            return false;
-        }
-        if self.by_age.len() == CAPACITY
-            && let Some(oldest) = self.by_age.pop_front()
-        {
-            self.seen.remove(&oldest);
-        }
-        self.by_age.push_back(fingerprint);
-        true
+        self.seen.insert(fingerprint, ())
     }
 }
 

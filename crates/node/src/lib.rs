@@ -7,6 +7,7 @@ mod challenge_limit;
 mod config;
 mod delayed_ack;
 mod duplicate_filter;
+mod fifo_map;
 mod io;
 mod node;
 mod pathfinding;

@@ -7,7 +7,7 @@
 //! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
 //! draws a challenge (`journal/radio-capacity.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
@@ -18,6 +18,7 @@ use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 use crate::duplicate_filter::DuplicateFilter;
+use crate::fifo_map::FifoMap;
 
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
@@ -51,8 +52,7 @@ pub(crate) struct Transport {
     own_key: NodeKey,
     sealer: Sealer,
     duplicates: DuplicateFilter,
-    known_keys: BTreeMap<Address, NodeKey>,
-    known_key_order: VecDeque<Address>,
+    known_keys: FifoMap<Address, NodeKey, KNOWN_KEY_COUNT>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
     last_signatures: BTreeMap<Address, Option<Signature>>,
     stranger_bucket: TokenBucket,
@@ -64,8 +64,7 @@ impl Transport {
             own_key: identity.key(),
             sealer: Sealer::new(identity, boot_nonce),
             duplicates: DuplicateFilter::default(),
-            known_keys: BTreeMap::new(),
-            known_key_order: VecDeque::new(),
+            known_keys: FifoMap::default(),
             last_signatures: BTreeMap::new(),
             stranger_bucket: TokenBucket::default(),
         }
@@ -73,14 +72,7 @@ impl Transport {
 
     /// Expects messages from `key` that do not carry it.
     pub fn remember_key(&mut self, address: Address, key: NodeKey) {
-        if self.known_keys.insert(address, key).is_none() {
-            self.known_key_order.push_back(address);
-        }
-        if self.known_keys.len() > KNOWN_KEY_COUNT
-            && let Some(oldest) = self.known_key_order.pop_front()
-        {
-            self.known_keys.remove(&oldest);
-        }
+        self.known_keys.insert(address, key);
     }
 
     /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
