@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::{Effect, Engine};
+use super::channel_set::ChannelSet;
+use super::{Effect, Services};
 use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::encode;
@@ -40,17 +41,22 @@ impl DueAction {
     }
 }
 
-impl Engine {
+impl VisitProgress {
     /// A visit that agrees to `openings`, in its first actions, and does what the channels need,
     /// the largest stake first: many small disputes cannot displace a large one. Send it only after
     /// a barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_visit(&mut self, openings: &[Opening]) -> Signed<Visit> {
+    pub fn prepare_visit(
+        &mut self,
+        services: &mut Services,
+        channels: &ChannelSet,
+        openings: &[Opening],
+    ) -> Signed<Visit> {
         let mut actions = Vec::from_iter(openings.iter().map(|opening| Action::Open {
             opening: opening.clone(),
-            signature: self.identity.sign(&opening.to_digest()),
+            signature: services.identity.sign(&opening.to_digest()),
         }));
-        let mut due = self.list_due_actions();
-        due.retain(|due| !self.visits.is_done(due));
+        let mut due = list_due_actions(channels);
+        due.retain(|due| !self.is_done(due));
         due.sort_by_key(|due| Reverse(due.stake));
         let (due_count, mut byte_count) = (due.len(), 0);
         for (index, DueAction { action, .. }) in due.into_iter().enumerate() {
@@ -60,30 +66,35 @@ impl Engine {
             }
             actions.push(action);
         }
-        self.visits.has_backlog = actions.len() < openings.len() + due_count;
-        let nonce = VisitNonce(self.draw_random());
-        Signed::sign(&self.identity, Visit { nonce, actions })
+        self.has_backlog = actions.len() < openings.len() + due_count;
+        let nonce = VisitNonce(services.draw_random());
+        Signed::sign(&services.identity, Visit { nonce, actions })
     }
 
     /// Notes what the visit that `view` answers has filed, and asks for another if work is left.
-    pub(super) fn finish_visit(&mut self, view: &AccountView) {
-        self.visits.filed.extend(&view.filed);
-        let due = self.list_due_actions();
+    pub fn finish_visit(
+        &mut self,
+        services: &mut Services,
+        channels: &ChannelSet,
+        view: &AccountView,
+    ) {
+        self.filed.extend(&view.filed);
+        let due = list_due_actions(channels);
         let conditions = due.iter().filter_map(|due| due.action.get_filed_condition());
-        self.visits.filed = conditions.filter(|it| self.visits.filed.contains(it)).collect();
-        let frozen = self.channels.values().filter(|channel| channel.is_frozen());
-        let is_urgent = frozen.flat_map(list_actions).any(|due| !self.visits.is_done(&due));
-        if is_urgent || self.visits.has_backlog {
-            self.outbox.push(Effect::LedgerVisitNeeded);
+        self.filed = conditions.filter(|it| self.filed.contains(it)).collect();
+        let frozen = channels.iter().filter(|channel| channel.is_frozen());
+        let is_urgent = frozen.flat_map(list_actions).any(|due| !self.is_done(&due));
+        if is_urgent || self.has_backlog {
+            services.outbox.push(Effect::LedgerVisitNeeded);
         }
     }
+}
 
-    fn list_due_actions(&self) -> Vec<DueAction> {
-        // The incoming lock of such a proof may be missing from an old copy of its channel.
-        let needed = self.channels.values().flat_map(|channel| self.iter_needed_proofs(channel));
-        let needed = needed.map(|(lock, proof)| DueAction::file_proof(lock, proof.clone()));
-        self.channels.values().flat_map(list_actions).chain(needed).collect()
-    }
+fn list_due_actions(channels: &ChannelSet) -> Vec<DueAction> {
+    // The incoming lock of such a proof may be missing from an old copy of its channel.
+    let needed = channels.iter().flat_map(|channel| channels.iter_needed_proofs(channel));
+    let needed = needed.map(|(lock, proof)| DueAction::file_proof(lock, proof.clone()));
+    channels.iter().flat_map(list_actions).chain(needed).collect()
 }
 
 /// What `channel` needs at the ledger: its newest evidence in a close, and the resolutions that

@@ -25,7 +25,7 @@ pub(crate) enum Key {
     ActivePayment(PaymentId),
     FinalPayment(PaymentId),
     Invoice(InvoiceId),
-    Sale(NodeKey, PaymentId),
+    IncomingPayment(NodeKey, PaymentId),
     /// The sequence number in big-endian order, so that keys sort by it.
     History([u8; 8]),
     /// What the history shows of a closed channel's payout.

@@ -1,6 +1,6 @@
-//! The payee, the only arbiter of a payment (P4, P6, P10, S4, S6). A sale is a payment as its
-//! payee sees it.
+//! The payee, the only arbiter of a payment (P4, P6, P10, S4, S6).
 
+mod invoices;
 mod outcome;
 mod recovery;
 
@@ -11,7 +11,7 @@ use meshpay_base::{Address, Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Key;
-use super::{Context, Engine, Topic};
+use super::{Scope, Services, Topic};
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
@@ -25,11 +25,11 @@ use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(20, 1024);
 
 /// The payer's key and the payment id.
-pub(super) type SaleKey = (NodeKey, PaymentId);
+pub(super) type PaymentKey = (NodeKey, PaymentId);
 
-/// What the payee stores of a sale. An accepted lock needs no record: the channel holds it.
+/// What the payee stores of a payment. An accepted lock needs no record: the channel holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum SaleRecord {
+pub(super) enum IncomingRecord {
     /// The payee signed the receipt and settles this lock.
     Settling { reference: LockReference, hash: SecretHash, proof: Proof },
     /// The last hop countersigned the settlement.
@@ -38,24 +38,25 @@ pub(super) enum SaleRecord {
     Closed,
 }
 
-/// The sales with a lock whose resolution is not countersigned.
+/// The payments with a lock whose resolution is not countersigned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Payee {
-    sales: BTreeMap<SaleKey, Sale>,
-    locks: BTreeMap<LockReference, SaleLock>,
+    payments: BTreeMap<PaymentKey, IncomingPayment>,
+    locks: BTreeMap<LockReference, IncomingLock>,
+    invoices: invoices::OpenInvoices,
     unknown_closures: TokenBucket,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Sale {
+struct IncomingPayment {
     payer_locator: Vec<u8>,
     locks: BTreeSet<LockReference>,
     /// The attempts, and with `None` the whole payment, whose outcome the payer asked for.
-    questions: BTreeSet<Option<SecretHash>>,
+    outcome_requests: BTreeSet<Option<SecretHash>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct SaleLock {
+struct IncomingLock {
     lock: Arc<Lock>,
     terms: Terms,
     phase: Phase,
@@ -73,13 +74,13 @@ enum Phase {
 }
 
 impl Payee {
-    fn iter_locks(&self, key: SaleKey) -> impl Iterator<Item = (LockReference, &SaleLock)> {
-        let references = self.sales.get(&key).into_iter().flat_map(|sale| &sale.locks);
+    fn iter_locks(&self, key: PaymentKey) -> impl Iterator<Item = (LockReference, &IncomingLock)> {
+        let references = self.payments.get(&key).into_iter().flat_map(|payment| &payment.locks);
         references.map(|reference| (*reference, &self.locks[reference]))
     }
 
-    /// The accepted locks of `attempt`, or of the whole sale.
-    fn list_accepted(&self, key: SaleKey, attempt: Option<SecretHash>) -> Vec<LockReference> {
+    /// The accepted locks of `attempt`, or of the whole payment.
+    fn list_accepted(&self, key: PaymentKey, attempt: Option<SecretHash>) -> Vec<LockReference> {
         let locks = self.iter_locks(key).filter(|(_, tracked)| {
             matches!(tracked.phase, Phase::Accepted { .. })
                 && attempt.is_none_or(|hash| hash == tracked.terms.hash)
@@ -87,7 +88,7 @@ impl Payee {
         locks.map(|(reference, _)| reference).collect()
     }
 
-    pub fn has_accepted_lock(&self, key: SaleKey) -> bool {
+    fn has_accepted_lock(&self, key: PaymentKey) -> bool {
         !self.list_accepted(key, None).is_empty()
     }
 
@@ -97,219 +98,203 @@ impl Payee {
         self.locks.range(range).map(|(reference, _)| *reference).collect()
     }
 
-    fn remove_lock(&mut self, reference: LockReference) -> SaleLock {
+    fn remove_lock(&mut self, reference: LockReference) -> IncomingLock {
         let tracked = self.locks.remove(&reference).expect("the lock is tracked");
         let key = (tracked.terms.payer, tracked.terms.payment_id);
-        if let Some(sale) = self.sales.get_mut(&key) {
-            sale.locks.remove(&reference);
+        if let Some(payment) = self.payments.get_mut(&key) {
+            payment.locks.remove(&reference);
         }
         tracked
     }
-}
-
-impl Engine {
-    pub(super) fn load_sale(
-        &self,
-        context: Context<'_>,
-        key: SaleKey,
-    ) -> Result<Option<SaleRecord>, StoreError> {
-        self.outbox.get(context.store, Key::Sale(key.0, key.1))
-    }
 
     /// Accepts, releases or goes on settling the last-hop `lock` at `reference` (P4, S4).
-    pub(super) fn track_lock(
+    pub fn track_lock(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         reference: LockReference,
         lock: &Arc<Lock>,
         is_recovered: bool,
     ) -> Result<(), StoreError> {
-        let Some((terms, payer_locator)) = lock.open_terms(&self.identity) else {
-            self.release_lock(reference, lock, ReleaseCause::InvalidTerms);
+        let Some((terms, payer_locator)) = lock.open_terms(&scope.services.identity) else {
+            scope.channels.release_lock(reference, lock, ReleaseCause::InvalidTerms);
             return Ok(());
         };
         let key = (terms.payer, terms.payment_id);
-        let record = self.load_sale(context, key)?;
-        let is_paid = matches!(record, Some(SaleRecord::Paid(_)));
-        let phase = match self.find_earlier_resolution(reference, lock, record.as_ref()) {
+        let record = load_record(scope, key)?;
+        let is_paid = matches!(record, Some(IncomingRecord::Paid(_)));
+        let phase = match recovery::find_earlier_resolution(scope, reference, lock, record.as_ref())
+        {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
             Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
-            None => self.judge_lock(context, lock, &terms, is_recovered)?,
+            None => self.validate_lock(scope, lock, &terms, is_recovered)?,
         };
         match &phase {
             Phase::Accepted { .. } => {}
             Phase::Settling(proof) => {
-                self.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
+                scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
             }
-            Phase::Releasing(cause) => self.release_lock(reference, lock, *cause),
+            Phase::Releasing(cause) => scope.channels.release_lock(reference, lock, *cause),
         }
-        let sale = self.payee.sales.entry(key).or_default();
-        sale.payer_locator = payer_locator;
-        sale.locks.insert(reference);
+        let payment = self.payments.entry(key).or_default();
+        payment.payer_locator = payer_locator;
+        payment.locks.insert(reference);
         let hash = terms.hash;
-        self.payee.locks.insert(reference, SaleLock { lock: lock.clone(), terms, phase });
-        if self.send_accept(reference) {
-            self.trace_accept(key, &hash);
+        self.locks.insert(reference, IncomingLock { lock: lock.clone(), terms, phase });
+        if self.send_accept(scope.services, reference) {
+            scope.services.trace_accept(key, &hash);
         }
         if is_paid && !is_recovered {
             // A payer that lost its disk may be paying again.
-            self.ask_outcome(context, key, Some(hash))?;
+            self.request_outcome(scope, key, Some(hash))?;
         }
         Ok(())
     }
 
-    fn judge_lock(
+    fn validate_lock(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         lock: &Lock,
         terms: &Terms,
         is_recovered: bool,
     ) -> Result<Phase, StoreError> {
-        if let Some(cause) = self.check_stored_invoice(context, terms)? {
+        if let Some(cause) = self.check_stored_invoice(scope, terms)? {
             return Ok(Phase::Releasing(cause));
         }
-        if is_recovered && !self.has_open_invoice(context, terms) {
+        if is_recovered && !self.has_open_invoice(scope, terms) {
             return Ok(Phase::Accepted { is_recovered: terms.invoice_id.is_some() });
         }
-        let result =
-            self.check_deadline(context, lock).and_then(|()| self.reserve_invoice(context, terms));
+        let result = scope.check_deadline(lock).and_then(|()| self.reserve_invoice(scope, terms));
         Ok(result.map_or_else(Phase::Releasing, |()| Phase::Accepted { is_recovered: false }))
     }
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
-    pub(super) fn send_accept(&mut self, reference: LockReference) -> bool {
-        let Some(SaleLock { lock, terms, phase: Phase::Accepted { is_recovered } }) =
-            self.payee.locks.get(&reference)
+    pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
+        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { is_recovered } }) =
+            self.locks.get(&reference)
         else {
             return false;
         };
         let Terms { payer, payment_id, hash, .. } = *terms;
-        let signature = self.identity.sign(&hash_accept(&lock.condition.terms_hash, *is_recovered));
+        let signature =
+            services.identity.sign(&hash_accept(&lock.condition.terms_hash, *is_recovered));
         let accept = Message::Accept { payment_id, hash, is_recovered: *is_recovered, signature };
-        let locator = self.payee.sales[&(payer, payment_id)].payer_locator.clone();
-        self.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
+        let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
+        services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
         true
     }
 
-    pub(super) fn handle_secret(
+    pub fn handle_secret(
         &mut self,
-        context: Context<'_>,
-        key: SaleKey,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
         secret: Secret,
         last_hop: Address,
     ) -> Result<(), StoreError> {
         let hash = secret.to_hash();
-        let mut accepted = self.payee.list_accepted(key, Some(hash));
+        let mut accepted = self.list_accepted(key, Some(hash));
         // Prefer the lock that came by the payer's route to a copy that another peer offers.
         accepted
-            .sort_by_key(|reference| self.channels[&reference.channel].peer_address != last_hop);
+            .sort_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop);
         if let Some(reference) = accepted.first() {
-            self.settle_sale(context, *reference, secret)?;
-        } else if !self.is_up_to_date_with(last_hop) && self.load_sale(context, key)?.is_none() {
+            self.settle_payment(scope, *reference, secret)?;
+        } else if !scope.channels.check_up_to_date(scope.services, last_hop)
+            && load_record(scope, key)?.is_none()
+        {
             // The lock may be missing only because this node's disk is old.
             return Ok(());
         }
-        self.ask_outcome(context, key, Some(hash))
+        self.request_outcome(scope, key, Some(hash))
     }
 
-    /// Whether every lock that `peer` ever offered this node shows in a channel's state.
-    fn is_up_to_date_with(&mut self, peer: Address) -> bool {
-        match self.get_newest_channel(peer).filter(|channel| !channel.is_closed()) {
-            Some(channel) => channel.is_resumed,
-            None if self.ledger.is_synchronized => true,
-            None => {
-                self.push_channel_query(peer, None);
-                false
-            }
-        }
-    }
-
-    /// Signs the receipt, settles the accepted lock at `reference` and releases the sale's others.
-    fn settle_sale(
+    /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
+    fn settle_payment(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         reference: LockReference,
         secret: Secret,
     ) -> Result<(), StoreError> {
-        let SaleLock { lock, terms, .. } = self.payee.locks[&reference].clone();
+        let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
         // A settlement gives the receipt away, so there must be time to enforce it. A release is
         // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5).
-        if lock.get_claim_expiry() <= self.ledger.time + OFF_LEDGER_MARGIN {
+        if lock.get_claim_expiry() <= scope.services.ledger_time + OFF_LEDGER_MARGIN {
             return Ok(());
         }
-        if self.check_stored_invoice(context, &terms)?.is_none()
-            && self.load_sale(context, key)?.is_none()
+        if self.check_stored_invoice(scope, &terms)?.is_none() && load_record(scope, key)?.is_none()
         {
-            self.take_invoice(context, &terms)?;
-            let receipt = Receipt::sign(&self.identity, terms);
+            self.take_invoice(scope, &terms)?;
+            let receipt = Receipt::sign(&scope.services.identity, terms);
             let proof = Proof { secret, receipt: receipt.signature };
-            self.outbox.put(
-                Key::Sale(key.0, key.1),
-                &SaleRecord::Settling { reference, hash, proof: proof.clone() },
+            scope.services.outbox.put(
+                Key::IncomingPayment(key.0, key.1),
+                &IncomingRecord::Settling { reference, hash, proof: proof.clone() },
             );
-            self.resolve_lock(reference, &lock, Resolution::Settle(proof.clone()));
-            self.payee
-                .locks
+            scope.channels.resolve_lock(reference, &lock, Resolution::Settle(proof.clone()));
+            self.locks
                 .entry(reference)
                 .and_modify(|tracked| tracked.phase = Phase::Settling(proof));
-            self.trace_secret(key, &hash);
-            if self.config.experiments.confirm_before_countersignature {
-                self.confirm_sale(context, receipt)?;
+            scope.services.trace_secret(key, &hash);
+            if scope.services.config.experiments.confirm_before_countersignature {
+                self.confirm_payment(scope, receipt)?;
             }
         }
-        self.release_accepted(key, None);
+        self.release_accepted(scope, key, None);
         Ok(())
     }
 
-    /// Releases the accepted locks of `attempt`, or of the whole sale.
-    fn release_accepted(&mut self, key: SaleKey, attempt: Option<SecretHash>) {
-        for reference in self.payee.list_accepted(key, attempt) {
-            let tracked = self.payee.locks.get_mut(&reference).expect("the lock is tracked");
+    /// Releases the accepted locks of `attempt`, or of the whole payment.
+    fn release_accepted(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        attempt: Option<SecretHash>,
+    ) {
+        for reference in self.list_accepted(key, attempt) {
+            let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
             tracked.phase = Phase::Releasing(ReleaseCause::Aborted);
             let lock = tracked.lock.clone();
-            self.release_lock(reference, &lock, ReleaseCause::Aborted);
+            scope.channels.release_lock(reference, &lock, ReleaseCause::Aborted);
         }
     }
 
-    pub(super) fn handle_abort(
+    pub fn handle_abort(
         &mut self,
-        context: Context<'_>,
-        key: SaleKey,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
         hash: SecretHash,
     ) -> Result<(), StoreError> {
-        self.release_accepted(key, Some(hash));
-        self.ask_outcome(context, key, Some(hash))
+        self.release_accepted(scope, key, Some(hash));
+        self.request_outcome(scope, key, Some(hash))
     }
 
-    pub(super) fn handle_close_payment(
+    pub fn handle_close_payment(
         &mut self,
-        context: Context<'_>,
-        key: SaleKey,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
         payer_locator: Vec<u8>,
     ) -> Result<(), StoreError> {
         if payer_locator.len() > MAX_LOCATOR_BYTES {
-            self.rejected_message_count += 1;
+            scope.services.reject_message();
             return Ok(());
         }
-        let is_settling = self
-            .payee
-            .iter_locks(key)
-            .any(|(_, tracked)| matches!(tracked.phase, Phase::Settling(_)));
-        if !is_settling && self.load_sale(context, key)?.is_none() {
-            let (now, Payee { sales, unknown_closures, .. }) =
-                (context.now.monotonic, &mut self.payee);
-            if !sales.contains_key(&key)
-                && !unknown_closures.try_consume(now, UNKNOWN_CLOSURE_RATE, 1)
+        let is_settling =
+            self.iter_locks(key).any(|(_, tracked)| matches!(tracked.phase, Phase::Settling(_)));
+        if !is_settling && load_record(scope, key)?.is_none() {
+            if !self.payments.contains_key(&key)
+                && !self.unknown_closures.try_consume(scope.now.monotonic, UNKNOWN_CLOSURE_RATE, 1)
             {
                 // The payer asks again.
                 return Ok(());
             }
-            self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Closed);
+            scope.services.outbox.put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Closed);
         }
-        self.release_accepted(key, None);
-        self.payee.sales.entry(key).or_default().payer_locator = payer_locator;
-        self.ask_outcome(context, key, None)
+        self.release_accepted(scope, key, None);
+        self.payments.entry(key).or_default().payer_locator = payer_locator;
+        self.request_outcome(scope, key, None)
     }
+}
+
+fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingRecord>, StoreError> {
+    scope.load(Key::IncomingPayment(key.0, key.1))
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
-use super::outbox::{Key, scan_records};
-use super::{Context, Defect, Effect, Engine, RequestError, Topic};
+use super::outbox::{Key, Outbox, scan_records};
+use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
 use crate::message::Message;
@@ -18,6 +18,7 @@ use crate::store::{Store, StoreError};
 use crate::terms::{PaymentId, Secret, SecretHash, Terms};
 use crate::view::Refusal;
 
+/// The payments of this node that are not final.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Payer {
     active: BTreeMap<PaymentId, ActivePayment>,
@@ -45,12 +46,6 @@ struct Attempt {
     path: Path,
 }
 
-impl Payer {
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
-    }
-}
-
 impl Payment {
     fn make_terms(&self, payer: NodeKey, hash: SecretHash) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = self.order;
@@ -69,154 +64,163 @@ impl Order {
     }
 }
 
-impl Engine {
+impl Payer {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
-        self.payer.locator = locator;
+        self.locator = locator;
     }
 
     /// Starts the payment of `order`, unless it exists. Returns whether it needs attempts.
     pub fn start_payment(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         order: Order,
         timeout: Duration,
         is_repeat: bool,
     ) -> Result<bool, RequestError> {
         let id = order.id;
-        if let Some(known) = self.get_payment(context.store, id)? {
+        if let Some(known) = self.get_payment(&scope.services.outbox, scope.store, id)? {
             if !known.order.is_for(order.payee, order.invoice_id, order.amount) {
                 return Err(Refusal::PaymentIdConflict(id).into());
             }
             return Ok(false);
         }
-        if self.payer.active.len() >= MAX_ACTIVE_PAYMENT_COUNT {
+        if self.active.len() >= MAX_ACTIVE_PAYMENT_COUNT {
             let limit = MAX_ACTIVE_PAYMENT_COUNT;
             return Err(Refusal::LimitReached { subject: "unfinished payments", limit }.into());
         }
-        let (created_at, deadline) = (context.now.wall, context.now.wall + timeout);
+        let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
         let status = match () {
             () if is_repeat => PaymentStatus::Recovering,
-            () if deadline <= self.ledger.time => PaymentStatus::Failed(FailureReason::Clock),
+            () if deadline <= scope.services.ledger_time => {
+                PaymentStatus::Failed(FailureReason::Clock)
+            }
             () => PaymentStatus::Pending,
         };
         let is_pending = status == PaymentStatus::Pending;
         let payment = Payment { order, created_at, deadline, status: status.clone() };
-        self.insert_payment(payment, context.now.monotonic + timeout);
-        self.set_status(context, id, status);
+        self.insert_payment(payment, scope.now.monotonic + timeout);
+        self.set_status(scope, id, status);
         Ok(is_pending)
     }
 
     /// Fails the payment `id` if it is pending (P5).
-    pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
+    pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
-        if is_pending && !self.config.has_defect(Defect::IgnoreDeadline) {
-            self.set_status(context, id, PaymentStatus::Failed(reason));
+        if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
+            self.set_status(scope, id, PaymentStatus::Failed(reason));
         }
     }
 
     /// The payment `id`. Its status may not be durable yet.
     pub fn get_payment(
         &self,
+        outbox: &Outbox,
         store: &dyn Store,
         id: PaymentId,
     ) -> Result<Option<Payment>, StoreError> {
-        match self.payer.active.get(&id) {
+        match self.active.get(&id) {
             Some(active) => Ok(Some(active.payment.clone())),
-            None => self.outbox.get(store, Key::FinalPayment(id)),
+            None => outbox.get(store, Key::FinalPayment(id)),
         }
     }
 
     /// The payments that are not final.
     pub fn iter_active_payments(&self) -> impl ExactSizeIterator<Item = &Payment> {
-        self.payer.active.values().map(|active| &active.payment)
+        self.active.values().map(|active| &active.payment)
     }
 
     fn get_active_status(&self, id: PaymentId) -> Option<&PaymentStatus> {
-        self.payer.active.get(&id).map(|active| &active.payment.status)
+        self.active.get(&id).map(|active| &active.payment.status)
     }
 
     /// The active payment `id`, if `payee` is its payee.
     fn get_payment_to(&self, (payee, id): (NodeKey, PaymentId)) -> Option<&ActivePayment> {
-        self.payer.active.get(&id).filter(|active| active.payment.order.payee == payee)
+        self.active.get(&id).filter(|active| active.payment.order.payee == payee)
     }
 
     fn insert_payment(&mut self, payment: Payment, deadline: Instant) {
         let active = ActivePayment { payment, deadline, attempts: BTreeSet::new() };
-        self.payer.active.insert(active.payment.order.id, active);
+        self.active.insert(active.payment.order.id, active);
     }
 
-    pub(super) fn load_payments(&mut self, context: Context<'_>) -> Result<(), StoreError> {
+    pub fn load_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let first = PaymentId([0; 16]);
         let (start, end) = (Key::ActivePayment(first), Key::FinalPayment(first));
-        for payment in scan_records::<Payment>(context.store, start, end, usize::MAX)? {
+        for payment in scan_records::<Payment>(scope.store, start, end, usize::MAX)? {
             let status = match &payment.status {
-                PaymentStatus::Pending if self.config.has_defect(Defect::FailAfterBoot) => {
+                PaymentStatus::Pending
+                    if scope.services.config.has_defect(Defect::FailAfterBoot) =>
+                {
                     PaymentStatus::Failed(FailureReason::Interrupted)
                 }
                 PaymentStatus::Pending => PaymentStatus::Recovering,
                 status => status.clone(),
             };
             let id = payment.order.id;
-            self.insert_payment(payment, context.now.monotonic);
-            self.set_status(context, id, status);
+            self.insert_payment(payment, scope.now.monotonic);
+            self.set_status(scope, id, status);
         }
         Ok(())
     }
 
     /// Stores and announces `status`. It ends every attempt, and sends what the status requires.
-    fn set_status(&mut self, context: Context<'_>, id: PaymentId, status: PaymentStatus) {
-        let active = self.payer.active.get_mut(&id).expect("only an active payment changes");
+    fn set_status(&mut self, scope: &mut Scope<'_>, id: PaymentId, status: PaymentStatus) {
+        let active = self.active.get_mut(&id).expect("only an active payment changes");
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
         for hash in std::mem::take(&mut active.attempts) {
-            self.cancel_attempt(hash);
+            self.cancel_attempt(scope, hash);
         }
-        self.payer.deadlines.remove(&(deadline, id));
+        self.deadlines.remove(&(deadline, id));
         if payment.status == PaymentStatus::Pending
-            && !self.config.has_defect(Defect::IgnoreDeadline)
+            && !scope.services.config.has_defect(Defect::IgnoreDeadline)
         {
-            self.payer.deadlines.insert((deadline, id));
+            self.deadlines.insert((deadline, id));
         }
         if payment.status.is_final() {
-            self.payer.active.remove(&id);
-            self.payer.refused.remove(&id);
-            self.outbox.delete(Key::ActivePayment(id));
-            self.outbox.put(Key::FinalPayment(id), &payment);
-            self.append_history(context, Activity::Sent(Box::new(payment.clone())));
+            self.active.remove(&id);
+            self.refused.remove(&id);
+            scope.services.outbox.delete(Key::ActivePayment(id));
+            scope.services.outbox.put(Key::FinalPayment(id), &payment);
+            scope.append_history(Activity::Sent(Box::new(payment.clone())));
         } else {
-            self.outbox.put(Key::ActivePayment(id), &payment);
+            scope.services.outbox.put(Key::ActivePayment(id), &payment);
         }
-        self.outbox.push(Effect::Payment(Box::new(payment)));
-        self.send_payer_message(id);
+        scope.services.outbox.push(Effect::Payment(Box::new(payment)));
+        self.send_message(scope.services, id);
     }
 
     /// Sends the secret of a committed payment, or the request to close a recovering one.
-    pub(super) fn send_payer_message(&mut self, payment_id: PaymentId) -> bool {
-        let Some(ActivePayment { payment, .. }) = self.payer.active.get(&payment_id) else {
+    pub fn send_message(&self, services: &mut Services, payment_id: PaymentId) -> bool {
+        let Some(ActivePayment { payment, .. }) = self.active.get(&payment_id) else {
             return false;
         };
         let message = match &payment.status {
             PaymentStatus::Committed { secret, path } => {
                 let last_hop = path.nodes.iter().nth_back(1).copied();
-                let last_hop = last_hop.unwrap_or(self.identity.address());
+                let last_hop = last_hop.unwrap_or(services.identity.address());
                 Message::Secret { payment_id, secret: *secret, last_hop }
             }
             PaymentStatus::Recovering => {
-                Message::ClosePayment { payment_id, payer_locator: self.payer.locator.clone() }
+                Message::ClosePayment { payment_id, payer_locator: self.locator.clone() }
             }
             _ => return false,
         };
         let (payee, locator) = (payment.order.payee, payment.order.payee_locator.clone());
-        self.send_to(payee, &locator, message, Some(Topic::Payment(payment_id)));
+        services.send_to(payee, &locator, message, Some(Topic::Payment(payment_id)));
         true
     }
 
-    pub(super) fn expire_payments(&mut self, context: Context<'_>) {
-        while let Some(&(deadline, id)) = self.payer.deadlines.first()
-            && deadline <= context.now.monotonic
+    pub fn expire_payments(&mut self, scope: &mut Scope<'_>) {
+        while let Some(&(deadline, id)) = self.deadlines.first()
+            && deadline <= scope.now.monotonic
         {
-            self.give_up(context, id, FailureReason::Timeout);
+            self.give_up(scope, id, FailureReason::Timeout);
         }
     }
 

@@ -4,11 +4,11 @@ use meshpay_history::{
     ChannelName, Fingerprint, LockChange, NodeEvent, OpenLock, PaymentName, StateCause,
 };
 
-use super::payee::SaleKey;
-use super::{Effect, Engine};
+use super::payee::PaymentKey;
+use super::{Effect, Services};
 use crate::channel::{Channel, LockEvent, LockStep};
 use crate::codec::hash;
-use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::lock::{Lock, ReleaseCause};
 use crate::records::Path;
 use crate::terms::{PaymentId, SecretHash};
 
@@ -47,22 +47,21 @@ fn describe_lock(
     }
 }
 
-impl Engine {
-    fn trace_all<I: IntoIterator<Item = NodeEvent>>(&mut self, describe: impl FnOnce(&Self) -> I) {
+impl Services {
+    fn trace_all<I: IntoIterator<Item = NodeEvent>>(&mut self, describe: impl FnOnce() -> I) {
         if self.config.record_history {
-            for event in describe(self) {
+            for event in describe() {
                 self.outbox.push(Effect::History(Box::new(event)));
             }
         }
     }
 
-    fn trace(&mut self, describe: impl FnOnce(&Self) -> NodeEvent) {
-        self.trace_all(|engine| [describe(engine)]);
+    fn trace(&mut self, describe: impl FnOnce() -> NodeEvent) {
+        self.trace_all(|| [describe()]);
     }
 
-    pub(super) fn trace_state(&mut self, id: ChannelId, cause: StateCause) {
-        self.trace(|engine| {
-            let channel = &engine.channels[&id];
+    pub fn trace_state(&mut self, channel: &Channel, cause: StateCause) {
+        self.trace(|| {
             let replica = &channel.replica;
             let open_locks = iter_open_locks(channel).map(|(outgoing, index, lock)| OpenLock {
                 outgoing,
@@ -72,7 +71,7 @@ impl Engine {
             });
             let pending_list = replica.record.pending_list.as_ref();
             NodeEvent::State {
-                channel: ChannelName(id.0),
+                channel: ChannelName(channel.id.0),
                 peer: channel.peer_address,
                 cause,
                 version: replica.state.version,
@@ -86,18 +85,16 @@ impl Engine {
         });
     }
 
-    pub(super) fn trace_resume(&mut self, id: ChannelId) {
-        self.trace_state(id, StateCause::Resumed);
-        self.trace_all(|engine| {
-            let channel = &engine.channels[&id];
+    pub fn trace_resume(&mut self, channel: &Channel) {
+        self.trace_state(channel, StateCause::Resumed);
+        self.trace_all(|| {
             let describe = |lock| describe_lock(channel, lock, LockChange::Recovered, None);
             iter_open_locks(channel).map(describe).collect::<Vec<_>>()
         });
     }
 
-    pub(super) fn trace_signed_locks(&mut self, id: ChannelId) {
-        self.trace_all(|engine| {
-            let channel = &engine.channels[&id];
+    pub fn trace_signed_locks(&mut self, channel: &Channel) {
+        self.trace_all(|| {
             let adds =
                 channel.replica.iter_pending_adds().map(|(index, lock)| (true, index, &**lock));
             adds.map(|lock| describe_lock(channel, lock, LockChange::Signed, None))
@@ -105,18 +102,18 @@ impl Engine {
         });
     }
 
-    pub(super) fn trace_lock_event(&mut self, id: ChannelId, event: &LockEvent) {
+    pub fn trace_lock_event(&mut self, channel: &Channel, event: &LockEvent) {
         let (change, cause) = match event.step {
             LockStep::Added => (LockChange::Added, None),
             LockStep::Settled(_) => (LockChange::Settled, None),
             LockStep::Released(reason) => (LockChange::Released, Some(reason.cause)),
         };
         let lock = (event.is_outgoing, event.index, &*event.lock);
-        self.trace(|engine| describe_lock(&engine.channels[&id], lock, change, cause));
+        self.trace(|| describe_lock(channel, lock, change, cause));
     }
 
-    pub(super) fn trace_attempt(&mut self, id: PaymentId, hash: &SecretHash, path: &Path) {
-        self.trace(|_| NodeEvent::Attempt {
+    pub fn trace_attempt(&mut self, id: PaymentId, hash: &SecretHash, path: &Path) {
+        self.trace(|| NodeEvent::Attempt {
             payment: PaymentName(id.0),
             hash: to_fingerprint(hash),
             route: path.nodes.clone(),
@@ -124,14 +121,14 @@ impl Engine {
         });
     }
 
-    pub(super) fn trace_failed_attempt(
+    pub fn trace_failed_attempt(
         &mut self,
         id: PaymentId,
         hash: &SecretHash,
         hop_index: usize,
         cause: ReleaseCause,
     ) {
-        self.trace(|_| NodeEvent::AttemptFailed {
+        self.trace(|| NodeEvent::AttemptFailed {
             payment: PaymentName(id.0),
             hash: to_fingerprint(hash),
             hop_index: u8::try_from(hop_index).unwrap_or(u8::MAX),
@@ -139,20 +136,20 @@ impl Engine {
         });
     }
 
-    pub(super) fn trace_commit(&mut self, id: PaymentId, hash: &SecretHash) {
-        self.trace(|_| NodeEvent::Committed {
+    pub fn trace_commit(&mut self, id: PaymentId, hash: &SecretHash) {
+        self.trace(|| NodeEvent::Committed {
             payment: PaymentName(id.0),
             hash: to_fingerprint(hash),
         });
     }
 
-    pub(super) fn trace_accept(&mut self, (payer, id): SaleKey, hash: &SecretHash) {
+    pub fn trace_accept(&mut self, (payer, id): PaymentKey, hash: &SecretHash) {
         let (payment, hash) = (PaymentName(id.0), to_fingerprint(hash));
-        self.trace(|_| NodeEvent::Accepted { payer: payer.to_address(), payment, hash });
+        self.trace(|| NodeEvent::Accepted { payer: payer.to_address(), payment, hash });
     }
 
-    pub(super) fn trace_secret(&mut self, (payer, id): SaleKey, hash: &SecretHash) {
+    pub fn trace_secret(&mut self, (payer, id): PaymentKey, hash: &SecretHash) {
         let (payment, hash) = (PaymentName(id.0), to_fingerprint(hash));
-        self.trace(|_| NodeEvent::SecretReceived { payer: payer.to_address(), payment, hash });
+        self.trace(|| NodeEvent::SecretReceived { payer: payer.to_address(), payment, hash });
     }
 }

@@ -16,48 +16,44 @@ use crate::view::{ChannelPhase, ChannelView, LockView, LockWait};
 impl Engine {
     /// Every channel, closed ones too.
     pub fn iter_channels(&self) -> impl Iterator<Item = ChannelView> {
-        self.channels.values().map(describe_channel)
+        self.channels.iter().map(describe_channel)
     }
 
     /// The channel `id`.
     pub fn get_channel(&self, id: ChannelId) -> Option<ChannelView> {
-        self.channels.get(&id).map(describe_channel)
+        self.channels.get(id).map(describe_channel)
     }
 
     /// The newest channel with `peer`.
     pub fn get_channel_with(&self, peer: Address) -> Option<ChannelView> {
-        self.get_newest_channel(peer).map(describe_channel)
+        self.channels.get_newest(peer).map(describe_channel)
     }
 
     /// The committed state of channel `id`.
     pub fn get_channel_state(&self, id: ChannelId) -> Option<&ChannelState> {
-        self.channels.get(&id).map(|channel| &channel.replica.state)
+        self.channels.get(id).map(|channel| &channel.replica.state)
     }
 
     /// The key of the channel peer `peer`.
     pub fn get_peer_key(&self, peer: Address) -> Option<NodeKey> {
-        self.get_newest_channel(peer).map(|channel| channel.peer().key)
+        self.channels.get_newest(peer).map(|channel| channel.peer().key)
     }
 
     /// The current session with the channel peer `peer`, which opens its compact envelopes.
     pub fn get_peer_session(&self, peer: Address) -> Option<PeerSession> {
-        let channel = self.get_newest_channel(peer)?;
+        let channel = self.channels.get_newest(peer)?;
         let (boot_nonce, echo) = channel.session.get_expected_echo()?;
         Some(PeerSession { sender: channel.peer().key, boot_nonce, echo })
     }
 
     /// The last time that the ledger signed, and the account's balance then.
     pub fn get_account(&self) -> (Timestamp, Amount) {
-        (self.ledger.time, self.ledger.account_balance)
+        (self.services.ledger_time, self.ledger_client.account_balance())
     }
 
     /// The size of the largest stored channel.
     pub fn get_max_channel_bytes(&self) -> usize {
-        self.channels
-            .values()
-            .map(|channel| encode(&channel.replica.record).len())
-            .max()
-            .unwrap_or(0)
+        self.channels.iter().map(|channel| encode(&channel.replica.record).len()).max().unwrap_or(0)
     }
 }
 

@@ -1,97 +1,100 @@
 //! What the payee shows and tells the payer once the last hop has countersigned (P6, P10).
 
-use super::{Phase, SaleKey, SaleLock, SaleRecord};
+use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
 use crate::engine::outbox::Key;
-use crate::engine::{Context, Effect, Engine};
+use crate::engine::{Effect, Scope};
 use crate::lock::ChannelId;
 use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::Activity;
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 
-impl Engine {
+impl Payee {
     /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
-    pub(super) fn ask_outcome(
+    pub(super) fn request_outcome(
         &mut self,
-        context: Context<'_>,
-        key: SaleKey,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
         attempt: Option<SecretHash>,
     ) -> Result<(), StoreError> {
-        self.payee.sales.entry(key).or_default().questions.insert(attempt);
-        self.answer_questions(context, key)
+        self.payments.entry(key).or_default().outcome_requests.insert(attempt);
+        self.answer_outcome_requests(scope, key)
     }
 
     /// Sends the receipt, or the refusals whose releases the last hop has countersigned (P10).
-    pub(super) fn answer_questions(
+    pub(super) fn answer_outcome_requests(
         &mut self,
-        context: Context<'_>,
-        key: SaleKey,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
     ) -> Result<(), StoreError> {
-        let Some(mut sale) = self.payee.sales.get(&key).cloned() else { return Ok(()) };
-        let record = self.load_sale(context, key)?;
+        let Some(mut payment) = self.payments.get(&key).cloned() else { return Ok(()) };
+        let record = load_record(scope, key)?;
         let (payer, payment_id) = key;
-        if let Some(SaleRecord::Paid(receipt)) = &record
-            && !std::mem::take(&mut sale.questions).is_empty()
+        if let Some(IncomingRecord::Paid(receipt)) = &record
+            && !std::mem::take(&mut payment.outcome_requests).is_empty()
         {
             let message = Message::Receipt(CompactReceipt::new(receipt));
-            self.send_to(payer, &sale.payer_locator, message, None);
+            scope.services.send_to(payer, &payment.payer_locator, message, None);
         }
-        for hash in std::mem::take(&mut sale.questions) {
+        for hash in std::mem::take(&mut payment.outcome_requests) {
             let covers = |other: &SecretHash| hash.is_none_or(|hash| hash == *other);
-            if self.payee.iter_locks(key).any(|(_, tracked)| covers(&tracked.terms.hash)) {
-                sale.questions.insert(hash);
+            if self.iter_locks(key).any(|(_, tracked)| covers(&tracked.terms.hash)) {
+                payment.outcome_requests.insert(hash);
                 continue;
             }
             let is_refused = match &record {
-                Some(SaleRecord::Settling { hash: settling, .. }) => !covers(settling),
+                Some(IncomingRecord::Settling { hash: settling, .. }) => !covers(settling),
                 None => hash.is_some(),
                 _ => true,
             };
             if is_refused {
                 let signature =
-                    self.identity.sign(&hash_refusal(&payer, &payment_id, hash.as_ref()));
-                self.send_to(
+                    scope.services.identity.sign(&hash_refusal(&payer, &payment_id, hash.as_ref()));
+                scope.services.send_to(
                     payer,
-                    &sale.payer_locator,
+                    &payment.payer_locator,
                     Message::Refusal { payment_id, hash, signature },
                     None,
                 );
             }
         }
-        if sale.locks.is_empty() {
-            self.payee.sales.remove(&key);
+        if payment.locks.is_empty() {
+            self.payments.remove(&key);
         } else {
-            self.payee.sales.insert(key, sale);
+            self.payments.insert(key, payment);
         }
         Ok(())
     }
 
-    /// Shows the sale of `receipt` as paid, once.
-    pub(super) fn confirm_sale(
+    /// Shows the payment of `receipt` as paid, once.
+    pub(super) fn confirm_payment(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         receipt: Receipt,
     ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
-        if matches!(self.load_sale(context, key)?, Some(SaleRecord::Paid(_))) {
+        if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
             return Ok(());
         }
-        let (memo, receipt) = (self.take_invoice(context, &receipt.terms)?, Box::new(receipt));
-        self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Paid(receipt.clone()));
-        self.append_history(context, Activity::Received { receipt: receipt.clone(), memo });
-        self.outbox.push(Effect::Received(receipt));
-        self.release_accepted(key, None);
+        let (memo, receipt) = (self.take_invoice(scope, &receipt.terms)?, Box::new(receipt));
+        scope
+            .services
+            .outbox
+            .put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Paid(receipt.clone()));
+        scope.append_history(Activity::Received { receipt: receipt.clone(), memo });
+        scope.services.outbox.push(Effect::Received(receipt));
+        self.release_accepted(scope, key, None);
         Ok(())
     }
 
     /// Finishes the tracked locks on channel `id` whose resolution is countersigned (P10, L6).
-    pub(crate) fn review_sales_on(
+    pub fn finish_resolved_locks(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
-        for reference in self.payee.list_locks_on(id) {
-            let channel = &self.channels[&id];
+        for reference in self.list_locks_on(id) {
+            let channel = &scope.channels[id];
             if !channel.is_resolution_countersigned(reference.index) {
                 continue;
             }
@@ -101,18 +104,21 @@ impl Engine {
                     .iter_locks(channel.peer_side())
                     .any(|known| known.index == reference.index);
             let has_expired = channel.has_refunded(reference.index);
-            let SaleLock { terms, phase, .. } = self.payee.remove_lock(reference);
+            let IncomingLock { terms, phase, .. } = self.remove_lock(reference);
             let key = (terms.payer, terms.payment_id);
             match phase {
                 Phase::Settling(proof) if !is_refunded => {
-                    self.confirm_sale(context, Receipt { terms, signature: proof.receipt })?;
+                    self.confirm_payment(scope, Receipt { terms, signature: proof.receipt })?;
                 }
                 Phase::Settling(_) if has_expired => {
-                    self.outbox.put(Key::Sale(key.0, key.1), &SaleRecord::Closed);
+                    scope
+                        .services
+                        .outbox
+                        .put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Closed);
                 }
                 _ => {}
             }
-            self.answer_questions(context, key)?;
+            self.answer_outcome_requests(scope, key)?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
-use crate::engine::{Context, Engine};
+use super::Payer;
+use crate::engine::Scope;
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::hash_refusal;
@@ -8,8 +9,8 @@ use crate::records::{FailureReason, Order, Payment, PaymentStatus};
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, SecretHash, Terms};
 
-impl Engine {
-    pub(crate) fn handle_receipt(&mut self, context: Context<'_>, receipt: Receipt) {
+impl Payer {
+    pub fn handle_receipt(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
         let terms = &receipt.terms;
         let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
         let payment = &active.payment;
@@ -24,50 +25,50 @@ impl Engine {
             }
         };
         if is_expected && receipt.verify() {
-            self.save_payment(context, receipt);
+            self.save_payment(scope, receipt);
         } else {
-            self.rejected_message_count += 1;
+            scope.services.reject_message();
         }
     }
 
     /// Saves the payment of a settled first-hop lock, also one of which the store has no record.
-    pub(crate) fn save_settled_payment(
+    pub fn save_settled_payment(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         lock: &Lock,
         proof: &Proof,
     ) -> Result<(), StoreError> {
-        let Some(terms) = lock.open_own_terms(&self.identity) else { return Ok(()) };
-        match self.get_payment(context.store, terms.payment_id)? {
+        let Some(terms) = lock.open_own_terms(&scope.services.identity) else { return Ok(()) };
+        match self.get_payment(&scope.services.outbox, scope.store, terms.payment_id)? {
             Some(payment) if payment.status.is_final() => return Ok(()),
             Some(_) => {}
             None => {
                 let Terms { payment_id: id, payee, invoice_id, amount, deadline, .. } = terms;
                 let (payee_locator, memo) = Default::default();
                 let order = Order { id, payee, payee_locator, invoice_id, amount, memo };
-                let (created_at, status) = (context.now.wall, PaymentStatus::Recovering);
+                let (created_at, status) = (scope.now.wall, PaymentStatus::Recovering);
                 self.insert_payment(
                     Payment { order, created_at, deadline, status },
-                    context.now.monotonic,
+                    scope.now.monotonic,
                 );
             }
         }
-        self.save_payment(context, Receipt { terms, signature: proof.receipt });
+        self.save_payment(scope, Receipt { terms, signature: proof.receipt });
         Ok(())
     }
 
-    pub(super) fn save_payment(&mut self, context: Context<'_>, receipt: Receipt) {
+    pub(super) fn save_payment(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
         let id = receipt.terms.payment_id;
         let path = match self.get_active_status(id) {
             Some(PaymentStatus::Committed { path, .. }) => Some(path.clone()),
             _ => None,
         };
-        self.set_status(context, id, PaymentStatus::Saved { receipt: Box::new(receipt), path });
+        self.set_status(scope, id, PaymentStatus::Saved { receipt: Box::new(receipt), path });
     }
 
-    pub(crate) fn handle_refusal(
+    pub fn handle_refusal(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
         hash: Option<SecretHash>,
         signature: &Signature,
@@ -77,51 +78,53 @@ impl Engine {
         if !hash.map_or(is_recovering, |hash| self.is_committed_hash(id, hash)) {
             return;
         }
-        if !payee.verify(&hash_refusal(&self.identity.key(), &id, hash.as_ref()), signature) {
-            self.rejected_message_count += 1;
+        if !payee
+            .verify(&hash_refusal(&scope.services.identity.key(), &id, hash.as_ref()), signature)
+        {
+            scope.services.reject_message();
         } else if is_recovering {
-            self.set_status(context, id, PaymentStatus::Failed(FailureReason::Interrupted));
+            self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Interrupted));
         } else {
-            self.payer.refused.insert(id);
-            self.review_refused_payments(context);
+            self.refused.insert(id);
+            self.fail_refused_payments(scope);
         }
     }
 
     /// Fails each committed payment that the payee refused, once its first-hop lock is gone (P9).
-    pub(super) fn review_refused_payments(&mut self, context: Context<'_>) {
-        for id in self.payer.refused.clone() {
+    pub(super) fn fail_refused_payments(&mut self, scope: &mut Scope<'_>) {
+        for id in self.refused.clone() {
             let Some(PaymentStatus::Committed { secret, path }) = self.get_active_status(id) else {
                 continue;
             };
             let hash = secret.to_hash();
             let is_own = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
             let peer = path.nodes[0];
-            let is_gone = self.get_newest_channel(peer).is_some()
-                && self.iter_channels_with(peer).all(|channel| {
+            let is_gone = scope.channels.get_newest(peer).is_some()
+                && scope.channels.iter_with(peer).all(|channel| {
                     (channel.is_resumed || channel.is_closed())
                         && channel.find_outgoing(is_own).is_none()
                 });
             if is_gone {
-                self.set_status(context, id, PaymentStatus::Failed(FailureReason::Refused));
+                self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Refused));
             }
         }
     }
 
     /// Saves the payments whose first-hop lock on channel `id` is settled.
-    pub(crate) fn review_purchases_on(
+    pub fn save_settled_payments(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
-        let channel = &self.channels[&id];
+        let channel = &scope.channels[id];
         let own =
             channel.iter_locks(channel.replica.side).filter(|known| known.lock.reference.is_none());
         let settled: Vec<_> =
             own.filter_map(|known| Some((known.lock.clone(), known.proof?.clone()))).collect();
         for (lock, proof) in settled {
-            self.save_settled_payment(context, &lock, &proof)?;
+            self.save_settled_payment(scope, &lock, &proof)?;
         }
-        self.review_refused_payments(context);
+        self.fail_refused_payments(scope);
         Ok(())
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
-use super::outbox::Key;
-use super::payee::{SaleKey, SaleRecord};
-use super::{Context, Engine};
+use super::{IncomingRecord, Payee, PaymentKey};
 use crate::amount::Amount;
+use crate::engine::outbox::{Key, Outbox};
+use crate::engine::{Context, Scope};
 use crate::limits::MAX_OPEN_INVOICE_COUNT;
 use crate::lock::ReleaseCause;
 use crate::records::{InvoiceRecord, InvoiceStatus};
@@ -28,7 +28,7 @@ struct OpenInvoice {
     expires_at: Instant,
     /// The last payment of which a lock was accepted. No other is accepted while that lock is, so
     /// two payers never both commit.
-    holder: Option<SaleKey>,
+    holder: Option<PaymentKey>,
 }
 
 impl OpenInvoices {
@@ -43,16 +43,16 @@ impl OpenInvoices {
     }
 }
 
-impl Engine {
+impl Payee {
     /// Creates an invoice that takes new locks for `lifetime`, or until the next boot.
     pub fn create_invoice(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         amount: Amount,
         memo: String,
         lifetime: Duration,
     ) -> Result<InvoiceRecord, Refusal> {
-        let now = context.now;
+        let now = scope.now;
         while let Some(&(expires_at, id)) = self.invoices.by_expiry.first()
             && expires_at <= now.monotonic
         {
@@ -62,57 +62,52 @@ impl Engine {
             let limit = MAX_OPEN_INVOICE_COUNT;
             return Err(Refusal::LimitReached { subject: "open invoices", limit });
         }
-        let (id, expires_at) = (InvoiceId(self.draw_random()), now.monotonic + lifetime);
+        let (id, expires_at) = (InvoiceId(scope.services.draw_random()), now.monotonic + lifetime);
         self.invoices.by_id.insert(id, OpenInvoice { amount, expires_at, holder: None });
         self.invoices.by_expiry.insert((expires_at, id));
         let (created_at, expires_at) = (now.wall, now.wall + lifetime);
         let record = InvoiceRecord { id, amount, memo, created_at, expires_at, taken_by: None };
-        self.outbox.put(Key::Invoice(id), &record);
+        scope.services.outbox.put(Key::Invoice(id), &record);
         Ok(record)
     }
 
     /// The invoice `id` and its status, which may not be durable yet.
     pub fn get_invoice(
         &self,
+        outbox: &Outbox,
         context: Context<'_>,
         id: InvoiceId,
     ) -> Result<Option<(InvoiceRecord, InvoiceStatus)>, StoreError> {
-        let Some(record) = self.load_invoice(context, id)? else { return Ok(None) };
-        let sale = record.taken_by.map(|key| self.load_sale(context, key)).transpose()?;
-        let status = match sale.flatten() {
-            Some(SaleRecord::Paid(receipt)) => InvoiceStatus::Paid(receipt),
-            Some(SaleRecord::Settling { .. }) => InvoiceStatus::Settling,
+        let stored = outbox.get::<InvoiceRecord>(context.store, Key::Invoice(id))?;
+        let Some(record) = stored else { return Ok(None) };
+        let key = record.taken_by.map(|(payer, id)| Key::IncomingPayment(payer, id));
+        let payment = key.map(|key| outbox.get(context.store, key)).transpose()?;
+        let status = match payment.flatten() {
+            Some(IncomingRecord::Paid(receipt)) => InvoiceStatus::Paid(receipt),
+            Some(IncomingRecord::Settling { .. }) => InvoiceStatus::Settling,
             _ if self.invoices.get(id, context.now.monotonic).is_some() => InvoiceStatus::Open,
             _ => InvoiceStatus::Expired,
         };
         Ok(Some((record, status)))
     }
 
-    fn load_invoice(
-        &self,
-        context: Context<'_>,
-        id: InvoiceId,
-    ) -> Result<Option<InvoiceRecord>, StoreError> {
-        self.outbox.get(context.store, Key::Invoice(id))
-    }
-
     /// Whether `terms` name an open invoice, which no earlier boot can have known.
-    pub(super) fn has_open_invoice(&self, context: Context<'_>, terms: &Terms) -> bool {
-        terms.invoice_id.is_some_and(|id| self.invoices.get(id, context.now.monotonic).is_some())
+    pub(super) fn has_open_invoice(&self, scope: &Scope<'_>, terms: &Terms) -> bool {
+        terms.invoice_id.is_some_and(|id| self.invoices.get(id, scope.now.monotonic).is_some())
     }
 
     /// Reserves the invoice of `terms`, if they name one, for their payment.
     pub(super) fn reserve_invoice(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         terms: &Terms,
     ) -> Result<(), ReleaseCause> {
         let Some(id) = terms.invoice_id else { return Ok(()) };
         let key = (terms.payer, terms.payment_id);
-        let invoice = self.invoices.get(id, context.now.monotonic);
+        let invoice = self.invoices.get(id, scope.now.monotonic);
         let invoice = invoice.filter(|invoice| invoice.amount == terms.amount);
         let holder = invoice.ok_or(ReleaseCause::InvalidInvoice)?.holder;
-        if holder.is_some_and(|holder| holder != key && self.payee.has_accepted_lock(holder)) {
+        if holder.is_some_and(|holder| holder != key && self.has_accepted_lock(holder)) {
             return Err(ReleaseCause::InvoiceTaken);
         }
         self.invoices.by_id.entry(id).and_modify(|invoice| invoice.holder = Some(key));
@@ -122,10 +117,10 @@ impl Engine {
     /// Why the stored invoice of `terms` forbids their payment, if it does.
     pub(super) fn check_stored_invoice(
         &self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         terms: &Terms,
     ) -> Result<Option<ReleaseCause>, StoreError> {
-        let record = terms.invoice_id.map(|id| self.load_invoice(context, id)).transpose()?;
+        let record = terms.invoice_id.map(|id| load_invoice(scope, id)).transpose()?;
         Ok(record.flatten().and_then(|record| {
             if record.taken_by.is_some_and(|key| key != (terms.payer, terms.payment_id)) {
                 return Some(ReleaseCause::InvoiceTaken);
@@ -138,23 +133,27 @@ impl Engine {
     /// was lost with the disk is rebuilt from the terms.
     pub(super) fn take_invoice(
         &mut self,
-        context: Context<'_>,
+        scope: &mut Scope<'_>,
         terms: &Terms,
     ) -> Result<String, StoreError> {
         let Some(id) = terms.invoice_id else { return Ok(String::new()) };
         self.invoices.remove(id);
-        let mut record = self.load_invoice(context, id)?.unwrap_or_else(|| InvoiceRecord {
+        let mut record = load_invoice(scope, id)?.unwrap_or_else(|| InvoiceRecord {
             id,
             amount: terms.amount,
             memo: String::new(),
-            created_at: context.now.wall,
-            expires_at: context.now.wall,
+            created_at: scope.now.wall,
+            expires_at: scope.now.wall,
             taken_by: None,
         });
         if record.taken_by.is_none() && record.amount == terms.amount {
             record.taken_by = Some((terms.payer, terms.payment_id));
-            self.outbox.put(Key::Invoice(id), &record);
+            scope.services.outbox.put(Key::Invoice(id), &record);
         }
         Ok(record.memo)
     }
+}
+
+fn load_invoice(scope: &Scope<'_>, id: InvoiceId) -> Result<Option<InvoiceRecord>, StoreError> {
+    scope.load(Key::Invoice(id))
 }

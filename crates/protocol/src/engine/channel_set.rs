@@ -1,0 +1,146 @@
+//! The channels of one node. The other components read them freely, and change them only by queueing
+//! operations, which the next flush signs.
+
+mod exchange;
+mod flush;
+mod locks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
+use std::sync::Arc;
+
+pub(super) use exchange::ChannelChange;
+pub(super) use locks::Absence;
+use meshpay_base::Address;
+use meshpay_history::StateCause;
+
+use super::outbox::Key;
+use super::{Context, Defect, Effect, Services};
+use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
+use crate::codec::{DecodeError, encode};
+use crate::ledger::ListedChannel;
+use crate::lock::ChannelId;
+use crate::records::Activity;
+use crate::store::StoreError;
+use crate::view::Refusal;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct ChannelSet {
+    channels: BTreeMap<ChannelId, Channel>,
+    /// The channels with each peer, by generation.
+    generations: BTreeMap<Address, BTreeMap<u32, ChannelId>>,
+    /// The channels that the next flush looks at. A channel with queued locks stays in it.
+    touched: BTreeSet<ChannelId>,
+    /// Whether the ledger listed the node's channels in this boot, so that none is missing.
+    is_complete: bool,
+    /// Whether something was queued since the last flush that only the ledger can execute.
+    has_ledger_work: bool,
+}
+
+impl Index<ChannelId> for ChannelSet {
+    type Output = Channel;
+
+    fn index(&self, id: ChannelId) -> &Channel {
+        &self.channels[&id]
+    }
+}
+
+impl ChannelSet {
+    pub fn get(&self, id: ChannelId) -> Option<&Channel> {
+        self.channels.get(&id)
+    }
+
+    /// Every channel, closed ones too.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Channel> {
+        self.channels.values()
+    }
+
+    /// The channels with `peer`, oldest first.
+    pub fn iter_with(&self, peer: Address) -> impl DoubleEndedIterator<Item = &Channel> {
+        let ids = self.generations.get(&peer).into_iter().flat_map(BTreeMap::values);
+        ids.map(|id| &self.channels[id])
+    }
+
+    pub fn get_newest(&self, peer: Address) -> Option<&Channel> {
+        self.iter_with(peer).next_back()
+    }
+
+    /// Adds the channel of `listing`, with what the store holds of it, and starts its resume.
+    pub fn load_channel(
+        &mut self,
+        context: Context<'_>,
+        services: &mut Services,
+        listing: ListedChannel,
+    ) -> Result<ChannelId, StoreError> {
+        let opening = Arc::new(listing.certificate.body.opening.clone());
+        let side =
+            opening.find_side(&services.identity.key()).ok_or(StoreError::ForeignIdentity)?;
+        let (id, generation) = (opening.to_channel_id(), opening.generation);
+        let stored = services.outbox.get(context.store, Key::Channel(id))?;
+        let is_new = stored.is_none();
+        let (record, close_intent) =
+            stored.unwrap_or_else(|| (ReplicaRecord::new(&opening), CloseIntent::None));
+        let replica = Replica::new(opening, side, record).map_err(|error| StoreError::Corrupt {
+            key: encode(&Key::Channel(id)),
+            cause: DecodeError::Malformed(error.to_string()),
+        })?;
+        let session = Session::new(services.derive_session_key(id));
+        let mut channel = Channel::new(Arc::new(listing), replica, close_intent, session);
+        channel.request_transmission(Transmission::Snapshot);
+        channel.pending_since = Some(context.now.monotonic);
+        channel.needs_fence = !services.config.has_defect(Defect::NoFence);
+        if is_new {
+            services.outbox.put(Key::Channel(id), &(&channel.replica.record, close_intent));
+            let deposit = channel.replica.opening.parties[side].deposit;
+            let activity =
+                Activity::ChannelOpened { channel: id, peer: channel.peer().key, deposit };
+            services.append_history(context.now, activity);
+        }
+        services.outbox.push(Effect::ChannelChanged(channel.peer_address));
+        self.generations.entry(channel.peer_address).or_default().insert(generation, id);
+        services.trace_state(&channel, StateCause::Loaded);
+        self.channels.insert(id, channel);
+        self.touch(id).is_resumed = services.config.has_defect(Defect::NoResume);
+        Ok(id)
+    }
+
+    /// Notes that the ledger has listed every channel. Returns whether that is new in this boot.
+    pub fn mark_complete(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_complete, true)
+    }
+
+    /// Replaces what the ledger says of the known channel `id`.
+    pub fn set_listing(&mut self, services: &mut Services, id: ChannelId, listing: ListedChannel) {
+        let channel = self.touch(id);
+        channel.listing = Arc::new(listing);
+        services.outbox.push(Effect::ChannelChanged(channel.peer_address));
+    }
+
+    /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.
+    pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
+        if !self.channels.contains_key(&id) {
+            return Err(Refusal::UnknownChannel(id));
+        }
+        let channel = self.touch(id);
+        let intent = if force { CloseIntent::Unilateral } else { CloseIntent::Cooperative };
+        channel.close_intent = channel.close_intent.max(intent);
+        channel.is_dirty = true;
+        self.has_ledger_work |= force;
+        Ok(())
+    }
+
+    /// Sends this end's update or resume again. Returns `false` if the peer has answered.
+    pub fn retransmit(&mut self, id: ChannelId) -> bool {
+        let expects_reply = self.get(id).is_some_and(Channel::expects_reply);
+        if expects_reply {
+            self.touch(id).request_transmission(Transmission::Update);
+        }
+        expects_reply
+    }
+
+    /// The channel `id`, marked for the next flush.
+    fn touch(&mut self, id: ChannelId) -> &mut Channel {
+        self.touched.insert(id);
+        self.channels.get_mut(&id).expect("channels are never removed")
+    }
+}

@@ -1,0 +1,170 @@
+//! Handles the messages between the two ends of a channel: updates and the resume (C1, S1 to S3, S9).
+
+use super::ChannelSet;
+use crate::channel::{Echo, LockEvent, Merge, Transmission};
+use crate::engine::{Defect, Effect, Services};
+use crate::keys::NodeKey;
+use crate::lock::ChannelId;
+use crate::message::{Handshake, IssuedToken, Message, Token, Update};
+use crate::state::BootNonce;
+
+/// What a peer's message changed on one channel.
+pub(crate) struct ChannelChange {
+    pub id: ChannelId,
+    pub events: Vec<LockEvent>,
+    /// Whether this end's copy was old, and the peer's replaced it (C3).
+    pub is_adopted: bool,
+    /// Whether an earlier boot may have seen any of the locks (S3).
+    pub is_recovery: bool,
+    /// Whether the peer has just countersigned this boot's fence (S5).
+    pub has_new_fence: bool,
+}
+
+impl ChannelSet {
+    pub fn handle_update(
+        &mut self,
+        services: &mut Services,
+        sender: NodeKey,
+        nonce: BootNonce,
+        echo: Token,
+        update: &Update,
+    ) -> Option<ChannelChange> {
+        let newest = self.get_newest(sender.to_address());
+        let id = self.select_channel(services, sender, newest.map(|channel| channel.id))?;
+        let channel = self.touch(id);
+        if !channel.session.is_current(nonce, echo) {
+            self.send_challenge(services, id, nonce, None);
+            return None;
+        }
+        if !channel.is_resumed {
+            channel.request_transmission(Transmission::Snapshot);
+            return None;
+        }
+        let Ok(merge) = channel.replica.merge_update(update) else {
+            services.reject_message();
+            return None;
+        };
+        self.answer_update(services, id, update);
+        self.apply_merge(services, id, merge, false)
+    }
+
+    pub fn handle_handshake(
+        &mut self,
+        services: &mut Services,
+        sender: NodeKey,
+        nonce: BootNonce,
+        handshake: Handshake,
+    ) -> Option<ChannelChange> {
+        let id = self.select_channel(services, sender, Some(handshake.channel))?;
+        let ignores_snapshot = services.config.has_defect(Defect::NoResume);
+        let channel = self.touch(id);
+        let echo = channel.session.handle_echo(nonce, handshake.token, handshake.echo);
+        if echo == Echo::Stale {
+            self.send_challenge(services, id, nonce, handshake.token);
+            return None;
+        }
+        let (peer, was_resumed) = (channel.peer_address, channel.is_resumed);
+        let is_challenge = handshake.snapshot.is_none();
+        if handshake.needs_snapshot || is_challenge && (echo == Echo::Replaced || !was_resumed) {
+            channel.request_transmission(Transmission::Snapshot);
+        } else if channel.replica.is_pending() {
+            channel.request_transmission(Transmission::Update);
+        }
+        let mut change = None;
+        if let Some(snapshot) = handshake.snapshot.filter(|_| !ignores_snapshot) {
+            let Ok(merge) = channel.replica.merge_snapshot(&snapshot) else {
+                services.reject_message();
+                return None;
+            };
+            channel.is_resumed = true;
+            self.answer_update(services, id, &snapshot.update);
+            let is_recovery = !was_resumed || merge.is_adopted;
+            change = self.apply_merge(services, id, merge, is_recovery);
+        }
+        if self[id].is_resumed && (echo == Echo::Replaced || !was_resumed) {
+            services.outbox.push(Effect::PeerResumed(peer));
+        }
+        change
+    }
+
+    /// The channel `id` if it is in use with `sender`. A message for a channel that this node does
+    /// not know may mean that its channel list is old, so it asks (S9).
+    fn select_channel(
+        &self,
+        services: &mut Services,
+        sender: NodeKey,
+        id: Option<ChannelId>,
+    ) -> Option<ChannelId> {
+        let channel = id.and_then(|id| self.channels.get(&id));
+        match channel.filter(|channel| channel.peer().key == sender) {
+            Some(channel) if !channel.is_frozen() => return Some(channel.id),
+            Some(channel) if !channel.is_closed() => {}
+            _ => {
+                services.send_to(sender, &[], Message::ChannelQuery, None);
+                // The old list may be the sender's, which then lacks the pair's next channel.
+                self.handle_channel_query(services, sender);
+            }
+        }
+        None
+    }
+
+    /// Offers the peer's boot `nonce` its token, with no content (S1).
+    fn send_challenge(
+        &self,
+        services: &mut Services,
+        id: ChannelId,
+        nonce: BootNonce,
+        received: Option<IssuedToken>,
+    ) {
+        let channel = &self[id];
+        let challenge = Handshake {
+            channel: id,
+            token: Some(channel.session.get_token(nonce)),
+            echo: received.map(|received| received.token),
+            snapshot: None,
+            needs_snapshot: !channel.is_resumed,
+        };
+        services.send_to(channel.peer().key, &[], Message::Handshake(challenge), None);
+    }
+
+    fn answer_update(&mut self, services: &Services, id: ChannelId, update: &Update) {
+        if update.expects_reply() && !services.config.has_defect(Defect::NoCountersignature) {
+            self.touch(id).request_transmission(Transmission::Update);
+        }
+    }
+
+    /// Sends `sender` the certificate of its channel with this node (S9).
+    pub fn handle_channel_query(&self, services: &mut Services, sender: NodeKey) {
+        let channel = self.get_newest(sender.to_address());
+        if let Some(channel) =
+            channel.filter(|channel| channel.peer().key == sender && !channel.is_frozen())
+        {
+            let certificate = Box::new(channel.listing.certificate.clone());
+            services.send_to(sender, &[], Message::Certificate(certificate), None);
+        }
+    }
+
+    fn apply_merge(
+        &mut self,
+        services: &mut Services,
+        id: ChannelId,
+        merge: Merge,
+        is_recovery: bool,
+    ) -> Option<ChannelChange> {
+        if !merge.is_changed && !is_recovery {
+            return None;
+        }
+        let channel = self.touch(id);
+        channel.is_dirty |= merge.is_changed;
+        if channel.replica.record.pending_list.is_none() {
+            channel.pending_since = None;
+        }
+        let has_new_fence = channel.needs_fence && channel.is_fenced(services.boot_nonce);
+        channel.needs_fence &= !has_new_fence;
+        if channel.replica.state.is_final() {
+            services.outbox.push(Effect::LedgerVisitNeeded);
+        }
+        let Merge { events, is_adopted, .. } = merge;
+        Some(ChannelChange { id, events, is_adopted, is_recovery, has_new_fence })
+    }
+}

@@ -1,0 +1,114 @@
+//! Builds, signs, stores and sends what the touched channels have waiting (C1, C4).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use meshpay_base::Instant;
+use meshpay_history::StateCause;
+
+use super::ChannelSet;
+use crate::channel::{Channel, Transmission};
+use crate::engine::outbox::Key;
+use crate::engine::{Defect, Effect, Outgoing, Services, Topic};
+use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::terms::Proof;
+
+impl ChannelSet {
+    /// Removes the queued locks that have expired, or that their channel can no longer add.
+    pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, ReleaseCause)> {
+        let touched = self.touched.clone();
+        touched.into_iter().flat_map(|id| self.touch(id).take_unviable_locks(now)).collect()
+    }
+
+    /// When the first queued lock expires.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let queued = self.touched.iter().flat_map(|id| &self[*id].queued_locks);
+        queued.map(|queued| queued.expires_at).min()
+    }
+
+    /// Signs each touched channel once.
+    pub fn flush(&mut self, services: &mut Services, now: Instant) {
+        if std::mem::take(&mut self.has_ledger_work) {
+            services.outbox.push(Effect::LedgerVisitNeeded);
+        }
+        for id in std::mem::take(&mut self.touched) {
+            self.propose_list(services, now, id);
+            self.flush_channel(services, id);
+            if self[id].queued_locks.is_empty() {
+                self.touched.remove(&id);
+            }
+        }
+    }
+
+    fn propose_list(&mut self, services: &mut Services, now: Instant, id: ChannelId) {
+        if !self[id].can_propose() {
+            return;
+        }
+        let (droppable, nonce) = (self.find_droppable_locks(services, id), services.boot_nonce);
+        let slot_count = services.config.slot_count;
+        let channel = self.touch(id);
+        let list = channel.take_list(&droppable, slot_count, nonce);
+        if list.is_empty() {
+            return;
+        }
+        channel.replica.propose(list);
+        channel.is_dirty = true;
+        channel.pending_since = Some(now);
+        channel.request_transmission(Transmission::Update);
+        services.trace_signed_locks(channel);
+    }
+
+    /// The settled outgoing locks whose proof no upstream channel needs any more (C4).
+    fn find_droppable_locks(&self, services: &Services, id: ChannelId) -> BTreeSet<u64> {
+        let is_safe = |lock: &Lock| {
+            !self.is_proof_needed(lock) || services.config.has_defect(Defect::EarlyDrop)
+        };
+        let locks = self[id].own_state().locks.iter();
+        locks
+            .filter(|(_, entry)| entry.proof.is_some() && is_safe(&entry.lock))
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
+    /// The paid outgoing locks of `channel` whose proof an upstream channel still needs.
+    pub fn iter_needed_proofs<'a>(
+        &'a self,
+        channel: &'a Channel,
+    ) -> impl Iterator<Item = (&'a Arc<Lock>, &'a Proof)> {
+        let outgoing = channel.iter_locks(channel.replica.side);
+        let paid = outgoing.filter_map(|known| Some((known.lock, known.proof?)));
+        paid.filter(|(lock, _)| self.is_proof_needed(lock))
+    }
+
+    /// Whether `outgoing` has an incoming lock that is not known to be resolved for good.
+    fn is_proof_needed(&self, outgoing: &Lock) -> bool {
+        outgoing.reference.is_some_and(|reference| {
+            !self.channels.get(&reference.channel).is_some_and(|upstream| {
+                (upstream.is_resumed || upstream.is_closed())
+                    && upstream.is_resolution_countersigned(reference.index)
+            })
+        })
+    }
+
+    fn flush_channel(&mut self, services: &mut Services, id: ChannelId) {
+        let channel = self.touch(id);
+        let is_dirty = std::mem::take(&mut channel.is_dirty);
+        if is_dirty {
+            channel.replica.sign(&services.identity);
+        }
+        let message = channel.take_message();
+        let (peer, key) = (channel.peer_address, channel.peer().key);
+        let topic = channel.expects_reply().then_some(Topic::Channel(id));
+        if is_dirty {
+            services.outbox.put(Key::Channel(id), &(&channel.replica.record, channel.close_intent));
+            services.outbox.push(Effect::ChannelChanged(peer));
+            if channel.is_resumed {
+                services.trace_state(channel, StateCause::Updated);
+            }
+        }
+        if let Some(message) = message {
+            let outgoing = Outgoing { topic, ..Outgoing::new(peer, Some(key), message) };
+            services.outbox.push(Effect::Send(Box::new(outgoing)));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Queues new locks and resolutions, and tells whether a lock can exist (P8, S4, S5).
+
+use std::sync::Arc;
+
+use meshpay_base::{Address, NodeKind};
+
+use super::ChannelSet;
+use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
+use crate::engine::{Context, LockOffer, Services};
+use crate::limits::MAX_QUEUED_LOCK_COUNT;
+use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause, ReleaseReason};
+use crate::terms::SecretHash;
+
+/// Whether a lock that this node does not see on its channels with a peer can still exist.
+pub(crate) enum Absence {
+    /// It cannot.
+    Proven,
+    /// The channel list may lack a channel with the peer (S9).
+    NeedsChannel,
+    /// A resume, its fence (S5) or the ledger's outcome will tell.
+    Undecided,
+}
+
+impl ChannelSet {
+    /// Queues `lock` for the next list on the channel with `peer`.
+    pub fn offer_lock(
+        &mut self,
+        context: Context<'_>,
+        kind: NodeKind,
+        peer: Address,
+        lock: Arc<Lock>,
+    ) -> Result<(), ReleaseCause> {
+        let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
+        let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
+        check_capacity(channel, kind, &lock)?;
+        let now = context.now;
+        let time_left = lock.deadline - now.wall;
+        let wait = context.admission.admit(&LockOffer {
+            peer,
+            payee: lock.route.last().map_or(peer, |hop| hop.node),
+            amount: lock.amount,
+            is_own: lock.reference.is_none(),
+            remaining_hop_count: lock.route.len(),
+            time_left,
+            is_resumed: channel.is_resumed,
+            pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
+        })?;
+        let expires_at = now.monotonic + wait.min(time_left);
+        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at });
+        Ok(())
+    }
+
+    /// Releases the incoming `lock` at `reference` for a cause that this node found.
+    pub fn release_lock(&mut self, reference: LockReference, lock: &Lock, cause: ReleaseCause) {
+        self.resolve_lock(
+            reference,
+            lock,
+            Resolution::Release(ReleaseReason::new(cause, lock.route.len())),
+        );
+    }
+
+    /// Queues the resolution of the incoming lock at `reference`, which has the condition of
+    /// `lock`. The channel may be unknown or old: its resume derives the resolution again.
+    pub fn resolve_lock(&mut self, reference: LockReference, lock: &Lock, resolution: Resolution) {
+        if !self.channels.contains_key(&reference.channel) {
+            return;
+        }
+        let channel = self.touch(reference.channel);
+        channel.resolutions.entry(reference.index).or_insert((lock.condition, resolution));
+        self.has_ledger_work |= channel.is_frozen();
+    }
+
+    /// Whether channel `id` may show a lock as open that was resolved long ago.
+    pub fn is_old_copy(&self, id: ChannelId) -> bool {
+        let channel = &self[id];
+        !channel.is_resumed && !channel.is_closed()
+    }
+
+    /// Whether a lock that no channel with `peer` shows can still exist.
+    pub fn classify_absence(&self, peer: Address) -> Absence {
+        let mut channels = self.iter_with(peer);
+        let Some(newest) = channels.next_back() else {
+            return if self.is_complete { Absence::Proven } else { Absence::NeedsChannel };
+        };
+        let closed_count = channels.filter(|channel| channel.is_closed()).count();
+        if closed_count != newest.replica.opening.generation as usize {
+            Absence::Undecided
+        } else if newest.is_closed() {
+            if self.is_complete { Absence::Proven } else { Absence::NeedsChannel }
+        } else if newest.is_resumed && !newest.needs_fence {
+            Absence::Proven
+        } else {
+            Absence::Undecided
+        }
+    }
+
+    /// Withdraws this node's own lock with `hash` from the channel with `peer`, unless it is signed.
+    pub fn cancel_own_lock(&mut self, peer: Address, hash: SecretHash) {
+        let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
+        let is_cancelled = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
+        self.touch(id).queued_locks.retain(|queued| !is_cancelled(&queued.lock));
+    }
+
+    /// Whether every lock that `peer` ever offered this node shows in a channel's state. Asks `peer`
+    /// if a channel may be missing (S9).
+    pub fn check_up_to_date(&self, services: &mut Services, peer: Address) -> bool {
+        match self.get_newest(peer).filter(|channel| !channel.is_closed()) {
+            Some(channel) => channel.is_resumed,
+            None if self.is_complete => true,
+            None => {
+                services.send_channel_query(peer, None);
+                false
+            }
+        }
+    }
+}
+
+/// Checks the funds and the queue of `channel`, and the share of each that the incoming channel
+/// of `lock` holds. The lock then waits in the queue for a slot.
+fn check_capacity(channel: &Channel, kind: NodeKind, lock: &Lock) -> Result<(), ReleaseCause> {
+    let spendable = channel.get_spendable();
+    if spendable < lock.amount {
+        return Err(ReleaseCause::NoLiquidity);
+    }
+    let is_from_source =
+        |other: &&Arc<Lock>| lock.reference.is_some() && other.get_source() == lock.get_source();
+    let queued = channel.queued_locks.iter().map(|queued| &queued.lock);
+    let free_count = MAX_QUEUED_LOCK_COUNT.saturating_sub(queued.len()) as u64;
+    let unresolved = channel.iter_unresolved_locks();
+    let held_cents = unresolved.filter(is_from_source).map(|open| open.amount.0).sum();
+    // A phone has so few channels that the rest of its funds would stay unused.
+    let is_kiosk = kind == NodeKind::Kiosk;
+    if free_count == 0
+        || exceeds_share(queued.filter(is_from_source).count() as u64, 1, free_count)
+        || (is_kiosk && exceeds_share(held_cents, lock.amount.0, spendable.0))
+    {
+        return Err(ReleaseCause::TooManyLocks);
+    }
+    Ok(())
+}
+
+impl ReleaseReason {
+    /// The reason of the node whose incoming lock names `remaining_hop_count` further hops.
+    pub(crate) fn new(cause: ReleaseCause, remaining_hop_count: usize) -> Self {
+        Self { cause, remaining_hop_count: u8::try_from(remaining_hop_count).unwrap_or(u8::MAX) }
+    }
+}

@@ -1,0 +1,121 @@
+//! The requests of the engine's caller: payments, invoices, channels and the ledger.
+
+use std::time::Duration;
+
+use meshpay_base::NodeKind;
+
+use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
+use crate::amount::Amount;
+use crate::keys::NodeKey;
+use crate::ledger::{AccountView, Signed, Visit, VisitNonce};
+use crate::lock::{ChannelId, Hop};
+use crate::records::{FailureReason, InvoiceRecord, InvoiceStatus, Order, Payment};
+use crate::state::Opening;
+use crate::store::{Store, StoreError};
+use crate::terms::{InvoiceId, PaymentId};
+use crate::view::Refusal;
+
+impl Engine {
+    /// Sets where this node is. Locks and requests to close carry it to the payee.
+    pub fn set_locator(&mut self, locator: Vec<u8>) {
+        self.roles.payer.set_locator(locator);
+    }
+
+    /// Starts the payment of `order`, unless it exists. Returns whether it needs attempts.
+    pub fn start_payment(
+        &mut self,
+        context: Context<'_>,
+        order: Order,
+        timeout: Duration,
+        is_repeat: bool,
+    ) -> Result<bool, RequestError> {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.start_payment(scope, order, timeout, is_repeat)
+    }
+
+    /// Offers a lock along `route`, which runs from the first hop to the payee. The fee of a hop
+    /// goes to the node before it, so that of the first is ignored. If the payment is pending and
+    /// the attempt cannot start, [`Effect::AttemptFailed`](super::Effect::AttemptFailed) follows.
+    pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[Hop]) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.start_attempt(scope, id, route);
+    }
+
+    /// Fails the payment `id` if it is pending (P5).
+    pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.give_up(scope, id, reason);
+    }
+
+    /// The payment `id`. Its status may not be durable yet.
+    pub fn get_payment(
+        &self,
+        store: &dyn Store,
+        id: PaymentId,
+    ) -> Result<Option<Payment>, StoreError> {
+        self.roles.payer.get_payment(&self.services.outbox, store, id)
+    }
+
+    /// The payments that are not final.
+    pub fn iter_active_payments(&self) -> impl ExactSizeIterator<Item = &Payment> {
+        self.roles.payer.iter_active_payments()
+    }
+
+    /// Creates an invoice that takes new locks for `lifetime`, or until the next boot.
+    pub fn create_invoice(
+        &mut self,
+        context: Context<'_>,
+        amount: Amount,
+        memo: String,
+        lifetime: Duration,
+    ) -> Result<InvoiceRecord, Refusal> {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payee.create_invoice(scope, amount, memo, lifetime)
+    }
+
+    /// The invoice `id` and its status, which may not be durable yet.
+    pub fn get_invoice(
+        &self,
+        context: Context<'_>,
+        id: InvoiceId,
+    ) -> Result<Option<(InvoiceRecord, InvoiceStatus)>, StoreError> {
+        self.roles.payee.get_invoice(&self.services.outbox, context, id)
+    }
+
+    /// The opening of the next channel with `peer`, for [`prepare_visit`](Self::prepare_visit).
+    pub fn make_opening(
+        &self,
+        peer: (NodeKey, NodeKind),
+        deposit: Amount,
+        peer_deposit: Amount,
+    ) -> Result<Opening, Refusal> {
+        ledger_client::make_opening(&self.services, &self.channels, peer, deposit, peer_deposit)
+    }
+
+    /// The proposals in `view` that this node agrees to by itself: those that cost it nothing.
+    pub fn select_proposals(&self, view: &AccountView) -> Vec<Opening> {
+        ledger_client::select_proposals(&self.services, &self.channels, view)
+    }
+
+    /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.
+    pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
+        self.channels.close_channel(id, force)
+    }
+
+    /// A visit that agrees to `openings` and does what the channels need. Send it only after a
+    /// barrier, since it may depend on state that is not durable yet.
+    pub fn prepare_visit(&mut self, openings: &[Opening]) -> Signed<Visit> {
+        self.ledger_client.prepare_visit(&mut self.services, &self.channels, openings)
+    }
+
+    /// Applies the ledger's answer to the visit with `nonce`.
+    pub fn handle_account_view(
+        &mut self,
+        context: Context<'_>,
+        nonce: VisitNonce,
+        signed: &Signed<AccountView>,
+    ) -> Result<(), ViewError> {
+        let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
+        self.ledger_client.handle_account_view(scope, &mut self.roles, nonce, signed)
+    }
+}

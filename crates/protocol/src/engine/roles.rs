@@ -1,0 +1,118 @@
+//! Passes what happens on a channel to the role that it concerns: payer, payee or relay.
+
+use super::channel_set::ChannelChange;
+use super::payee::Payee;
+use super::payer::Payer;
+use super::relay::Relay;
+use super::{Effect, Scope};
+use crate::channel::{LockEvent, LockStep, Resolution};
+use crate::lock::{ChannelId, Lock, LockReference, ReleaseReason};
+use crate::records::Activity;
+use crate::store::StoreError;
+
+/// The components that offer and resolve locks. None can reach the state of another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Roles {
+    pub payer: Payer,
+    pub payee: Payee,
+    pub relay: Relay,
+}
+
+impl Roles {
+    pub fn handle_channel_change(
+        &mut self,
+        scope: &mut Scope<'_>,
+        change: ChannelChange,
+    ) -> Result<(), StoreError> {
+        let ChannelChange { id, events, is_adopted, is_recovery, has_new_fence } = change;
+        if is_adopted {
+            self.payee.forget_locks(scope, id)?;
+        }
+        for event in events {
+            self.handle_lock_event(scope, id, event, is_recovery)?;
+        }
+        if is_recovery {
+            let channel = &scope.channels[id];
+            scope.services.trace_resume(channel);
+            scope.services.outbox.push(Effect::ChannelChanged(channel.peer_address));
+            self.reconcile_own_locks(scope, id)?;
+        }
+        if is_recovery || has_new_fence {
+            self.relay.reconcile_locks(scope);
+        }
+        self.payee.finish_resolved_locks(scope, id)
+    }
+
+    fn handle_lock_event(
+        &mut self,
+        scope: &mut Scope<'_>,
+        channel: ChannelId,
+        event: LockEvent,
+        is_recovery: bool,
+    ) -> Result<(), StoreError> {
+        scope.services.trace_lock_event(&scope.channels[channel], &event);
+        let LockEvent { is_outgoing, index, lock, step } = event;
+        let reference = LockReference { channel, index };
+        match (is_outgoing, step) {
+            (true, LockStep::Settled(proof)) => match lock.reference {
+                Some(incoming) => {
+                    scope.channels.resolve_lock(incoming, &lock, Resolution::Settle(proof))
+                }
+                None => self.payer.save_settled_payment(scope, &lock, &proof)?,
+            },
+            (true, LockStep::Released(reason)) => self.handle_release(scope, &lock, reason),
+            (false, LockStep::Added) if !is_recovery => match lock.route.first() {
+                Some(hop) => self.relay.forward_lock(scope, reference, &lock, *hop),
+                None => self.payee.track_lock(scope, reference, &lock, false)?,
+            },
+            (false, LockStep::Settled(_)) => {
+                if let Some(fee) = lock.route.first().map(|hop| hop.fee).filter(|fee| fee.0 > 0) {
+                    scope.append_history(Activity::FeeEarned { fee });
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
+    fn handle_release(&mut self, scope: &mut Scope<'_>, lock: &Lock, reason: ReleaseReason) {
+        match lock.reference {
+            Some(incoming) => {
+                scope.channels.resolve_lock(incoming, lock, Resolution::Release(reason))
+            }
+            None => self.payer.handle_attempt_released(scope, lock, reason),
+        }
+    }
+
+    /// Gives up the queued locks that can no longer be signed.
+    pub fn withdraw_unviable_locks(&mut self, scope: &mut Scope<'_>) {
+        for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
+            self.handle_release(scope, &lock, ReleaseReason::new(cause, lock.route.len() + 1));
+        }
+    }
+
+    /// Derives from the states of the channels `ids` everything that lock events would have caused.
+    pub fn reconcile_channels(
+        &mut self,
+        scope: &mut Scope<'_>,
+        ids: &[ChannelId],
+    ) -> Result<(), StoreError> {
+        for id in ids {
+            self.reconcile_own_locks(scope, *id)?;
+        }
+        self.relay.reconcile_locks(scope);
+        Ok(())
+    }
+
+    /// Reconciles the locks on channel `id` of which this node is the payer or the payee.
+    fn reconcile_own_locks(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        self.payer.save_settled_payments(scope, id)?;
+        self.payee.recover_locks(scope, id)?;
+        self.payee.finish_resolved_locks(scope, id)
+    }
+}

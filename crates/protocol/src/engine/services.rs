@@ -1,0 +1,149 @@
+//! What every component of the engine uses: the identity, randomness, the outbox and the history.
+
+use std::sync::Arc;
+
+use meshpay_base::{Address, Now, Timestamp};
+use serde::de::DeserializeOwned;
+
+use super::channel_set::ChannelSet;
+use super::outbox::{Key, Outbox};
+use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
+use crate::codec::{Digest, hash};
+use crate::keys::{Identity, NodeKey};
+use crate::limits::MAX_DEADLINE_DISTANCE;
+use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::message::Message;
+use crate::records::{Activity, HistoryEntry};
+use crate::state::BootNonce;
+use crate::store::{Store, StoreError};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Services {
+    pub config: EngineConfig,
+    pub identity: Identity,
+    pub boot_nonce: BootNonce,
+    pub outbox: Outbox,
+    /// The last time that the ledger signed.
+    pub ledger_time: Timestamp,
+    seed: Digest,
+    random_count: u64,
+    next_history_sequence: u64,
+    rejected_message_count: u64,
+}
+
+impl Services {
+    pub fn new(
+        config: EngineConfig,
+        identity: Identity,
+        seed: [u8; 32],
+        ledger_time: Timestamp,
+        next_history_sequence: u64,
+    ) -> Self {
+        Self {
+            config,
+            identity,
+            boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
+            outbox: Outbox::default(),
+            ledger_time,
+            seed: Digest(seed),
+            random_count: 0,
+            next_history_sequence,
+            rejected_message_count: 0,
+        }
+    }
+
+    /// Unpredictable bytes: a hash of the boot's secret seed and a counter.
+    pub fn draw_random<const N: usize>(&mut self) -> [u8; N] {
+        self.random_count += 1;
+        hash("random", &(self.seed, self.random_count)).truncate()
+    }
+
+    /// The key of this boot's tokens on channel `id` (S1).
+    pub fn derive_session_key(&self, id: ChannelId) -> Digest {
+        hash("session", &(self.seed, id))
+    }
+
+    pub fn append_history(&mut self, now: Now, activity: Activity) {
+        let sequence = self.next_history_sequence;
+        self.next_history_sequence += 1;
+        let entry = HistoryEntry { sequence, time: now.wall, activity };
+        self.outbox.put(Key::for_history(sequence), &entry);
+    }
+
+    /// Counts an authenticated message that broke a rule.
+    pub fn reject_message(&mut self) {
+        self.rejected_message_count += 1;
+    }
+
+    pub fn rejected_message_count(&self) -> u64 {
+        self.rejected_message_count
+    }
+
+    /// Sends `message` to `receiver`, which was last at `locator`.
+    pub fn send_to(
+        &mut self,
+        receiver: NodeKey,
+        locator: &[u8],
+        message: Message,
+        topic: Option<Topic>,
+    ) {
+        let outgoing = Outgoing::new(receiver.to_address(), Some(receiver), message);
+        let outgoing = Outgoing { locator: locator.to_vec(), topic, ..outgoing };
+        self.outbox.push(Effect::Send(Box::new(outgoing)));
+    }
+
+    /// Asks `peer` for its channels with this node (S9).
+    pub fn send_channel_query(&mut self, peer: Address, topic: Option<Topic>) {
+        let query = Outgoing { topic, ..Outgoing::new(peer, None, Message::ChannelQuery) };
+        self.outbox.push(Effect::Send(Box::new(query)));
+    }
+}
+
+/// All that a component can reach during one call, besides its own state.
+pub(super) struct Scope<'a> {
+    pub now: Now,
+    pub store: &'a dyn Store,
+    admission: &'a dyn Admission,
+    pub services: &'a mut Services,
+    pub channels: &'a mut ChannelSet,
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(
+        context: Context<'a>,
+        services: &'a mut Services,
+        channels: &'a mut ChannelSet,
+    ) -> Self {
+        let Context { now, store, admission } = context;
+        Self { now, store, admission, services, channels }
+    }
+
+    pub fn to_context(&self) -> Context<'a> {
+        Context { now: self.now, store: self.store, admission: self.admission }
+    }
+
+    /// Reads the record `key`, with the writes that are not durable yet.
+    pub fn load<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
+        self.services.outbox.get(self.store, key)
+    }
+
+    pub fn append_history(&mut self, activity: Activity) {
+        self.services.append_history(self.now, activity);
+    }
+
+    /// Queues `lock` for the next list on the channel with `peer`.
+    pub fn offer_lock(&mut self, peer: Address, lock: Arc<Lock>) -> Result<(), ReleaseCause> {
+        self.channels.offer_lock(self.to_context(), self.services.config.kind, peer, lock)
+    }
+
+    /// Bounds the deadline of a new lock on both sides (P3, L5).
+    pub fn check_deadline(&self, lock: &Lock) -> Result<(), ReleaseCause> {
+        if lock.deadline <= self.now.wall.max(self.services.ledger_time) {
+            Err(ReleaseCause::Expired)
+        } else if lock.deadline > self.now.wall + MAX_DEADLINE_DISTANCE {
+            Err(ReleaseCause::DeadlineTooFar)
+        } else {
+            Ok(())
+        }
+    }
+}
