@@ -6,6 +6,7 @@ mod channel;
 pub mod codec;
 mod engine;
 pub mod envelope;
+pub mod funding;
 mod keys;
 pub mod ledger;
 pub mod limits;

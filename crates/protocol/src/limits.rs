@@ -11,9 +11,14 @@ pub const MAX_LOCK_COUNT: usize = 256;
 pub const RADIO_SLOT_COUNT: usize = 64;
 /// Locks that wait unsigned on one channel, for a slot or for the pending list's countersignature.
 pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
-/// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a fence and
-/// a close.
-pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2;
+/// Funding locks per direction of a channel, open or ended and not yet dropped.
+pub const MAX_FUNDING_LOCK_COUNT: usize = 8192;
+/// The funding locks that a node adds, redeems or ends, and drops in one list, each, and those per
+/// direction in one message of a resume.
+pub const FUNDING_BATCH_SIZE: usize = 32;
+/// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a batch of
+/// each for funding locks, a fence and a close.
+pub const MAX_OPERATION_COUNT: usize = 3 * (MAX_LOCK_COUNT + FUNDING_BATCH_SIZE) + 2;
 /// Channel hops in one route.
 pub const MAX_HOP_COUNT: usize = 12;
 /// Bytes of a lock's sealed payload.
@@ -40,6 +45,8 @@ pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(DAY_S);
 /// How far after its own clock a relay admits a deadline (L5).
 pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
+/// How far after its own clock a relay admits the expiry of a funding lock (V1).
+pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
 /// How long a party has to answer a unilateral close (L2).
 pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
 /// From a lock's deadline to its claim expiry (L1).

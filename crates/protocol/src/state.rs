@@ -1,6 +1,9 @@
 //! The state of a channel and the pure rules that advance it (C1, C2, C4, C5). Both ends and the
 //! ledger apply the same rules.
 
+mod encoding;
+mod funding;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,8 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
+use crate::funding::{FundingClaim, FundingLock, FundingSet};
 use crate::keys::{NodeKey, Signature};
-use crate::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES};
+use crate::limits::{
+    MAX_FUNDING_LOCK_COUNT, MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES,
+};
 use crate::lock::{ChannelId, Lock, ReleaseReason};
 use crate::terms::Proof;
 
@@ -114,12 +120,31 @@ pub enum Operation {
     Settle { index: u64, proof: Proof },
     /// Refunds the peer's lock.
     Release { index: u64, reason: ReleaseReason },
-    /// Removes the signer's settled lock (C4).
+    /// Removes the signer's settled lock, or its ended funding lock (C4).
     Drop { index: u64 },
     /// Records the signer's boot nonce, which makes the list unique to this boot (S5).
     Fence(BootNonce),
     /// Sets the signer's close flag (C5).
     Close,
+    /// Offers a funding lock with the signer's next index (V1).
+    AddFunding(Arc<FundingLock>),
+    /// Takes from the peer's funding lock what `claim` pays beyond the lock's own claim (V6).
+    Redeem { index: u64, claim: Arc<FundingClaim> },
+    /// Redeems `claim`, if present, and refunds the rest of the peer's funding lock (V7, V8).
+    /// `reason` is present if a node refused the lock.
+    End { index: u64, claim: Option<Arc<FundingClaim>>, reason: Option<ReleaseReason> },
+}
+
+impl Operation {
+    /// The funding lock and the claim that this operation redeems.
+    pub fn get_redeemed_claim(&self) -> Option<(u64, &Arc<FundingClaim>)> {
+        match self {
+            Self::Redeem { index, claim } | Self::End { index, claim: Some(claim), .. } => {
+                Some((*index, claim))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// One end's operations for one version.
@@ -134,18 +159,30 @@ pub struct LockEntry {
 }
 
 /// One end's part of a state.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct SideState {
-    /// Excludes the amounts of open locks.
+    /// Excludes what open locks of both kinds hold.
     pub balance: Amount,
+    /// Counts the locks of both kinds.
     pub next_lock_index: u64,
     /// The locks that this end offered, by index.
     pub locks: BTreeMap<u64, LockEntry>,
     pub fence: Option<BootNonce>,
     pub is_closing: bool,
+    /// The funding locks that this end offered.
+    pub funding: FundingSet,
 }
 
 impl SideState {
+    /// The locks of both kinds that `list` adds as this end's next list, with their indices.
+    pub fn iter_adds<'a>(
+        &self,
+        list: &'a [Operation],
+    ) -> impl Iterator<Item = (u64, &'a Operation)> + use<'a> {
+        let is_add = |it: &&Operation| matches!(it, Operation::Add(_) | Operation::AddFunding(_));
+        (self.next_lock_index..=u64::MAX).zip(list.iter().filter(is_add))
+    }
+
     /// The locks that this end offered and the other has not resolved.
     pub fn iter_open_locks(&self) -> impl Iterator<Item = (u64, &Arc<Lock>)> {
         let open = self.locks.iter().filter(|(_, entry)| entry.proof.is_none());
@@ -188,6 +225,18 @@ pub enum ListError {
     /// A balance or counter leaves its range.
     #[error("a balance or counter overflows")]
     Overflow,
+    /// An add exceeds [`MAX_FUNDING_LOCK_COUNT`].
+    #[error("the offerer would hold more than {MAX_FUNDING_LOCK_COUNT} funding locks")]
+    TooManyFundingLocks,
+    /// A claim's total is not above the total that the funding lock has paid.
+    #[error("the claim for funding lock {0} is not higher than the lock's")]
+    ClaimNotHigher(u64),
+    /// A list redeems or ends one funding lock twice.
+    #[error("the list changes funding lock {0} twice")]
+    RepeatedOperation(u64),
+    /// The state holds only the hashes of some funding locks.
+    #[error("the state's funding locks are pruned")]
+    PrunedState,
 }
 
 /// One version of a channel.
@@ -206,21 +255,31 @@ impl ChannelState {
         Self { version: 0, sides }
     }
 
-    /// The state hash.
+    /// The state hash. It covers the funding locks by their root hashes.
     pub fn to_digest(&self) -> Digest {
-        hash("state", self)
+        hash("state", &(self.version, self.sides.each_ref().map(SideState::to_pruned_encoding)))
     }
 
     /// Both balances and all open locks.
     pub fn sum_total(&self) -> Amount {
         let locks = self.sides.iter().flat_map(SideState::iter_open_locks);
-        let balances = self.sides.iter().map(|side| side.balance);
+        let balances = self.sides.iter().flat_map(|side| [side.balance, side.funding.sum_locked()]);
         locks.map(|(_, lock)| lock.amount).chain(balances).sum()
     }
 
     /// Whether both close flags are set and no lock is open, so the balances cannot change (C5).
     pub fn is_final(&self) -> bool {
-        self.sides.iter().all(|side| side.is_closing && side.iter_open_locks().next().is_none())
+        self.is_complete()
+            && self.sides.iter().all(|side| {
+                side.is_closing
+                    && side.iter_open_locks().next().is_none()
+                    && side.funding.count_open() == 0
+            })
+    }
+
+    /// Whether the state holds all of its funding locks, and not only their hashes.
+    pub fn is_complete(&self) -> bool {
+        self.sides.iter().all(|side| side.funding.is_complete())
     }
 
     /// Checks the list of `signer` against this state alone (C2), proofs included.
@@ -234,6 +293,11 @@ impl ChannelState {
                 let lock = self.sides[signer.opposite()].get_open_lock(*index);
                 if !lock.is_some_and(|lock| lock.condition.is_met_by(proof)) {
                     return Err(ListError::InvalidProof(*index));
+                }
+            } else if let Some((index, claim)) = operation.get_redeemed_claim() {
+                let entry = self.sides[signer.opposite()].funding.get(index);
+                if !entry.is_some_and(|entry| entry.lock.condition.is_met_by(claim)) {
+                    return Err(ListError::InvalidProof(index));
                 }
             }
         }
@@ -262,7 +326,11 @@ impl ChannelState {
         signer: Side,
         list: &[Operation],
     ) -> Result<(), ListError> {
+        if !base.is_complete() {
+            return Err(ListError::PrunedState);
+        }
         let offerer = signer.opposite();
+        let mut funding_count = base.sides[signer].funding.len();
         let mut spendable = base.sides[signer].balance;
         let mut lock_count = base.sides[signer].locks.len();
         for operation in list {
@@ -284,6 +352,10 @@ impl ChannelState {
                     let lock = self.take_open_lock(base, offerer, *index)?;
                     self.credit(offerer, lock.amount)?;
                 }
+                Operation::Drop { index } if base.sides[signer].funding.get(*index).is_some() => {
+                    self.drop_funding_lock(base, signer, *index)?;
+                    funding_count -= 1;
+                }
                 Operation::Drop { index } => {
                     let settled =
                         base.sides[signer].locks.get(index).and_then(|e| e.proof.as_ref());
@@ -294,6 +366,19 @@ impl ChannelState {
                 }
                 Operation::Fence(nonce) => self.sides[signer].fence = Some(*nonce),
                 Operation::Close => self.sides[signer].is_closing = true,
+                Operation::AddFunding(lock) => {
+                    base.check_funding_add(lock, funding_count)?;
+                    spendable =
+                        spendable.checked_sub(lock.amount).ok_or(ListError::InsufficientBalance)?;
+                    funding_count += 1;
+                    self.add_funding_lock(signer, lock)?;
+                }
+                Operation::Redeem { index, claim } => {
+                    self.redeem_funding_lock(base, offerer, *index, Some(claim), false)?;
+                }
+                Operation::End { index, claim, .. } => {
+                    self.redeem_funding_lock(base, offerer, *index, claim.as_ref(), true)?;
+                }
             }
         }
         Ok(())
@@ -315,11 +400,18 @@ impl ChannelState {
     }
 
     fn add_lock(&mut self, offerer: Side, lock: &Arc<Lock>) -> Result<(), ListError> {
-        let side = &mut self.sides[offerer];
-        side.balance = side.balance.checked_sub(lock.amount).ok_or(ListError::Overflow)?;
-        side.locks.insert(side.next_lock_index, LockEntry { lock: lock.clone(), proof: None });
-        side.next_lock_index = side.next_lock_index.checked_add(1).ok_or(ListError::Overflow)?;
+        let index = self.allocate_lock(offerer, lock.amount)?;
+        self.sides[offerer].locks.insert(index, LockEntry { lock: lock.clone(), proof: None });
         Ok(())
+    }
+
+    /// Takes `amount` from the balance of `offerer`, and returns the index of its new lock.
+    fn allocate_lock(&mut self, offerer: Side, amount: Amount) -> Result<u64, ListError> {
+        let side = &mut self.sides[offerer];
+        let index = side.next_lock_index;
+        side.balance = side.balance.checked_sub(amount).ok_or(ListError::Overflow)?;
+        side.next_lock_index = index.checked_add(1).ok_or(ListError::Overflow)?;
+        Ok(index)
     }
 
     fn take_open_lock(

@@ -290,9 +290,8 @@ fn iter_adds<'a>(
     signer: Side,
     list: &'a [Operation],
 ) -> impl Iterator<Item = (u64, &'a Arc<Lock>)> + use<'a> {
-    let locks = list.iter().filter_map(|operation| match operation {
-        Operation::Add(lock) => Some(lock),
+    base.sides[signer].iter_adds(list).filter_map(|(index, operation)| match operation {
+        Operation::Add(lock) => Some((index, lock)),
         _ => None,
-    });
-    (base.sides[signer].next_lock_index..).zip(locks)
+    })
 }

@@ -1,0 +1,213 @@
+//! Funding locks, and the vouchers and claims that spend them (V1, V6).
+
+mod set;
+
+use std::sync::Arc;
+
+use meshpay_base::{Timestamp, define_bytes};
+use serde::{Deserialize, Serialize};
+pub use set::{FundingChange, FundingSet};
+
+use crate::amount::Amount;
+use crate::codec::{Digest, hash};
+use crate::keys::{Cipher, Identity, NodeKey, Signature};
+use crate::limits::{CLAIM_PERIOD, MAX_HOP_COUNT, MAX_PAYLOAD_BYTES};
+use crate::lock::{Hop, LockReference};
+use crate::terms::{Condition, Proof, SecretHash, Terms};
+
+define_bytes! {
+    /// The random value in a [`FundingCondition`]. Anyone can copy it into another condition, so
+    /// only the whole condition identifies a virtual channel.
+    FundingId, 16
+}
+
+/// Identifies a virtual channel. It is equal in the funding locks of every hop (V1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FundingCondition {
+    pub id: FundingId,
+    pub funder: NodeKey,
+    pub beneficiary: NodeKey,
+    /// The highest total that the funder can pay.
+    pub capacity: Amount,
+    pub expiry: Timestamp,
+}
+
+impl FundingCondition {
+    /// The hash that vouchers cover.
+    pub fn to_digest(&self) -> Digest {
+        hash("funding-condition", self)
+    }
+
+    /// The time until which the ledger takes claims for this condition (V9).
+    pub fn get_claim_expiry(&self) -> Timestamp {
+        self.expiry + CLAIM_PERIOD
+    }
+
+    /// Whether the funder signed `voucher` for this condition, with a total of 1 to the capacity.
+    #[must_use]
+    pub fn verify_voucher(&self, voucher: &Voucher) -> bool {
+        let digest = self.hash_voucher(voucher.total, &voucher.hash, &voucher.terms_hash);
+        voucher.total > Amount::ZERO
+            && voucher.total <= self.capacity
+            && self.funder.verify(&digest, &voucher.signature)
+    }
+
+    /// Whether `claim` holds a valid voucher, its secret and the beneficiary's receipt (P7).
+    #[must_use]
+    pub fn is_met_by(&self, claim: &FundingClaim) -> bool {
+        let Voucher { hash, terms_hash, .. } = claim.voucher;
+        self.verify_voucher(&claim.voucher)
+            && Condition { hash, terms_hash, payee: self.beneficiary }.is_met_by(&claim.proof)
+    }
+
+    fn hash_voucher(&self, total: Amount, secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
+        hash("voucher", &(self.to_digest(), total, secret_hash, terms_hash))
+    }
+}
+
+/// The funder's signature that it has paid `total` in all, if the attempt with `hash` is paid.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voucher {
+    pub total: Amount,
+    pub hash: SecretHash,
+    pub terms_hash: Digest,
+    pub signature: Signature,
+}
+
+impl Voucher {
+    /// Signs the attempt with `terms` as the funder of `condition`.
+    pub fn sign(
+        funder: &Identity,
+        condition: &FundingCondition,
+        total: Amount,
+        terms: &Terms,
+    ) -> Self {
+        let (hash, terms_hash) = (terms.hash, terms.to_digest());
+        let signature = funder.sign(&condition.hash_voucher(total, &hash, &terms_hash));
+        Self { total, hash, terms_hash, signature }
+    }
+}
+
+/// A voucher with its secret and the beneficiary's receipt. Of two claims the higher total wins.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FundingClaim {
+    pub voucher: Voucher,
+    pub proof: Proof,
+}
+
+/// The total of `claim`, which is zero without one.
+pub fn get_claim_total(claim: Option<&Arc<FundingClaim>>) -> Amount {
+    claim.map_or(Amount::ZERO, |claim| claim.voucher.total)
+}
+
+/// Money that the offerer sets aside on a channel for one virtual channel (V1). It takes its index
+/// from the same counter as ordinary locks, but none of their slots.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FundingLock {
+    pub condition: FundingCondition,
+    /// The capacity plus the fees of `route`.
+    pub amount: Amount,
+    /// The hops after the receiver; empty when the receiver is the beneficiary.
+    pub route: Vec<Hop>,
+    /// The offerer's incoming lock; absent when the offerer is the funder.
+    pub reference: Option<LockReference>,
+    /// The funder's locator, sealed for the beneficiary under a key that depends on the condition.
+    pub payload: Vec<u8>,
+}
+
+impl FundingLock {
+    /// Builds the funder's lock. `condition.id` must be new, since its key encrypts one payload.
+    /// Returns `None` if the beneficiary's key is invalid or the lock would be malformed.
+    pub fn new(
+        funder: &Identity,
+        condition: FundingCondition,
+        route: Vec<Hop>,
+        locator: &[u8],
+    ) -> Option<Self> {
+        let payload =
+            derive_cipher(funder, &condition.beneficiary, &condition)?.encrypt(0, locator);
+        let amount = sum_amount(&condition, &route)?;
+        Some(Self { condition, amount, route, reference: None, payload })
+            .filter(Self::is_well_formed)
+    }
+
+    /// The funder's locator, if the funder sealed this condition for `beneficiary`, and this is a
+    /// last hop's lock of exactly the capacity (V2).
+    pub fn open_terms(&self, beneficiary: &Identity) -> Option<Vec<u8>> {
+        let condition = &self.condition;
+        if condition.beneficiary != beneficiary.key()
+            || !self.route.is_empty()
+            || !self.has_exact_amount()
+        {
+            return None;
+        }
+        derive_cipher(beneficiary, &condition.funder, condition)?.decrypt(0, &self.payload)
+    }
+
+    /// Whether the amount is the capacity plus the fees of the remaining route.
+    pub fn has_exact_amount(&self) -> bool {
+        sum_amount(&self.condition, &self.route) == Some(self.amount)
+    }
+
+    /// Whether the amount, the capacity, the route and the payload are within their limits.
+    pub fn is_well_formed(&self) -> bool {
+        let is_in_range = |amount| amount > Amount::ZERO && amount <= Amount::MAX;
+        is_in_range(self.amount)
+            && is_in_range(self.condition.capacity)
+            && self.route.len() < MAX_HOP_COUNT
+            && self.payload.len() <= MAX_PAYLOAD_BYTES
+    }
+
+    /// What this lock pays in all for `total`: floor(amount × total / capacity), at most the
+    /// amount. It is monotonic in the amount, so a relay never pays more than it receives.
+    pub fn compute_payout(&self, total: Amount) -> Amount {
+        let capacity = self.condition.capacity;
+        let product = u128::from(self.amount.0) * u128::from(total.min(capacity).0);
+        let payout = product.checked_div(u128::from(capacity.0)).unwrap_or(0);
+        Amount(u64::try_from(payout).expect("the payout is at most the amount"))
+    }
+}
+
+fn sum_amount(condition: &FundingCondition, route: &[Hop]) -> Option<Amount> {
+    route.iter().try_fold(condition.capacity, |sum, hop| sum.checked_add(hop.fee))
+}
+
+fn derive_cipher(own: &Identity, other: &NodeKey, condition: &FundingCondition) -> Option<Cipher> {
+    own.derive_cipher(other, &hash("funding-payload", condition))
+}
+
+/// A funding lock in a state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FundingEntry {
+    pub lock: Arc<FundingLock>,
+    /// The highest claim that the receiver has redeemed.
+    pub claim: Option<Arc<FundingClaim>>,
+    /// An ended lock holds no money. It stays only to keep its claim, until its offerer drops it.
+    pub is_ended: bool,
+}
+
+impl FundingEntry {
+    /// The entry of a lock that was just added.
+    pub fn new(lock: Arc<FundingLock>) -> Self {
+        Self { lock, claim: None, is_ended: false }
+    }
+
+    /// The total of the redeemed claim.
+    pub fn get_total(&self) -> Amount {
+        get_claim_total(self.claim.as_ref())
+    }
+
+    /// What the lock has moved to its receiver.
+    pub fn get_payout(&self) -> Amount {
+        self.lock.compute_payout(self.get_total())
+    }
+
+    /// What the lock still holds.
+    pub fn get_locked_amount(&self) -> Amount {
+        if self.is_ended {
+            Amount::ZERO
+        } else {
+            self.lock.amount.saturating_sub(self.get_payout())
+        }
+    }
+}
