@@ -10,6 +10,7 @@ mod payee;
 mod payment;
 mod receipt;
 mod setup;
+mod takings;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -99,6 +100,8 @@ pub enum Command {
     Balance(Args<NoArgs>),
     /// List past payments, or export them as CSV
     History(Args<history::HistoryArgs>),
+    /// Count and sum the payments received, by local day
+    Takings(Args<takings::DayRange>),
     /// Open, list and close channels
     Channel(Args<channel::ChannelArgs>),
     /// Check a receipt; needs no node
@@ -133,6 +136,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(args) => run_command(args, payment::show_status),
         Command::Balance(args) => run_command(args, overview::show_balance),
         Command::History(args) => run_command(args, history::show_history),
+        Command::Takings(args) => run_command(args, takings::show_takings),
         Command::Channel(args) => run_command(args, channel::manage_channels),
         Command::Receipt(args) => run_command(args, receipt::verify_receipt),
         Command::Wallet(args) => run_command(args, overview::show_page_link),

@@ -1,24 +1,72 @@
-//! Amounts on the command line.
+//! Amounts as people type them.
 
 use meshpay_daemon::model::format_amount;
 use meshpay_protocol::Amount;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
-/// Parses `2.50`, `2,5` or `250c` into cents. Any other bare number than `0` is refused: a reader
-/// could take it for either unit, and the two differ by a factor of 100.
+/// Parses `2.50`, `2,5`, `.50`, `2.`, `1,250.00` or `250c`, in the digits of any script, into
+/// cents. Any other bare number than `0` is refused: a reader could take it for either unit, and
+/// the two differ by a factor of 100.
 pub fn parse_amount(text: &str) -> Result<u64, String> {
-    let digits = match (text.split_once(['.', ',']), text.strip_suffix('c')) {
-        (Some((units, cents)), _) if !units.is_empty() && (1..=2).contains(&cents.len()) => {
-            format!("{units}{cents:0<2}")
-        }
-        (None, Some(cents)) => cents.to_owned(),
-        _ if text == "0" => text.to_owned(),
-        _ => String::new(),
+    let text = normalize_number(text);
+    let digits = match text.strip_suffix('c') {
+        Some(cents) => Some(cents.to_owned()),
+        None if text == "0" || text.contains(['.', ',']) => convert_units_to_cents(&text),
+        None => None,
     };
-    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Err("expected decimals, as in 2.50, or cents, as in 250c".to_owned());
-    }
+    parse_cents(digits, "expected decimals, as in 2.50, or cents, as in 250c")
+}
+
+fn parse_cents(digits: Option<String>, expectation: &str) -> Result<u64, String> {
+    let digits = digits.filter(|it| is_digits(it) && !it.is_empty()).ok_or(expectation)?;
     let cents = digits.parse().ok().filter(|&cents| cents <= Amount::MAX.0);
     cents.ok_or_else(|| format!("the largest amount is {}", format_amount(Amount::MAX.0)))
+}
+
+fn is_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Maps digits and separators to ASCII. Separators that only group digits become a space.
+fn normalize_number(text: &str) -> String {
+    let is_digit = |code: &u32| {
+        char::from_u32(*code)
+            .is_some_and(|it| it.general_category() == GeneralCategory::DecimalNumber)
+    };
+    let normalize = |character: char| match character {
+        '\u{66b}' | '\u{ff0e}' | '\u{3002}' => '.',
+        '\u{60c}' | '\u{ff0c}' => ',',
+        '\'' | '\u{2019}' | '\u{66c}' => ' ',
+        _ if character.is_whitespace() => ' ',
+        // Unicode encodes the digits of each script as consecutive code points from 0 to 9.
+        _ => match (0..=u32::from(character)).rev().take_while(is_digit).count() {
+            0 => character,
+            count => char::from(b'0' + ((count - 1) % 10) as u8),
+        },
+    };
+    text.trim().chars().map(normalize).collect()
+}
+
+/// Returns the digits of the cents. Three digits after the last `.` or `,` are refused, because
+/// they could be decimals or a group.
+fn convert_units_to_cents(text: &str) -> Option<String> {
+    let (units, fraction) = text.rsplit_once(['.', ',']).unwrap_or((text, ""));
+    let decimal_separator = text[units.len()..].chars().next();
+    let group_separator = units.chars().find(|&it| ['.', ',', ' '].contains(&it));
+    let groups: Vec<&str> = units.split(|it| Some(it) == group_separator).collect();
+    let is_grouping_valid = match &groups[..] {
+        [first, middle @ .., last] => {
+            // Indian notation has groups of two before the last.
+            group_separator != decimal_separator
+                && (1..=3).contains(&first.len())
+                && middle.iter().all(|group| (2..=3).contains(&group.len()))
+                && last.len() == 3
+        }
+        _ => true,
+    };
+    let has_digit = !units.is_empty() || !fraction.is_empty();
+    (is_grouping_valid && has_digit && fraction.len() <= 2)
+        .then(|| format!("{}{fraction:0<2}", groups.concat()))
 }
 
 #[cfg(test)]
@@ -31,35 +79,43 @@ mod tests {
     #[test]
     fn ambiguous_and_malformed_amounts_are_refused() {
         let too_large = ["10000000000.01", "99999999999999999999c"];
-        let malformed =
-            ["", "250", "2.", "2.500", ".50", "2,500", "1,2.5", "-1.00", "+1c", "c", "2.5c", "1.é"];
-        for text in too_large.into_iter().chain(malformed) {
+        let ambiguous = ["250", "2.500", "2,500", "1,2.5", "1.234.56", "1 2.50", "1,234 567.00"];
+        let malformed = ["", ".", "-1.00", "+1c", "c", "2.5c", "1.é", "½.00", "².00", "1e2.0"];
+        for text in too_large.into_iter().chain(ambiguous).chain(malformed) {
             assert!(parse_amount(text).is_err(), "{text:?}");
         }
     }
 
     #[test]
-    fn one_decimal_and_a_decimal_comma_are_accepted() {
-        for text in ["2.5", "2,5", "2,50"] {
-            assert_eq!(parse_amount(text), Ok(250));
+    fn amounts_are_read_as_people_type_them() {
+        for (texts, expected_cents) in [
+            (&["2.5", "2,5", " 2,50 ", "٢٫٥٠", "۲.۵", "२.५०", "２．５０", "২৫০c", "𝟚.𝟝"][..], 250),
+            (&[".50", ",5", "0.5"], 50),
+            (&["2.", "2,"], 200),
+            (&["1,234.50", "1.234,50", "1\u{202f}234,5", "1'234.50"], 123_450),
+            (&["1,23,456.00"], 12_345_600),
+        ] {
+            for text in texts {
+                assert_eq!(parse_amount(text), Ok(expected_cents), "{text:?}");
+            }
         }
     }
 
     proptest! {
-            #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
-            #[test]
-            fn both_forms_round_trip(cents in prop_oneof![0..200_u64, 0..=Amount::MAX.0]) {
-                prop_assert_eq!(parse_amount(&format_amount(cents)), Ok(cents));
-                prop_assert_eq!(parse_amount(&format!("{cents}c")), Ok(cents));
-            }
+        #[test]
+        fn both_forms_round_trip(cents in prop_oneof![0..200_u64, 0..=Amount::MAX.0]) {
+            prop_assert_eq!(parse_amount(&format_amount(cents)), Ok(cents));
+            prop_assert_eq!(parse_amount(&format!("{cents}c")), Ok(cents));
+        }
 
-            #[test]
-            fn accepted_text_has_its_decimal_value(text in "[0-9.c+é -]{0,6}") {
-                if let Ok(cents) = parse_amount(&text) {
-                    let units: f64 = text.replace('c', "e-2").parse().unwrap();
-    prop_assert_eq!((units * 100.0).round() as u64, cents);
-                }
+        #[test]
+        fn accepted_text_has_its_decimal_value(text in "[0-9.c+é -]{0,6}") {
+            if let Ok(cents) = parse_amount(&text) {
+                let units: f64 = text.replace('c', "e-2").replace(' ', "").parse().unwrap();
+                prop_assert_eq!((units * 100.0).round() as u64, cents);
             }
         }
+    }
 }

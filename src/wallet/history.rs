@@ -1,6 +1,7 @@
 //! `history`, as a table, as JSON or as CSV.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use meshpay_base::Address;
@@ -8,8 +9,9 @@ use meshpay_daemon::model::{HistoryEntry, HistoryQuery, Info, format_amount, get
 use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
 
-use super::output::{escape_text, format_local_time, format_table, format_utc_time};
+use super::output::{escape_cell, escape_text, format_local_time, format_table, format_utc_time};
 use super::payee::Payees;
+use super::takings::DayRange;
 use super::{Context, Outcome};
 use crate::console::ignore_broken_pipe;
 
@@ -25,24 +27,31 @@ pub struct HistoryArgs {
     /// Only entries with a lower sequence number
     #[arg(long, value_name = "SEQUENCE")]
     before: Option<u64>,
-    /// Print the whole history as CSV, oldest first. Its change_cents add up to the balance
+    #[command(flatten)]
+    days: DayRange,
+    /// Print CSV, oldest first. Without a range of days, its change_cents add up to the balance
     #[arg(long, conflicts_with_all = ["limit", "before", "json"])]
     csv: bool,
 }
 
 pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
+    let times = args.days.to_times()?;
     if args.csv {
-        if let Err(error) = export_csv(&client).await {
+        if let Err(error) = export_csv(&client, times).await {
             ignore_broken_pipe(Err(error.downcast::<io::Error>()?))?;
         }
         return Ok(Outcome::Success);
     }
     let limit = args.limit as usize;
-    let mut page = client.list_history(args.before, limit.min(PAGE_SIZE)).await?;
+    let mut page = client.search_history(args.before, limit.min(PAGE_SIZE), times.clone()).await?;
     while page.entries.len() < limit && page.next_before.is_some() {
         let next = client
-            .list_history(page.next_before, PAGE_SIZE.min(limit - page.entries.len()))
+            .search_history(
+                page.next_before,
+                PAGE_SIZE.min(limit - page.entries.len()),
+                times.clone(),
+            )
             .await?;
         page.entries.extend(next.entries);
         page.next_before = next.next_before;
@@ -66,7 +75,7 @@ fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {
         format_local_time(entry.time),
         get_variant_name(entry.kind),
         format_amount(entry.change_cents),
-        entry.counterparty.map(|address| payees.format_node(address)).unwrap_or_default(),
+        entry.counterparty_key.map(|key| payees.format_node(key)).unwrap_or_default(),
         entry.id.clone().unwrap_or_default(),
         failure.unwrap_or_default() + &escape_text(&entry.memo),
     ]
@@ -101,16 +110,11 @@ impl From<HistoryEntry> for Row {
             fee_cents: entry.fee_cents,
             counterparty: entry.counterparty,
             id: entry.id,
-            memo: escape_formula(entry.memo),
+            memo: escape_cell(&entry.memo),
             failure_reason: entry.failure.map(|failure| failure.reason),
             receipt: entry.receipt,
         }
     }
-}
-
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
-fn escape_formula(text: String) -> String {
-    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
 }
 
 struct Statement {
@@ -149,7 +153,7 @@ impl Statement {
                 self.write_row(Row { time, kind, change_cents, memo, ..Row::default() })?;
             }
         }
-        self.writer.flush()
+        Ok(())
     }
 }
 
@@ -171,8 +175,9 @@ async fn read_snapshot(client: &Client) -> Result<(Info, u64), ClientError> {
     }
 }
 
-/// Streams the history page by page, so memory does not grow with it.
-async fn export_csv(client: &Client) -> anyhow::Result<()> {
+/// Streams the history page by page, so memory does not grow with it. With `times`, only the
+/// entries in that span are written.
+async fn export_csv(client: &Client, times: Option<Range<u64>>) -> anyhow::Result<()> {
     let (info, entry_count) = read_snapshot(client).await?;
     let mut statement =
         Statement { writer: csv::Writer::from_writer(io::stdout()), balance_cents: 0 };
@@ -180,8 +185,15 @@ async fn export_csv(client: &Client) -> anyhow::Result<()> {
         let end = entry_count.min(start + PAGE_SIZE as u64);
         let page = client.list_history(Some(end), (end - start) as usize).await?;
         for entry in page.entries.into_iter().rev() {
-            statement.write_row(entry.into())?;
+            if times.as_ref().is_none_or(|times| times.contains(&entry.time)) {
+                statement.write_row(entry.into())?;
+            } else {
+                statement.balance_cents += i128::from(entry.change_cents);
+            }
         }
     }
-    Ok(statement.write_closing_rows(&info)?)
+    if times.is_none() {
+        statement.write_closing_rows(&info)?;
+    }
+    Ok(statement.writer.flush()?)
 }

@@ -17,7 +17,11 @@ impl Printer {
         value: &impl Serialize,
         describe: impl FnOnce() -> Vec<String>,
     ) -> anyhow::Result<()> {
-        let text = if self.is_json { serde_json::to_string(value)? } else { describe().join("\n") };
+        let text = if self.is_json {
+            escape_json(&serde_json::to_string(value)?)
+        } else {
+            describe().join("\n")
+        };
         print_line(text)
     }
 
@@ -25,6 +29,12 @@ impl Printer {
     pub fn print_note(&self, note: &str) {
         if !self.is_json {
             print_diagnostic(note);
+        }
+    }
+
+    pub fn print_warnings(&self, warnings: &[String]) {
+        for warning in warnings {
+            self.print_note(&format!("warning: {warning}"));
         }
     }
 
@@ -37,21 +47,43 @@ impl Printer {
     }
 }
 
-/// Escapes the characters with which another party's text could move the cursor or reverse a line.
-pub fn escape_text(text: &str) -> String {
+/// Whether another party's text could move the cursor or reverse a line with `character`.
+fn is_unprintable(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+fn replace_unprintable(text: &str, escape: impl Fn(char) -> String) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        match character {
-            '\0'..='\x1f'
-            | '\x7f'..='\u{9f}'
-            | '\u{2028}'..='\u{202e}'
-            | '\u{2066}'..='\u{2069}' => {
-                escaped.extend(character.escape_default());
-            }
-            _ => escaped.push(character),
+        if is_unprintable(character) {
+            escaped.push_str(&escape(character));
+        } else {
+            escaped.push(character);
         }
     }
     escaped
+}
+
+/// Escapes text for the terminal.
+pub fn escape_text(text: &str) -> String {
+    replace_unprintable(text, |character| character.escape_default().to_string())
+}
+
+/// Escapes what `serde_json` leaves raw in the strings of a compact document. The value is equal.
+fn escape_json(document: &str) -> String {
+    replace_unprintable(document, |character| format!("\\u{:04x}", u32::from(character)))
+}
+
+/// Escapes text for a CSV cell. Line feeds stay. An apostrophe precedes whatever a spreadsheet
+/// would evaluate, also one that splits the file at semicolons and so ignores the cell's quotes.
+pub fn escape_cell(text: &str) -> String {
+    let lines: Vec<String> = text.split('\n').map(escape_text).collect();
+    let guard_formula = |part: &str| {
+        let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
+        let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        format!("{}{part}", if is_formula { "'" } else { "" })
+    };
+    lines.join("\n").split_inclusive([';', '\n']).map(guard_formula).collect()
 }
 
 /// Formats one line of a list of labelled values.
@@ -62,6 +94,11 @@ pub fn format_field(label: &str, value: impl std::fmt::Display) -> String {
 /// Formats seconds since the Unix epoch in the local time zone.
 pub fn format_local_time(time_s: u64) -> String {
     format_time(time_s, jiff::tz::TimeZone::system(), "%Y-%m-%d %H:%M:%S")
+}
+
+/// Formats the local day of a time in seconds since the Unix epoch.
+pub fn format_local_date(time_s: u64) -> String {
+    format_time(time_s, jiff::tz::TimeZone::system(), "%Y-%m-%d")
 }
 
 /// Formats seconds since the Unix epoch by RFC 3339.

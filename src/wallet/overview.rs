@@ -1,5 +1,6 @@
 //! `address`, `balance`, `wallet`, and `status` without an id.
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use meshpay_daemon::model::{Channel, Info, format_amount, get_variant_name};
@@ -7,6 +8,7 @@ use meshpay_daemon::{ClientError, qr};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
+use super::payee::Payees;
 use super::{Context, NoArgs, Outcome};
 
 #[derive(clap::Args)]
@@ -19,7 +21,11 @@ pub struct AddressArgs {
 /// Returns `text`, after its QR code if `has_qr_code`.
 pub fn format_scannable_text(text: &str, has_qr_code: bool) -> Vec<String> {
     let code = has_qr_code.then(|| qr::render_blocks(text).ok()).flatten();
-    code.into_iter().chain([text.to_owned()]).collect()
+    // White on black from the fixed part of the palette, whatever the terminal's theme.
+    let (set_colors, reset_colors) =
+        if io::stdout().is_terminal() { ("\x1b[38;5;231;48;5;16m", "\x1b[0m") } else { ("", "") };
+    let lines = code.iter().flat_map(|code| code.lines());
+    lines.map(|line| format!("{set_colors}{line}{reset_colors}")).chain([text.to_owned()]).collect()
 }
 
 pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow::Result<Outcome> {
@@ -48,7 +54,8 @@ pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
 
 pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
-    let (info, channels) = tokio::try_join!(client.get_info(), client.list_channels())?;
+    let (mut info, channels) = tokio::try_join!(client.get_info(), client.list_channels())?;
+    info.warnings.extend(client.get_takings(0..0).await?.warnings);
     let balance = info.balance;
     context.printer.print_result(&balance, || {
         let fields = [
@@ -68,6 +75,7 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
 pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
     let (info, payments) = tokio::try_join!(client.get_info(), client.list_active_payments())?;
+    let payees = Payees::load(context)?;
     context.printer.print_result(&json!({ "node": info, "active_payments": payments }), || {
         let last_visit = Some(info.ledger_time).filter(|&time| time > 0).map(format_local_time);
         let mut lines = vec![
@@ -84,7 +92,12 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
         if !payments.is_empty() {
             let rows = payments.iter().map(|payment| {
                 let (status, amount) = (get_variant_name(payment.status), payment.amount_cents);
-                [payment.id.to_string(), status, format_amount(amount), payment.payee.to_string()]
+                [
+                    payment.id.to_string(),
+                    status,
+                    format_amount(amount),
+                    payees.format_node(payment.payee_key),
+                ]
             });
             lines.extend([
                 String::new(),

@@ -1,9 +1,9 @@
 //! `payee add`, `list` and `remove`, and the names of saved payees in other commands.
 
 use anyhow::Context as _;
-use meshpay_base::Address;
 use meshpay_daemon::AddressBook;
 use meshpay_daemon::model::{Payee, PayeeRequest};
+use meshpay_protocol::NodeKey;
 
 use super::output::{escape_text, format_table};
 use super::{Context, Outcome};
@@ -81,9 +81,9 @@ impl Payees {
         self.0.iter().find(|payee| payee.has_name(&target)).map_or(target, |it| it.address.clone())
     }
 
-    /// Formats `address`, with its name if it has one.
-    pub fn format_node(&self, address: Address) -> String {
-        let payee = self.0.iter().find(|payee| payee.short_address == address);
-        payee.map_or_else(|| address.to_string(), format_payee)
+    /// Formats the short address of `key`, with its name if it has one.
+    pub fn format_node(&self, key: NodeKey) -> String {
+        let payee = self.0.iter().find(|payee| payee.key == key);
+        payee.map_or_else(|| key.to_address().to_string(), format_payee)
     }
 }

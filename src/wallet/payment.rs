@@ -47,7 +47,14 @@ pub(super) async fn create_invoice(
 ) -> anyhow::Result<Outcome> {
     let (memo, lifetime_s) = (args.memo.unwrap_or_default(), Some(args.lifetime));
     let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s };
-    let invoice = context.create_client(Duration::ZERO)?.create_invoice(&request).await?;
+    let client = context.create_client(Duration::ZERO)?;
+    let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
+    let invoice = client.create_invoice(&request).await?;
+    let limit_cents = info.balance.max_receivable_cents;
+    let limit_warning = (args.amount > limit_cents)
+        .then(|| format!("Your channels can receive at most {} now.", format_amount(limit_cents)));
+    let warnings = [info.warnings, takings.warnings, limit_warning.into_iter().collect()].concat();
+    context.printer.print_warnings(&warnings);
     let (amount, expiry) = (format_amount(args.amount), format_local_time(invoice.expires_at));
     context
         .printer
@@ -63,7 +70,8 @@ pub(super) async fn create_invoice(
 
 async fn show_invoice(context: &Context, id: InvoiceId, wait: Duration) -> anyhow::Result<Outcome> {
     let invoice = context.create_client(wait)?.wait_for_invoice(id, wait).await?;
-    context.printer.print_result(&invoice, || describe_invoice(&invoice))?;
+    let payees = Payees::load(context)?;
+    context.printer.print_result(&invoice, || describe_invoice(&invoice, &payees))?;
     Ok(match invoice.status {
         InvoiceStatus::Paid => Outcome::Success,
         InvoiceStatus::Expired => Outcome::Negative,
@@ -75,12 +83,12 @@ fn describe_memo(memo: &str) -> Option<String> {
     (!memo.is_empty()).then(|| format_field("Memo", escape_text(memo)))
 }
 
-fn describe_invoice(invoice: &Invoice) -> Vec<String> {
+fn describe_invoice(invoice: &Invoice, payees: &Payees) -> Vec<String> {
     let (amount, status) = (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
     let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
     lines.extend(describe_memo(&invoice.memo));
     if let Some(receipt) = &invoice.receipt {
-        lines.push(format_field("Payer", receipt.payer_key.to_address()));
+        lines.push(format_field("Payer", payees.format_node(receipt.payer_key)));
         lines.push(format_field("Receipt", &receipt.text));
     }
     lines
@@ -150,8 +158,11 @@ fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outc
 }
 
 fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
-    let subject =
-        format!("{} to {}", format_amount(payment.amount_cents), payees.format_node(payment.payee));
+    let subject = format!(
+        "{} to {}",
+        format_amount(payment.amount_cents),
+        payees.format_node(payment.payee_key)
+    );
     let advice =
         format!("Do not pay again; follow it with `meshpay status {} --wait`.", payment.id);
     let mut lines = vec![match payment.status {

@@ -1,5 +1,7 @@
 //! The wallet commands, without faults.
 
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use meshpay_protocol::{Amount, Receipt};
@@ -138,14 +140,18 @@ fn commands_explain_a_missing_wallet_node_or_setting() {
 #[test]
 fn memo_stays_text_in_the_terminal_and_the_csv() {
     let network = Network::start_line(2);
-    let memo = "=1+1,\"a\"\n\x1b[2J";
+    let memo = "=1+1,\"a\"\n\x1b[2J;=1+1; \"@A1\n-2\u{9b}\r";
     let (_, invoice) = network.nodes[1].create_invoice("1.00", memo);
     let payer = &network.nodes[0];
     for arguments in [&["pay", &invoice][..], &["history"]] {
         assert_contains(&payer.run(arguments).expect_code(0).stdout, r#"=1+1,"a"\n\u{1b}[2J"#);
     }
     network.wait_until_idle();
-    assert_eq!(payer.export_history()[1]["memo"], format!("'{memo}"));
+    assert_eq!(
+        payer.export_history()[1]["memo"],
+        "'=1+1,\"a\"\n\\u{1b}[2J;'=1+1;' \"@A1\n'-2\\u{9b}\\r"
+    );
+    assert!(!payer.run(&["history", "--json"]).stdout.contains('\u{9b}'));
     assert_eq!(payer.run_json(&["history"])["entries"][0]["memo"], memo);
 }
 
@@ -191,6 +197,28 @@ fn printed_qr_code_can_be_paid() {
     });
     assert_eq!(scanned, text.to_uppercase());
     assert_eq!(network.nodes[0].run_json(&["pay", &scanned])["amount_cents"], 300);
+}
+
+#[test]
+fn qr_code_on_a_terminal_sets_both_of_its_colors() {
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+    let (node, _directory) = start_single_node(|_| {});
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let terminal = openpt(flags).unwrap();
+    unlockpt(&terminal).unwrap();
+    let output = ioctl_tiocgptpeer(&terminal, flags).unwrap();
+    let mut command = node.create_command(&["address", "--qr"]).stdout(output).spawn().unwrap();
+    let lines: Vec<String> =
+        BufReader::new(File::from(terminal)).lines().map_while(Result::ok).collect();
+    assert!(command.wait().unwrap().success());
+    let (address, code) = lines.split_last().unwrap();
+    assert!(address.starts_with("mpa1") && code.len() > 10, "{lines:?}");
+    for line in code {
+        assert!(
+            line.starts_with("\x1b[38;5;231;48;5;16m") && line.ends_with("\x1b[0m"),
+            "{line:?}"
+        );
+    }
 }
 
 #[test]

@@ -4,11 +4,16 @@
 #![cfg(target_os = "linux")]
 
 mod api;
+mod browser;
 mod commands;
 mod compatibility;
+mod link;
 mod network;
 mod page;
+mod page_faults;
 mod process;
 mod recovery;
+mod runtime;
 mod storage;
 mod tutorial;
+mod vendor;

@@ -16,6 +16,7 @@ use crate::process::{Exit, Process, create_command, wait_until};
 pub const DEPOSIT_CENTS: i64 = 10_000;
 /// What each relay keeps.
 pub const FEE_CENTS: i64 = 2;
+pub const PAYMENT_ID: &str = "00112233445566778899aabbccddeeff";
 
 /// Returns a random loopback address, so that parallel tests can use the same fixed ports.
 pub fn draw_loopback_address() -> Ipv4Addr {
@@ -91,6 +92,13 @@ impl Node {
 
     pub fn get_balance(&self) -> i64 {
         self.run_json(&["balance"])["balance_cents"].as_i64().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_payment_status(&self, id: &str, expected_status: &str) {
+        wait_until(&format!("payment {id} is {expected_status}"), || {
+            self.run(&["status", id, "--json"]).parse_json()["status"] == expected_status
+        });
     }
 
     /// Whether the node runs and every channel is resumed, countersigned and free of locks.

@@ -1,107 +1,14 @@
-//! The wallet page in Chromium, on a phone's screen. `MESHPAY_SCREENSHOTS` names a directory that
-//! receives a picture of each step.
+//! The wallet page in Chromium, on a phone's screen.
 
-use std::io::Cursor;
-use std::net::TcpListener;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
 
-use fantoccini::elements::Element;
-use fantoccini::{Client, ClientBuilder, Locator};
-use hyper_util::client::legacy::connect::HttpConnector;
 use meshpay_daemon::Home;
-use rustix::process::{Signal, kill_process_group};
 use serde_json::json;
-use tempfile::TempDir;
 
-use crate::network::{Network, Node, decode_qr_code, get_text};
-use crate::process::{Process, TIMEOUT, assert_contains, create_command, wait_until};
+use crate::browser::Browser;
+use crate::network::{Network, Node};
+use crate::process::{Process, assert_contains, create_command, wait_until};
 use crate::storage::limit_file_size;
-
-const SCREEN_WIDTH: u32 = 360;
-
-struct Browser {
-    client: Client,
-    driver: Process,
-    _profile: TempDir,
-}
-
-impl Drop for Browser {
-    fn drop(&mut self) {
-        // Chromium outlives a killed chromedriver, but is in its process group.
-        kill_process_group(self.driver.get_pid(), Signal::KILL).ok();
-    }
-}
-
-impl Browser {
-    async fn open_wallet(node: &Node) -> Self {
-        // With port 0, chromedriver picks a free IPv6 port and exits if IPv4 has it in use.
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let profile = tempfile::tempdir().unwrap();
-        let mut command = Command::new("chromedriver");
-        command.arg(format!("--port={port}")).env("TMPDIR", profile.path()).process_group(0);
-        let driver = Process::spawn(command);
-        driver.wait_for_log("started successfully");
-        let mut arguments =
-            vec!["headless", "disable-gpu", "disable-quic", "disable-component-update"];
-        arguments.extend(rustix::process::geteuid().is_root().then_some("no-sandbox"));
-        let screen = json!({ "width": SCREEN_WIDTH, "height": 740, "pixelRatio": 2 });
-        let options = json!({ "args": arguments, "mobileEmulation": { "deviceMetrics": screen } });
-        let client = ClientBuilder::new(HttpConnector::new())
-            .capabilities([("goog:chromeOptions".to_owned(), options)].into_iter().collect())
-            .connect(&format!("http://127.0.0.1:{port}"))
-            .await
-            .unwrap();
-        let browser = Self { client, driver, _profile: profile };
-        browser.client.goto(&get_text(&node.run_json(&["wallet"])["url"])).await.unwrap();
-        browser.wait_for_text("You can send up to").await;
-        browser
-    }
-
-    async fn find_element(&self, xpath: &str) -> Element {
-        let result = self.client.wait().at_most(TIMEOUT).for_element(Locator::XPath(xpath)).await;
-        let source = self.client.source().await.unwrap();
-        result.unwrap_or_else(|error| panic!("{xpath}: {error}\n{source}"))
-    }
-
-    async fn wait_for_text(&self, text: &str) {
-        self.find_element(&format!("//main//*[text()[starts-with(., '{text}')]]")).await;
-    }
-
-    async fn read_view(&self) -> String {
-        self.find_element("//main").await.text().await.unwrap()
-    }
-
-    async fn click_label(&self, label: &str) {
-        let xpath =
-            format!("//*[self::a or self::button or self::summary][normalize-space()='{label}']");
-        self.find_element(&xpath).await.click().await.unwrap();
-    }
-
-    async fn fill_field(&self, name: &str, text: &str) {
-        let field = self.find_element(&format!("//*[@name='{name}']")).await;
-        field.clear().await.unwrap();
-        field.send_keys(text).await.unwrap();
-    }
-
-    async fn enter_target(&self, target: &str) {
-        self.fill_field("target", target).await;
-        self.click_label("Continue").await;
-    }
-
-    /// Checks that the view fits the screen and loaded nothing from elsewhere. Returns its picture.
-    async fn capture_view(&self, name: &str) -> Vec<u8> {
-        let script = "return [document.documentElement.scrollWidth, performance.getEntriesByType(
-            'resource').map(it => it.name).filter(name => !name.startsWith(location.origin))]";
-        assert_eq!(self.client.execute(script, vec![]).await.unwrap(), json!([SCREEN_WIDTH, []]));
-        let picture = self.client.screenshot().await.unwrap();
-        if let Some(directory) = std::env::var_os("MESHPAY_SCREENSHOTS") {
-            std::fs::write(Path::new(&directory).join(format!("{name}.png")), &picture).unwrap();
-        }
-        picture
-    }
-}
 
 /// Starts `cluster up` with two phones and a kiosk between them. Returns it with the phones.
 fn start_cluster(directory: &Path) -> (Process, [Node; 2]) {
@@ -125,14 +32,6 @@ fn start_cluster(directory: &Path) -> (Process, [Node; 2]) {
     (cluster, homes.map(|home| Node { home, process: None }))
 }
 
-fn scan_picture(picture: &[u8]) -> String {
-    let mut reader = png::Decoder::new(Cursor::new(picture)).read_info().unwrap();
-    let mut pixels = vec![0; reader.output_buffer_size().unwrap()];
-    let frame = reader.next_frame(&mut pixels).unwrap();
-    let get_pixel = |x, y| pixels[y * frame.line_size + x * frame.color_type.samples()];
-    decode_qr_code(frame.width as usize, frame.height as usize, get_pixel)
-}
-
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
 async fn resident_pays_the_code_on_the_vendors_till() {
@@ -146,8 +45,8 @@ async fn resident_pays_the_code_on_the_vendors_till() {
     vendor.fill_field("amount", "2.5").await;
     vendor.fill_field("memo", "Water, 20 litres").await;
     vendor.click_label("Request payment").await;
-    vendor.find_element("//img[@alt='QR code']").await;
-    let invoice = scan_picture(&vendor.capture_view("till-open").await);
+    vendor.wait_for_text("Waiting for the payment").await;
+    let invoice = vendor.scan_code("till-memo").await;
 
     resident.click_label("Pay").await;
     resident.enter_target(&invoice).await;

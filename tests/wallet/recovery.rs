@@ -8,10 +8,8 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::{Exit, Process, assert_contains, wait_until};
-
-const PAYMENT_ID: &str = "00112233445566778899aabbccddeeff";
 
 fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
     let mut file = tempfile::NamedTempFile::new().unwrap();
@@ -59,7 +57,7 @@ fn client_that_disconnects_and_repeats_pays_once() {
     let body = json!({ "id": PAYMENT_ID, "target": address, "amount_cents": 400 }).to_string();
     let mut connection = open_connection(payer);
     connection.write_all(format_request(payer, "POST", "/v1/payments", &body).as_bytes()).unwrap();
-    wait_until("the payment has started", || payer.run(&["status", PAYMENT_ID]).code == Some(4));
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
     drop(connection);
     network.nodes[1].get_process().send_signal(Signal::CONT);
 
@@ -93,7 +91,7 @@ fn pay_command_outlives_a_crash_of_its_node() {
     let payer = &mut network.nodes[0];
     let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--timeout", "80"];
     let mut command = Process::spawn(payer.create_command(&arguments));
-    wait_until("the payment has started", || payer.run(&["status", PAYMENT_ID]).code == Some(4));
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
     payer.kill();
     payer.start();
     network.nodes[1].get_process().send_signal(Signal::CONT);
@@ -119,7 +117,7 @@ fn request_that_outwaits_its_deadline_at_a_frozen_node_pays_nothing() {
     assert_eq!(payer.list_history_kinds(), ["deposit", "balance"]);
 }
 
-fn set_clock_offset(node: &Node, offset_s: i64) {
+pub fn set_clock_offset(node: &Node, offset_s: i64) {
     node.home.write_clock_offset(offset_s).unwrap();
     node.get_process().send_signal(Signal::HUP);
     let expected_time = (jiff::Timestamp::now().as_second() + offset_s).max(0);

@@ -1,7 +1,13 @@
-// Calls to the node's HTTP API.
+// Calls to the node's HTTP API, and the notice that the node does not answer.
 
 const TOKEN_KEY = "token";
-const RETRY_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 1000;
+/** How long a call may be unanswered, beyond the wait that it asks for, before the page says so. */
+const RESPONSE_TIMEOUT_MS = 3000;
+const NO_ANSWER_TEXT = "The node does not answer. Check that it is running.";
+
+/** The query of a call that waits for a final status. */
+export const WAIT_QUERY = `wait=final&timeout_ms=${POLL_INTERVAL_MS}`;
 
 /** An error response, or with the code `disconnected` the lack of a response. */
 export class ApiError extends Error {
@@ -25,28 +31,43 @@ export class ApiError extends Error {
   }
 }
 
-/** Moves a token from the URL's fragment, where it would stay in the history, to this tab. */
+/** Moves a token from the URL's fragment, where it would stay in the history, to the storage. */
 export function adoptToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    sessionStorage.setItem(TOKEN_KEY, token);
+    localStorage.setItem(TOKEN_KEY, token);
     history.replaceState(null, "", "#balance");
   }
 }
 
 /**
- * Sends a request. Returns the decoded JSON, or else the text.
+ * Says why the view is out of date, or with an empty `cause` that it no longer is.
+ * @param {string} cause
+ */
+export function setOutage(cause) {
+  const notice = document.getElementById("outage");
+  const text = cause && `${cause} This page keeps trying.`;
+  if (notice && notice.textContent !== text) {
+    notice.textContent = text;
+  }
+}
+
+/**
+ * Sends a request. Returns the decoded JSON, or else the text. A request to a paused node stays
+ * open, because the node still handles it when it resumes.
  * @template T
  * @param {string} path
- * @param {AbortSignal} signal
+ * @param {AbortSignal | null} signal
  * @param {object} [body]
  * @returns {Promise<T>}
  */
 export async function callApi(path, signal, body, method = body ? "POST" : "GET") {
   const headers = {
-    authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+    authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
     "content-type": "application/json",
   };
+  const timeoutMs = RESPONSE_TIMEOUT_MS + (path.endsWith(WAIT_QUERY) ? POLL_INTERVAL_MS : 0);
+  const timer = setTimeout(() => setOutage(NO_ANSWER_TEXT), timeoutMs);
   let response;
   let content;
   try {
@@ -54,36 +75,38 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
     const isJson = response.headers.get("content-type") === "application/json";
     content = await (isJson ? response.json() : response.text());
   } catch {
-    signal.throwIfAborted();
-    throw new ApiError("disconnected", "The node does not answer. Check that it is running.");
+    signal?.throwIfAborted();
+    throw new ApiError("disconnected", NO_ANSWER_TEXT);
+  } finally {
+    clearTimeout(timer);
+  }
+  const error = response.ok ? null : new ApiError(content.code, content.message);
+  if (!error?.isTransient) {
+    setOutage("");
   }
   if (response.status === 401) {
     throw new ApiError("unauthorized", "Open the link that `meshpay wallet` prints.");
   }
-  if (!response.ok) {
-    throw new ApiError(content.code, content.message);
+  if (error) {
+    throw error;
   }
   return content;
 }
 
-/**
- * @param {number} durationMs
- * @param {AbortSignal} signal
- */
-export async function sleep(durationMs, signal) {
-  await new Promise((resolve) => setTimeout(resolve, durationMs));
+/** @param {AbortSignal} signal */
+async function waitForNextPoll(signal) {
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   signal.throwIfAborted();
 }
 
 /**
- * Repeats `call` while its error is transient, and reports each such error.
+ * Repeats `call` while its error is transient, and shows each such error as an outage.
  * @template T
  * @param {() => Promise<T>} call
- * @param {(error: ApiError) => void} reportError
  * @param {AbortSignal} signal
  * @returns {Promise<T>}
  */
-export async function retryCall(call, reportError, signal) {
+export async function retryCall(call, signal) {
   for (;;) {
     try {
       return await call();
@@ -91,8 +114,26 @@ export async function retryCall(call, reportError, signal) {
       if (!(error instanceof ApiError && error.isTransient)) {
         throw error;
       }
-      reportError(error);
+      setOutage(error.message.replace(/\.?$/, "."));
     }
-    await sleep(RETRY_INTERVAL_MS, signal);
+    await waitForNextPoll(signal);
+  }
+}
+
+/**
+ * Calls `load` until `signal` aborts, and `show` whenever its result changes, so that a selection
+ * survives the other polls.
+ * @template T
+ * @param {() => Promise<T>} load
+ * @param {(data: T) => void} show
+ * @param {AbortSignal} signal
+ */
+export async function watchData(load, show, signal) {
+  for (let shown = ""; ; await waitForNextPoll(signal)) {
+    const data = await retryCall(load, signal);
+    if (JSON.stringify(data) !== shown) {
+      shown = JSON.stringify(data);
+      show(data);
+    }
   }
 }

@@ -1,14 +1,16 @@
-// Shows the view that the URL's fragment names.
+// Shows the tab that the URL's fragment names.
 
 import { adoptToken } from "./api.js";
-import { createElement, createErrorCard, setChildren } from "./dom.js";
-import { showBalance, showChannels, showHistory } from "./overview.js";
+import { showBalance } from "./balance.js";
+import { showChannels } from "./channels.js";
+import { showHistory } from "./history.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
+import { showScreen } from "./screen.js";
 import { showTill } from "./till.js";
 
-/** @type {Map<string, View>} */
-const VIEWS = new Map([
+/** @type {Map<string, Tab>} */
+const TABS = new Map([
   ["#balance", showBalance],
   ["#pay", showPay],
   ["#receive", showTill],
@@ -16,27 +18,22 @@ const VIEWS = new Map([
   ["#channels", showChannels],
 ]);
 
-let controller = new AbortController();
-
-async function showCurrentView() {
+/** @param {boolean} isReload */
+function showCurrentTab(isReload) {
   adoptToken();
-  controller.abort();
-  controller = new AbortController();
-  const fragment = VIEWS.has(location.hash) ? location.hash : "#balance";
-  const root = createElement("div", {});
+  const fragment = TABS.has(location.hash) ? location.hash : "#balance";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
     if (link.ariaCurrent) {
-      const title = createElement("h1", {}, link.textContent.trim());
-      document.getElementById("view")?.replaceChildren(title, root);
+      document.querySelector("h1")?.replaceChildren(link.textContent.trim());
     }
   }
-  const view = VIEWS.get(fragment) ?? showBalance;
-  const { signal } = controller;
-  // Without the address book, views show addresses instead of names.
-  await loadPayees(signal).catch(() => {});
-  await view(root, signal).catch((error) => setChildren(root, createErrorCard(error)));
+  showScreen(async (root, signal) => {
+    // Without the address book, views show addresses instead of names.
+    await loadPayees(signal).catch(() => signal.throwIfAborted());
+    await (TABS.get(fragment) ?? showBalance)(root, signal, isReload);
+  });
 }
 
-addEventListener("hashchange", showCurrentView);
-await showCurrentView();
+addEventListener("hashchange", () => showCurrentTab(false));
+showCurrentTab(true);

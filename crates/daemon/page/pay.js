@@ -1,168 +1,132 @@
-// Pays an invoice or an address. The request is stored before it is sent, so after a reload or a
-// lost connection the page repeats it and cannot pay twice.
+// The Pay tab: the form, and a payment from its request to its result. The request is stored before
+// it is sent, so after a reload or a lost connection the page repeats it and cannot pay twice.
 
-import { ApiError, callApi, retryCall } from "./api.js";
+import { ApiError, callApi, retryCall, WAIT_QUERY, watchData } from "./api.js";
+import { createConfirmation, loadOrder } from "./confirmation.js";
+import { createButton, createForm } from "./controls.js";
 import {
-  createAmountInput,
-  createButton,
   createCard,
   createElement,
   createErrorCard,
-  createForm,
-  createRow,
   createSection,
   createText,
-  formatAmount,
-  parseAmount,
   setChildren,
 } from "./dom.js";
-import { createBadge, createPayeeButtons, createPayeeEditor, payees } from "./payees.js";
-import { createPaymentCard } from "./payment.js";
+import { formatAmount } from "./format.js";
+import { createPayeeButtons } from "./payees.js";
+import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
+import { showScreen } from "./screen.js";
 
 const REQUEST_KEY = "payment";
+/** Set once the stored request's final result has been shown. */
+const SHOWN_KEY = "payment-is-shown";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
 const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
 
-/** @type {View} */
-export async function showPay(root, signal) {
+/**
+ * A final result is shown again only by a reload. One that came while the user was on another tab
+ * is a notice above the empty form.
+ * @type {Tab}
+ */
+export async function showPay(root, signal, isReload) {
   const stored = sessionStorage.getItem(REQUEST_KEY);
-  if (stored) {
-    await followPayment(root, signal, JSON.parse(stored), null);
-  } else {
-    showTargetForm(root, signal);
+  if (!stored || (!isReload && sessionStorage.getItem(SHOWN_KEY))) {
+    return showTargetForm(root, signal);
   }
+  /** @type {PayRequest} */
+  const repeat = JSON.parse(stored);
+  /** @type {Payment | null} */
+  const payment = await callApi(`/v1/payments/${repeat.id}`, signal).catch(() => null);
+  signal.throwIfAborted();
+  if (isReload || !payment || !isFinal(payment)) {
+    return followPayment(root, signal, repeat, payment);
+  }
+  const form = createElement("div", {});
+  setChildren(root, createResultNotice(payment), form);
+  return showTargetForm(form, signal);
 }
 
-/**
- * @param {HTMLElement} root
- * @param {AbortSignal} signal
- */
+/** @type {View} */
 function showTargetForm(root, signal) {
   sessionStorage.removeItem(REQUEST_KEY);
   const properties = { name: "target", required: true, rows: 4, spellcheck: false };
   const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
   const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
-  const form = createForm(
-    "Continue",
-    () => showConfirmation(root, signal, input.value, null),
-    label,
-  );
+  const form = createForm("Continue", () => confirmOrder(input.value, null, signal), label);
   const buttons = createPayeeButtons((address) => {
     input.value = address;
     form.requestSubmit();
   });
-  setChildren(root, form, createSection("Saved payees", buttons));
-}
-
-function createPaymentId() {
-  const bytes = crypto.getRandomValues(new Uint8Array(16));
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const slot = createElement("div", {});
+  setChildren(root, form, createSection("Saved payees", buttons), slot);
+  /** @param {Payment[]} payments */
+  const showPayments = (payments) => {
+    const cards = payments.map((payment) => createPaymentCard(payment, signal));
+    setChildren(slot, createSection("Payments in progress", cards));
+  };
+  return watchData(() => callApi("/v1/payments", signal), showPayments, signal);
 }
 
 /**
- * @param {HTMLElement} root
- * @param {AbortSignal} signal
  * @param {string} text An invoice or an address.
  * @param {number | null} amountCents The amount to propose for an address.
- */
-async function showConfirmation(root, signal, text, amountCents) {
-  /** @type {[Target, Info]} */
-  const [target, info] = await Promise.all([
-    callApi("/v1/decode", signal, { text }),
-    callApi("/v1/info", signal),
-  ]);
-  // A short address can be forged with enough computation, so the name needs the whole key.
-  const payee = payees.find(({ key }) => key === target.payee_key);
-  const summary = createCard(
-    "centered",
-    target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
-    createText(target.memo),
-    createRow("To", createBadge(target.payee, payee?.name ?? target.payee)),
-    createRow("You can send up to", formatAmount(info.balance.max_sendable_cents)),
-  );
-  const cancel = () => showTargetForm(root, signal);
-  setChildren(
-    root,
-    summary,
-    ...listWarnings(target, info).map((warning) => createCard("warning", warning)),
-    createPaymentForm(root, signal, text, target, amountCents),
-    createButton("Cancel", cancel, "secondary"),
-    target.amount_cents === null && createPayeeEditor(text, payee, signal, cancel),
-  );
-}
-
-/**
- * Returns the known reasons why paying `target` may fail.
- * @param {Target} target
- * @param {Info} info
- */
-function listWarnings(target, info) {
-  const warnings = [...info.warnings];
-  if ((target.amount_cents ?? 0) > info.balance.max_sendable_cents) {
-    warnings.push("This is more than you can send now.");
-  }
-  if (target.expires_at !== null && target.expires_at < info.time) {
-    warnings.push("This invoice has expired. Ask for a new one.");
-  }
-  return warnings;
-}
-
-/**
- * @param {HTMLElement} root
  * @param {AbortSignal} signal
- * @param {string} text
- * @param {Target} target The content of `text`.
- * @param {number | null} amountCents
  */
-function createPaymentForm(root, signal, text, target, amountCents) {
-  const amount = createAmountInput("amount", true);
-  amount.value = amountCents === null ? "" : formatAmount(amountCents);
-  const maxFee = createAmountInput("max_fee", false);
-  maxFee.placeholder = "5% of the amount, at least 0.50";
-  const range = { type: "number", min: "1", max: "86400", required: true };
-  const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
-  const submit = () =>
-    sendPayment(root, signal, {
-      id: createPaymentId(),
-      target: text,
-      amount_cents: target.amount_cents ?? parseAmount(amount.value),
-      max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
-      timeout_ms: timeout.valueAsNumber * 1000,
-      sent_at_ms: Date.now(),
-      is_repeat: false,
-      wait: "none",
-    });
-  const options = createElement(
-    "details",
-    {},
-    createElement("summary", {}, "Fee and timeout"),
-    createElement("label", {}, "Highest relay fee", maxFee),
-    createElement("label", {}, "Timeout in seconds", timeout),
-  );
-  const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
-  return createForm("Pay now", submit, amountField, options);
+async function confirmOrder(text, amountCents, signal) {
+  showConfirmation(await loadOrder(text, amountCents, signal), null);
 }
 
 /**
- * Sends the first request. It throws only an error after which nothing is paid.
- * @param {HTMLElement} root
- * @param {AbortSignal} signal
+ * @param {Order} order
+ * @param {Error | null} refusal Why the node refused the last request.
+ */
+function showConfirmation(order, refusal) {
+  /** @param {PayRequest} request */
+  const pay = (request) => showScreen((root, signal) => sendPayment(root, signal, order, request));
+  const leave = () => showScreen(showTargetForm);
+  showScreen(async (root, signal) => {
+    const content = createConfirmation(order, pay, leave, signal);
+    setChildren(root, refusal && createErrorCard(refusal), ...content);
+  });
+}
+
+/**
+ * Returns what is shown until the node answers. It has no button: the request cannot be recalled.
  * @param {PayRequest} request
  */
-async function sendPayment(root, signal, request) {
+function createRequestCard(request) {
+  return createCard(
+    "centered",
+    createText("Paying…", "verdict pending"),
+    createText(formatAmount(request.amount_cents), "amount"),
+    createText("The result of the payment is not known yet. Do not pay again.", "muted"),
+  );
+}
+
+/**
+ * @param {HTMLElement} root
+ * @param {AbortSignal} signal
+ * @param {Order} order
+ * @param {PayRequest} request
+ */
+async function sendPayment(root, signal, order, request) {
   const repeat = { ...request, is_repeat: true };
   sessionStorage.setItem(REQUEST_KEY, JSON.stringify(repeat));
+  sessionStorage.removeItem(SHOWN_KEY);
+  setChildren(root, createRequestCard(request));
   /** @type {Payment | null} */
   let payment = null;
   try {
-    payment = await callApi("/v1/payments", signal, request);
+    // Without the signal, so that a change of the tab does not abort the request.
+    payment = await callApi("/v1/payments", null, request);
   } catch (error) {
-    if (error instanceof ApiError && !error.isAmbiguous) {
+    if (error instanceof ApiError && !error.isAmbiguous && !signal.aborted) {
       sessionStorage.removeItem(REQUEST_KEY);
-      throw error;
+      return showConfirmation({ ...order, amountCents: request.amount_cents }, error);
     }
   }
+  signal.throwIfAborted();
   await followPayment(root, signal, repeat, payment);
 }
 
@@ -171,44 +135,44 @@ async function sendPayment(root, signal, request) {
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
  * @param {PayRequest} repeat
- * @param {Payment | null} payment The last answer, or `null` if the request must be repeated.
+ * @param {Payment | null} answer The last answer, or `null` if the request must be repeated.
  */
-async function followPayment(root, signal, repeat, payment) {
-  const restart = createButton("New payment", () => showTargetForm(root, signal), "secondary");
-  const retry = () => showConfirmation(root, signal, repeat.target, repeat.amount_cents);
-  const retryForm = createForm("Try again", retry);
-  const slot = createElement("div", { role: "status" });
-  setChildren(root, slot, restart);
-  /** @param {unknown} error */
-  const showError = (error) => {
-    payment = null;
-    const advice = "The result of the payment is not known yet. Do not pay again.";
-    setChildren(slot, createErrorCard(error), createCard("warning", advice));
-  };
-  /** @returns {Promise<Payment>} */
-  const loadPayment = () => {
-    const wait = payment?.status === "committed" ? "final" : "decided";
-    return payment
-      ? callApi(`/v1/payments/${repeat.id}?wait=${wait}`, signal)
-      : callApi("/v1/payments", signal, repeat);
+async function followPayment(root, signal, repeat, answer) {
+  const slot = createElement("div", { role: "status" }, createRequestCard(repeat));
+  setChildren(root, slot);
+  const createRestartButton = () => createButton("New payment", () => showScreen(showTargetForm));
+  const retry = () => confirmOrder(repeat.target, repeat.amount_cents, signal);
+  // After an error the node may have lost its store, and only a repeat makes it ask the payee.
+  let needsRepeat = answer === null;
+  const loadPayment = async () => {
+    const isRepeat = needsRepeat;
+    needsRepeat = true;
+    /** @type {Payment} */
+    const payment = await (isRepeat
+      ? callApi("/v1/payments", signal, repeat)
+      : callApi(`/v1/payments/${repeat.id}?${WAIT_QUERY}`, signal));
+    needsRepeat = false;
+    return payment;
   };
   try {
-    while (slot.isConnected) {
-      if (payment) {
+    let payment = answer ?? (await retryCall(loadPayment, signal));
+    for (let shownStatus = ""; ; payment = await retryCall(loadPayment, signal)) {
+      if (payment.status !== shownStatus) {
+        shownStatus = payment.status;
         const canRetry = payment.failure && !INVOICE_FAILURES.includes(payment.failure.reason);
-        setChildren(slot, createPaymentCard(payment, signal), canRetry && retryForm);
-      }
-      if (payment?.status === "saved" || payment?.status === "failed") {
-        // The result stays through a reload, until the user leaves the view.
-        signal.addEventListener(
-          "abort",
-          () => slot.isConnected && sessionStorage.removeItem(REQUEST_KEY),
+        setChildren(
+          slot,
+          createPaymentCard(payment, signal),
+          canRetry && createForm("Try again", retry),
+          // A pending payment is decided by its deadline. The other statuses can last for hours.
+          payment.status !== "pending" && createRestartButton(),
         );
-        return;
       }
-      payment = await retryCall(loadPayment, showError, signal);
+      if (isFinal(payment)) {
+        return sessionStorage.setItem(SHOWN_KEY, "true");
+      }
     }
   } catch (error) {
-    showError(error);
+    setChildren(slot, createErrorCard(error), createRequestCard(repeat), createRestartButton());
   }
 }

@@ -1,27 +1,41 @@
 // The address book, and the names that it gives to nodes.
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createForm } from "./dom.js";
+import { createButton, createForm } from "./controls.js";
+import { createElement } from "./dom.js";
 
 /** @type {Payee[]} */
-export let payees = [];
+let payees = [];
 
 /** @param {AbortSignal} signal */
 export async function loadPayees(signal) {
   payees = await callApi("/v1/payees", signal);
 }
 
-/** @param {string} shortAddress */
-export function formatNode(shortAddress) {
-  return payees.find((payee) => payee.short_address === shortAddress)?.name ?? shortAddress;
+/**
+ * A short address can be forged with enough computation, so a name needs the whole key.
+ * @param {string} key
+ */
+function findPayee(key) {
+  return payees.find((payee) => payee.key === key);
 }
 
 /**
- * Returns `label` after a dot whose colours follow from the address, so that a payer can compare
- * it with the one on the payee's screen.
+ * @param {string} key
  * @param {string} shortAddress
  */
-export function createBadge(shortAddress, label = formatNode(shortAddress)) {
+export function formatNode(key, shortAddress) {
+  return findPayee(key)?.name ?? shortAddress;
+}
+
+/**
+ * Returns the name after a dot whose colours follow from the address, so that a payer can compare
+ * it with the one on the payee's screen.
+ * @param {string} key
+ * @param {string} shortAddress
+ */
+export function createBadge(key, shortAddress) {
+  const label = formatNode(key, shortAddress);
   const badge = createElement("span", { className: "badge" }, createElement("bdi", {}, label));
   for (const [index, digits] of [shortAddress.slice(0, 6), shortAddress.slice(6)].entries()) {
     badge.style.setProperty(`--hue-${index}`, String(Number.parseInt(digits, 16) % 360));
@@ -32,11 +46,12 @@ export function createBadge(shortAddress, label = formatNode(shortAddress)) {
 /**
  * Returns a collapsed form that saves `address` under a name, or removes it if it is saved.
  * @param {string} address
- * @param {Payee | undefined} payee The saved entry of `address`.
+ * @param {string} key The key in `address`.
  * @param {AbortSignal} signal
  * @param {() => void} handleChange
  */
-export function createPayeeEditor(address, payee, signal, handleChange) {
+export function createPayeeEditor(address, key, signal, handleChange) {
+  const payee = findPayee(key);
   const name = createElement("input", { name: "name", required: true, maxLength: 40 });
   const submit = async () => {
     await (payee
@@ -54,7 +69,7 @@ export function createPayeeEditor(address, payee, signal, handleChange) {
 
 /** @param {(address: string) => void} selectAddress */
 export function createPayeeButtons(selectAddress) {
-  return payees.map(({ short_address, name, address }) =>
-    createButton(createBadge(short_address, name), () => selectAddress(address), "payee"),
+  return payees.map(({ key, short_address, address }) =>
+    createButton(createBadge(key, short_address), () => selectAddress(address), "payee"),
   );
 }

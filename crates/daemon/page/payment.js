@@ -1,7 +1,9 @@
 // Shows the status of one payment.
 
-import { createCard, createCodeDisclosure, createRow, createText, formatAmount } from "./dom.js";
-import { createBadge } from "./payees.js";
+import { createCodeDisclosure } from "./codes.js";
+import { createCard, createRow, createText } from "./dom.js";
+import { formatAmount, formatTime } from "./format.js";
+import { createBadge, formatNode } from "./payees.js";
 
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
@@ -20,6 +22,11 @@ const STATUS_TEXTS = {
   failed: ["failure", "Not paid", "Nothing is paid. Any funds locked for it return by themselves."],
 };
 
+/** @param {Payment} payment */
+export function isFinal({ status }) {
+  return status === "saved" || status === "failed";
+}
+
 /**
  * @param {Payment} payment
  * @param {AbortSignal} signal
@@ -32,11 +39,22 @@ export function createPaymentCard(payment, signal) {
     createText(headline, `verdict ${className}`),
     createText(formatAmount(payment.amount_cents), "amount"),
     createText(payment.memo),
-    createRow("To", createBadge(payment.payee)),
+    createRow("To", createBadge(payment.payee_key, payment.payee)),
+    createRow("Time", formatTime(payment.created_at)),
     fee_cents !== null && createRow("Relay fee", formatAmount(fee_cents)),
     failure && createCard("failure", failure.message),
     failure && createCard("advice", `What to do: ${failure.remedy}`),
     createText(explanation, "muted"),
     receipt && createCodeDisclosure("Receipt", receipt, signal),
   );
+}
+
+/** @param {Payment} payment A final payment. */
+export function createResultNotice(payment) {
+  const amount = formatAmount(payment.amount_cents);
+  const payee = formatNode(payment.payee_key, payment.payee);
+  const subject = `Your last payment: ${amount} to ${payee} at ${formatTime(payment.created_at)}.`;
+  return payment.failure
+    ? createCard("failure", `${subject} It was not paid. ${payment.failure.message}`)
+    : createCard("success", `${subject} It is paid.`);
 }

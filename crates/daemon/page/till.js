@@ -1,132 +1,95 @@
-// Requests a payment as a QR code, and turns to "Paid" by itself.
+// The Receive tab: the form for a request, the static address, and what has come in.
 
-import { callApi, retryCall, sleep } from "./api.js";
+import { callApi, watchData } from "./api.js";
+import { createCodeDisclosure } from "./codes.js";
+import { createAmountInput, createForm } from "./controls.js";
 import {
-  createAmountInput,
-  createButton,
   createCard,
-  createCodeDisclosure,
-  createCopyableText,
   createElement,
-  createErrorCard,
-  createForm,
-  createQrCode,
-  createText,
-  formatAmount,
-  formatTime,
-  parseAmount,
+  createRow,
+  createSection,
+  createWarningCards,
   setChildren,
 } from "./dom.js";
-import { createBadge } from "./payees.js";
+import { formatAmount, parseAmount } from "./format.js";
+import { createEntryCard } from "./history.js";
+import { findStoredInvoiceId, followInvoice } from "./invoice.js";
+import { showScreen } from "./screen.js";
 
-const INVOICE_KEY = "invoice";
-const WAIT_TIMEOUT_MS = 2000;
+const RECENT_ENTRY_COUNT = 5;
 
-/** The class, the headline and the explanation of each status. */
-const STATUS_TEXTS = {
-  open: ["", "", "Waiting for the payment…"],
-  settling: ["pending", "Confirming…", "A payment has arrived and is not final yet."],
-  paid: ["success", "Paid", "The money is yours."],
-  expired: [
-    "failure",
-    "Expired",
-    "The request timed out, or this device restarted. Make a new one.",
-  ],
-};
-
-/** @type {View} */
-export async function showTill(root, signal) {
-  const id = sessionStorage.getItem(INVOICE_KEY);
-  await (id ? followInvoice(root, signal, id) : showInvoiceForm(root, signal));
+/** @type {Tab} */
+export async function showTill(root, signal, isReload) {
+  const id = await findStoredInvoiceId(isReload, signal);
+  return id ? followInvoice(root, signal, id, leaveInvoice) : showInvoiceForm(root, signal);
 }
 
-/** @type {View} */
-async function showInvoiceForm(root, signal) {
-  sessionStorage.removeItem(INVOICE_KEY);
+function leaveInvoice() {
+  showScreen(showInvoiceForm);
+}
+
+/** @param {string} id */
+function showInvoice(id) {
+  showScreen((root, signal) => followInvoice(root, signal, id, leaveInvoice));
+}
+
+/** @param {AbortSignal} signal */
+function createInvoiceForm(signal) {
   const amount = createAmountInput("amount", true);
   const memo = createElement("input", { name: "memo", maxLength: 64, autocomplete: "off" });
   const submit = async () => {
     const request = { amount_cents: parseAmount(amount.value), memo: memo.value };
     /** @type {Invoice} */
     const invoice = await callApi("/v1/invoices", signal, request);
-    sessionStorage.setItem(INVOICE_KEY, invoice.id);
-    await followInvoice(root, signal, invoice.id);
+    showInvoice(invoice.id);
   };
-  const fields = [
+  return createForm(
+    "Request payment",
+    submit,
     createElement("label", {}, "Amount", amount),
     createElement("label", {}, "What it is for (optional)", memo),
-  ];
-  const addressSlot = createElement("div", {});
-  setChildren(root, createForm("Request payment", submit, ...fields), addressSlot);
-  setChildren(addressSlot, await createAddressCard(signal).catch(createErrorCard));
-}
-
-/** @param {AbortSignal} signal */
-async function createAddressCard(signal) {
-  /** @type {Info} */
-  const info = await callApi("/v1/info", signal);
-  const label = `Your address (${info.short_address})`;
-  return createCard("", createCodeDisclosure(label, info.address, signal));
-}
-
-/**
- * @param {Invoice} invoice
- * @param {AbortSignal} signal
- */
-async function createInvoiceCard(invoice, signal) {
-  const [className, headline, explanation] = STATUS_TEXTS[invoice.status];
-  /** @type {Info | null} */
-  const info = invoice.text ? await callApi("/v1/info", signal) : null;
-  const limit = info?.balance.max_receivable_cents ?? Number.POSITIVE_INFINITY;
-  return createCard(
-    `centered ${className}`,
-    createText(headline, `verdict ${className}`),
-    createText(formatAmount(invoice.amount_cents), "amount"),
-    createText(invoice.memo),
-    invoice.amount_cents > limit &&
-      createCard("warning", `Your channels can receive at most ${formatAmount(limit)} now.`),
-    invoice.text && (await createQrCode(invoice.text, signal)),
-    info && createBadge(info.short_address),
-    createText(explanation),
-    info && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
-    invoice.text && createCopyableText(invoice.text),
   );
 }
 
-/**
- * Shows the invoice until it is paid. An expired one is still watched, because a payment that was
- * accepted before the expiry can complete after it.
- * @param {HTMLElement} root
- * @param {AbortSignal} signal
- * @param {string} id
- */
-async function followInvoice(root, signal, id) {
-  const restart = createButton("New request", () => showInvoiceForm(root, signal), "secondary");
-  const slot = createElement("div", { role: "status" });
-  setChildren(root, slot, restart);
-  let shownStatus = "";
-  /** @param {unknown} error */
-  const showError = (error) => {
-    shownStatus = "";
-    setChildren(slot, createErrorCard(error));
+/** @param {AbortSignal} signal */
+async function loadTill(signal) {
+  /** @type {Info} */
+  const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
+  const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
+  const range = `since=${Math.max(midnight, 0)}&until=${time + 1}`;
+  /** @type {[Takings, HistoryPage]} */
+  const [takings, { entries }] = await Promise.all([
+    callApi(`/v1/takings?${range}`, signal),
+    callApi("/v1/history", signal),
+  ]);
+  const received = entries.filter((entry) => entry.kind === "received" && entry.time >= midnight);
+  return {
+    address,
+    short_address,
+    warnings: [...warnings, ...takings.warnings],
+    takings,
+    entries: received.slice(0, RECENT_ENTRY_COUNT),
   };
-  const refreshInvoice = async () => {
-    if (shownStatus === "expired") {
-      await sleep(WAIT_TIMEOUT_MS, signal);
+}
+
+/** @type {View} */
+function showInvoiceForm(root, signal) {
+  const createSlot = () => createElement("div", {});
+  const [warningSlot, addressSlot] = [createSlot(), createSlot()];
+  const takingsSlot = createElement("div", { role: "status" });
+  setChildren(root, createInvoiceForm(signal), warningSlot, addressSlot, takingsSlot);
+  /** @param {Awaited<ReturnType<typeof loadTill>>} data */
+  const showData = ({ address, short_address, warnings, takings, entries }) => {
+    setChildren(warningSlot, ...createWarningCards(warnings));
+    // Drawn once, so that the code stays open while payments arrive.
+    if (!addressSlot.hasChildNodes()) {
+      const disclosure = createCodeDisclosure(`Your address (${short_address})`, address, signal);
+      addressSlot.append(createCard("", disclosure));
     }
-    const query = shownStatus ? `?wait=final&timeout_ms=${WAIT_TIMEOUT_MS}` : "";
-    /** @type {Invoice} */
-    const invoice = await callApi(`/v1/invoices/${id}${query}`, signal);
-    if (invoice.status !== shownStatus) {
-      setChildren(slot, await createInvoiceCard(invoice, signal));
-      shownStatus = invoice.status;
-    }
+    const count = `${takings.count} ${takings.count === 1 ? "payment" : "payments"}`;
+    const total = createCard("takings", createRow(count, formatAmount(takings.amount_cents)));
+    const cards = entries.map((entry) => createEntryCard(entry, signal));
+    setChildren(takingsSlot, createSection("Takings today", [total, ...cards]));
   };
-  try {
-    while (slot.isConnected && shownStatus !== "paid") {
-      await retryCall(refreshInvoice, showError, signal);
-    }
-  } catch (error) {
-    showError(error);
-  }
+  return watchData(() => loadTill(signal), showData, signal);
 }

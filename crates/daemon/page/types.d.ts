@@ -3,6 +3,7 @@
 interface Info {
   address: string;
   short_address: string;
+  key: string;
   time: number;
   warnings: string[];
   balance: {
@@ -35,6 +36,8 @@ interface Payment {
   id: string;
   status: "pending" | "recovering" | "committed" | "saved" | "failed";
   payee: string;
+  payee_key: string;
+  created_at: number;
   amount_cents: number;
   fee_cents: number | null;
   memo: string;
@@ -52,7 +55,7 @@ interface Payee {
 interface Target {
   payee: string;
   payee_key: string;
-  expires_at: number | null;
+  payment: Payment | null;
   amount_cents: number | null;
   memo: string | null;
 }
@@ -62,13 +65,22 @@ interface Invoice {
   status: "open" | "settling" | "paid" | "expired";
   amount_cents: number;
   memo: string;
+  created_at: number;
   expires_at: number;
   text: string | null;
+  receipt: { payer: string; payer_key: string } | null;
+}
+
+interface Takings {
+  count: number;
+  amount_cents: number;
+  warnings: string[];
 }
 
 interface Channel {
   id: string;
   peer: string;
+  peer_key: string;
   peer_kind: string;
   phase: "resuming" | "open" | "closing" | "disputed" | "closed";
   own_balance_cents: number;
@@ -86,6 +98,7 @@ interface HistoryEntry {
   amount_cents: number;
   fee_cents: number | null;
   counterparty: string | null;
+  counterparty_key: string | null;
   memo: string;
   receipt: string | null;
   failure: Failure | null;
@@ -96,11 +109,26 @@ interface HistoryPage {
   next_before: number | null;
 }
 
+/** What a confirmation shows. */
+interface Order {
+  /** An invoice or an address. */
+  text: string;
+  /** The amount to propose for an address. */
+  amountCents: number | null;
+  target: Target;
+  info: Info;
+  activePayments: Payment[];
+  entries: HistoryEntry[];
+}
+
 /** What `createElement` takes as a child. Strings become text nodes; the rest is skipped. */
 type Child = Node | string | null | false;
 
 /** Fills `root` until `signal` aborts, which happens when the user leaves the view. */
 type View = (root: HTMLElement, signal: AbortSignal) => Promise<void>;
+
+/** The first view of a tab. `isReload` is true if the page has just been loaded. */
+type Tab = (root: HTMLElement, signal: AbortSignal, isReload: boolean) => Promise<void>;
 
 /** The properties that the page sets on an element. */
 type Properties = Partial<

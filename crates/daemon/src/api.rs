@@ -1,8 +1,11 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
+mod connections;
+mod listener;
 mod page;
 mod payees;
 mod routes;
+mod takings;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -14,25 +17,20 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use meshpay_base::{Rate, TokenBucket};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
 
+use self::connections::Authentication;
+pub(crate) use self::listener::bind_api;
 use crate::model::{ErrorBody, ErrorCode};
 use crate::runtime::NodeHandle;
 use crate::{AddressBook, ApiLimits, Home};
 
-const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = 8 << 10;
-/// For the head of a request, for its body, and between the requests of a connection.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// Connections past the limit that are told so. Further ones are closed at once.
-const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// For the head of a request, for its body, between the requests of a connection, and for a client
+/// that does not read its response.
+const IO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Serves the API until the future is dropped, which closes every connection.
 pub(crate) async fn serve_api(
@@ -43,35 +41,8 @@ pub(crate) async fn serve_api(
     limits: ApiLimits,
 ) -> Infallible {
     let router = build_router(handle, &home, token, limits);
-    let max_count = limits.max_connection_count.get() as usize;
-    let (mut connections, mut rejections) = (JoinSet::new(), JoinSet::new());
-    let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
-    loop {
-        let accepted = tokio::select! {
-            biased;
-            Some(_) = connections.join_next() => continue,
-            Some(_) = rejections.join_next() => continue,
-            accepted = listener.accept() => accepted,
-        };
-        let stream = match accepted.and_then(|(it, _)| it.set_nodelay(true).map(|()| it)) {
-            Ok(stream) => TokioIo::new(stream),
-            Err(cause) => {
-                tracing::warn!(%cause, "cannot accept an API connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        if connections.len() < max_count {
-            let service = TowerToHyperService::new(router.clone());
-            connections.spawn(builder.serve_connection(stream, service));
-        } else if rejections.len() < MAX_REJECTED_CONNECTION_COUNT {
-            let message = format!("api_limits.max_connection_count = {max_count} is reached");
-            let error = ErrorBody::new(ErrorCode::LimitReached, message);
-            let service = TowerToHyperService::new(Router::new().fallback(async || error));
-            rejections.spawn(builder.clone().keep_alive(false).serve_connection(stream, service));
-        }
-    }
+    connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
+        .await
 }
 
 fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: ApiLimits) -> Router {
@@ -82,6 +53,7 @@ fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: Api
         handle: handle.clone(),
     });
     routes::build_routes()
+        .merge(takings::build_routes())
         .merge(payees::build_routes(AddressBook::new(home)))
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .merge(page::build_routes())
@@ -129,6 +101,9 @@ async fn admit_request(
             "expected the header `Authorization: Bearer TOKEN`, with the token in api.token";
         return Err(ErrorBody::new(ErrorCode::Unauthorized, message));
     }
+    if let Some(authentication) = head.extensions.get::<Authentication>() {
+        authentication.confirm();
+    }
     admission.check_rate()?;
     let body = read_body(body).await?;
     Ok(next.run(Request::from_parts(head, body)).await)
@@ -138,7 +113,7 @@ async fn read_body(body: Body) -> Result<Body, ErrorBody> {
     let reject = |cause: &dyn std::fmt::Display| {
         ErrorBody::new(ErrorCode::InvalidRequest, format!("cannot read the body: {cause}"))
     };
-    let result = tokio::time::timeout(READ_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
+    let result = tokio::time::timeout(IO_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
     match result.map_err(|cause| reject(&cause))?.map_err(axum::Error::into_inner) {
         Ok(bytes) => Ok(bytes.into()),
         Err(cause) if cause.is::<http_body_util::LengthLimitError>() => {

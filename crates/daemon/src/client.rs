@@ -1,6 +1,7 @@
 //! An asynchronous client of the HTTP API.
 
 use std::error::Error;
+use std::ops::Range;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
@@ -12,12 +13,11 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
-use crate::clock::get_system_time;
+use crate::clock::{get_boot_time, get_system_time};
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
-    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Wait,
+    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Takings, Wait,
     get_variant_name,
 };
 use crate::{Home, HomeError};
@@ -129,7 +129,7 @@ impl Client {
         id: InvoiceId,
         timeout: Duration,
     ) -> Result<Invoice, ClientError> {
-        self.get(&format!("/v1/invoices/{id}?wait=final&timeout_ms={}", timeout.as_millis())).await
+        self.wait_across_restarts(&format!("/v1/invoices/{id}?wait=final"), timeout).await
     }
 
     /// Sends one request to pay, with `sent_at_ms` set to now unless the caller has set it.
@@ -141,15 +141,15 @@ impl Client {
     /// Pays, and repeats the request until its deadline while the node restarts (S8). After an
     /// error that is not [ambiguous](ClientError::is_ambiguous), this call has paid nothing.
     pub async fn pay_with_repeats(&self, mut request: PayRequest) -> Result<Payment, ClientError> {
-        let (start, timeout) = (Instant::now(), request.get_timeout());
+        let deadline = get_boot_time().saturating_add(request.get_timeout());
         let first_error = match self.pay(&request).await {
             Err(error) if error.is_ambiguous() => error,
             result => return result,
         };
         (request.is_repeat, request.sent_at_ms) = (true, None);
-        while start.elapsed() < timeout {
+        while get_boot_time() < deadline {
             tokio::time::sleep(REPEAT_INTERVAL).await;
-            request.timeout_ms = Some(timeout.saturating_sub(start.elapsed()).as_millis() as u64);
+            request.timeout_ms = Some(deadline.saturating_sub(get_boot_time()).as_millis() as u64);
             // No error of a repeat says what became of the first request.
             if let Ok(payment) = self.pay(&request).await {
                 return Ok(payment);
@@ -165,8 +165,8 @@ impl Client {
         wait: Wait,
         timeout: Duration,
     ) -> Result<Payment, ClientError> {
-        let (wait, timeout_ms) = (get_variant_name(wait), timeout.as_millis());
-        self.get(&format!("/v1/payments/{id}?wait={wait}&timeout_ms={timeout_ms}")).await
+        let path = format!("/v1/payments/{id}?wait={}", get_variant_name(wait));
+        self.wait_across_restarts(&path, timeout).await
     }
 
     /// Returns the payments that are not final.
@@ -180,8 +180,25 @@ impl Client {
         before: Option<u64>,
         limit: usize,
     ) -> Result<HistoryPage, ClientError> {
+        self.search_history(before, limit, None).await
+    }
+
+    /// Like [`list_history`](Self::list_history), with only the entries in the span `times`.
+    pub async fn search_history(
+        &self,
+        before: Option<u64>,
+        limit: usize,
+        times: Option<Range<u64>>,
+    ) -> Result<HistoryPage, ClientError> {
         let before = before.map(|sequence| format!("&before={sequence}")).unwrap_or_default();
-        self.get(&format!("/v1/history?limit={limit}{before}")).await
+        let times =
+            times.map(|it| format!("&since={}&until={}", it.start, it.end)).unwrap_or_default();
+        self.get(&format!("/v1/history?limit={limit}{before}{times}")).await
+    }
+
+    /// Returns the payments to this node in the span `times`.
+    pub async fn get_takings(&self, times: Range<u64>) -> Result<Takings, ClientError> {
+        self.get(&format!("/v1/takings?since={}&until={}", times.start, times.end)).await
     }
 
     /// Returns all channels, closed ones too.
@@ -213,8 +230,35 @@ impl Client {
         Ok(EventStream { body, buffer: Vec::new() })
     }
 
+    /// Requests `path` with the rest of `timeout`, and again if the node stops during the wait.
+    async fn wait_across_restarts<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        timeout: Duration,
+    ) -> Result<T, ClientError> {
+        let (start, mut remaining) = (get_boot_time(), timeout);
+        loop {
+            let result = self.get(&format!("{path}&timeout_ms={}", remaining.as_millis())).await;
+            let is_first = remaining == timeout;
+            remaining = timeout.saturating_sub(get_boot_time() - start + REPEAT_INTERVAL);
+            match result {
+                Err(error @ ClientError::NotRunning(_)) if is_first => return Err(error),
+                Err(error) if error.is_transient() && !remaining.is_zero() => {
+                    tokio::time::sleep(REPEAT_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        read_json(self.send_request(Method::GET, path, Vec::new()).await?).await
+        let read =
+            async { read_json(self.send_request(Method::GET, path, Vec::new()).await?).await };
+        // A read has no effect, so its interruption leaves nothing in doubt.
+        read.await.map_err(|error| match error {
+            error if error.is_ambiguous() => ErrorBody::new(ErrorCode::Unavailable, error).into(),
+            error => error,
+        })
     }
 
     async fn post<T: DeserializeOwned>(

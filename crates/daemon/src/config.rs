@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use meshpay_base::NodeKind;
+use meshpay_mesh::MeshOptions;
 use meshpay_protocol::FeePolicy;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use serde::{Deserialize, Serialize};
@@ -16,14 +17,15 @@ const CONFIG_VERSION: u32 = 1;
 pub const MAX_NEIGHBOR_COUNT: usize = 64;
 
 /// The settings of one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The format of this file.
     pub version: u32,
     /// The node's role in the mesh.
     pub kind: NodeKind,
-    /// The loopback address of the HTTP API. Port 0 selects a free port.
+    /// The loopback address of the HTTP API. Port 0 selects a free port at the first start, and
+    /// keeps it.
     pub api_listen: SocketAddr,
     /// The UDP address that the neighbours send to.
     pub udp_listen: Option<SocketAddr>,
@@ -37,6 +39,9 @@ pub struct Config {
     pub history_log: Option<PathBuf>,
     /// What the node keeps of each payment that it relays.
     pub fees: FeePolicy,
+    /// The options of `docs/mesh.md`. `None` keeps the defaults out of the file, so that they
+    /// follow the release.
+    pub mesh: Option<MeshOptions>,
     /// What the HTTP API admits.
     pub api_limits: ApiLimits,
     /// Takes all links from the link emulator.
@@ -122,6 +127,7 @@ impl Default for Config {
             max_hop_count: 6,
             history_log: None,
             fees: FeePolicy::default(),
+            mesh: None,
             api_limits: ApiLimits::default(),
             emulator: None,
             log: LogConfig::default(),
@@ -223,8 +229,9 @@ mod tests {
 
     #[test]
     fn empty_file_and_written_default_are_the_default() {
-        assert_eq!("".parse::<Config>().unwrap(), Config::default());
-        let text = toml::to_string(&Config::default()).unwrap();
-        assert_eq!(text.parse::<Config>().unwrap(), Config::default());
+        let expected = toml::to_string(&Config::default()).unwrap();
+        for text in ["", &expected] {
+            assert_eq!(toml::to_string(&text.parse::<Config>().unwrap()).unwrap(), expected);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The interface between a node and its radio, and the two drivers over UDP.
 
 mod emulator;
+mod log_limit;
 mod neighbors;
 mod udp;
 
@@ -39,4 +40,9 @@ pub trait LinkDriver {
 
     /// Ends every link, as a restart does. The node calls it when it boots again in one process.
     fn reset_links(&mut self);
+
+    /// Returns what the node's owner should know or fix about the links, for display.
+    fn list_warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
 }

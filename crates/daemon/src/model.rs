@@ -6,6 +6,7 @@ mod history;
 mod node;
 mod payee;
 mod payment;
+mod takings;
 
 pub use channel::{
     Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
@@ -18,6 +19,7 @@ pub use payment::{
     Failure, Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt,
     Target, TextRequest, Wait, WaitQuery,
 };
+pub use takings::{Takings, TakingsInterval, TakingsQuery};
 
 /// Formats cents as units with two decimals, such as `-2.50`.
 pub fn format_amount(cents: impl Into<i128>) -> String {

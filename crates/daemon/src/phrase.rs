@@ -26,7 +26,7 @@ pub enum PhraseError {
 }
 
 /// The inverse of [`encode_recovery_phrase`]. Case, white space, punctuation and the numbers of
-/// a list are ignored.
+/// a list are ignored, and a word may be cut after its fourth letter.
 pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
     let is_separator =
         |it: char| it.is_ascii_digit() || it.is_ascii_punctuation() || it == '\u{feff}';
@@ -36,6 +36,8 @@ pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
         return Err(PhraseError::WordCount(word_count));
     }
     let phrase = Zeroizing::new(phrase.to_lowercase());
+    let words: Vec<&str> = phrase.split_whitespace().map(complete_word).collect();
+    let phrase = Zeroizing::new(words.join(" "));
     let mnemonic =
         Mnemonic::parse_in_normalized(bip39::Language::English, &phrase).map_err(|error| {
             match error {
@@ -46,6 +48,12 @@ pub fn decode_recovery_phrase(phrase: &str) -> Result<Seed, PhraseError> {
     let mut seed = Seed::default();
     seed.copy_from_slice(&Zeroizing::new(mnemonic.to_entropy()));
     Ok(seed)
+}
+
+/// Returns the word of the list that starts with `prefix`, or else `prefix`. Four letters are unique.
+fn complete_word(prefix: &str) -> &str {
+    let mut words = bip39::Language::English.word_list().iter();
+    words.find(|word| prefix.len() >= 4 && word.starts_with(prefix)).map_or(prefix, |word| word)
 }
 
 #[cfg(test)]
@@ -72,6 +80,13 @@ mod tests {
         fn phrase_round_trips_in_any_case_and_spacing(seed: [u8; 32]) {
             let phrase = encode_recovery_phrase(&seed).to_uppercase().replace(' ', ",\r\n12. ");
             prop_assert_eq!(*decode_recovery_phrase(&phrase).unwrap(), seed);
+        }
+
+        #[test]
+        fn four_letters_of_each_word_suffice(seed: [u8; 32]) {
+            let phrase = encode_recovery_phrase(&seed);
+            let prefixes: Vec<_> = phrase.split(' ').map(|word| format!("{word:.4}")).collect();
+            prop_assert_eq!(*decode_recovery_phrase(&prefixes.join(" ")).unwrap(), seed);
         }
 
         #[test]

@@ -14,7 +14,6 @@ use meshpay_node::{Node, NodeConfig};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::{MAX_LOCK_COUNT, RADIO_SLOT_COUNT};
 use meshpay_protocol::{Identity, StoreError};
-use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -22,7 +21,7 @@ use tokio::time::Instant;
 use self::event_loop::EventLoop;
 use self::handle::Call;
 pub(crate) use self::handle::NodeHandle;
-use crate::clock::Clock;
+use crate::clock::{Clock, Timer};
 use crate::files::{DirectoryLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
 use crate::link::{EmulatorSession, LinkDriver, NeighborTable, UdpDriver};
@@ -52,6 +51,9 @@ pub enum RunError {
     /// The operating system refused a signal handler.
     #[error("cannot install a signal handler: {0}")]
     Signal(io::Error),
+    /// The operating system refused a timer.
+    #[error("cannot create a timer: {0}")]
+    Timer(io::Error),
 }
 
 /// Why one boot of the node ended, or did not start.
@@ -172,16 +174,6 @@ fn select_local_address(remote: SocketAddr) -> SocketAddr {
     (ip, 0).into()
 }
 
-/// Binds the API's socket and returns it with its address.
-async fn bind_api(address: SocketAddr) -> Result<(TcpListener, SocketAddr), RunError> {
-    let bind = async {
-        let listener = TcpListener::bind(address).await?;
-        let address = listener.local_addr()?;
-        Ok((listener, address))
-    };
-    bind.await.map_err(|cause| RunError::Bind { key: "api_listen", address, cause })
-}
-
 /// What outlives a boot of the node.
 struct Daemon<L> {
     home: Home,
@@ -192,6 +184,7 @@ struct Daemon<L> {
     calls: mpsc::Receiver<Call>,
     history_log: Option<HistoryLog>,
     signals: Signals,
+    timer: Timer,
 }
 
 impl<L: LinkDriver> Daemon<L> {
@@ -213,7 +206,11 @@ impl<L: LinkDriver> Daemon<L> {
         let history_log = history_path.as_deref().map(HistoryLog::open).transpose()?;
         let (handle, calls) = NodeHandle::create();
         handle.clock.set_offset(home.read_clock_offset()?);
-        let (listener, api_address) = bind_api(config.api_listen).await?;
+        let timer = handle.clock.create_timer().map_err(RunError::Timer)?;
+        let address = config.api_listen;
+        let (listener, api_address) = api::bind_api(&home, address)
+            .await
+            .map_err(|cause| RunError::Bind { key: "api_listen", address, cause })?;
         let server = tokio::spawn(api::serve_api(
             listener,
             handle.clone(),
@@ -222,7 +219,7 @@ impl<L: LinkDriver> Daemon<L> {
             config.api_limits,
         ));
         let mut daemon =
-            Self { home, config, identity, links, handle, calls, history_log, signals };
+            Self { home, config, identity, links, handle, calls, history_log, signals, timer };
         let result = daemon.supervise_node(api_address, &open_store).await;
         let removal = daemon.home.remove_api_address();
         server.abort();
@@ -305,6 +302,7 @@ impl<L: LinkDriver> Daemon<L> {
             // Only links over a local network are fast enough for the largest states.
             slot_count: if config.neighbors.is_empty() { RADIO_SLOT_COUNT } else { MAX_LOCK_COUNT },
             record_history: self.history_log.is_some(),
+            mesh: config.mesh.clone().unwrap_or_default(),
             ..NodeConfig::default()
         };
         let (identity, now) = (self.identity.clone(), self.handle.clock.get_now());

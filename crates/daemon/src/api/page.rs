@@ -8,25 +8,39 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     img-src data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
+macro_rules! include_script {
+    ($name:literal) => {
+        (concat!("/", $name), JAVASCRIPT, include_str!(concat!("../../page/", $name)))
+    };
+}
+
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/wallet.css", "text/css; charset=utf-8", include_str!("../../page/wallet.css")),
-    ("/api.js", JAVASCRIPT, include_str!("../../page/api.js")),
-    ("/dom.js", JAVASCRIPT, include_str!("../../page/dom.js")),
-    ("/main.js", JAVASCRIPT, include_str!("../../page/main.js")),
-    ("/overview.js", JAVASCRIPT, include_str!("../../page/overview.js")),
-    ("/pay.js", JAVASCRIPT, include_str!("../../page/pay.js")),
-    ("/payees.js", JAVASCRIPT, include_str!("../../page/payees.js")),
-    ("/payment.js", JAVASCRIPT, include_str!("../../page/payment.js")),
-    ("/till.js", JAVASCRIPT, include_str!("../../page/till.js")),
+    include_script!("api.js"),
+    include_script!("balance.js"),
+    include_script!("channels.js"),
+    include_script!("codes.js"),
+    include_script!("confirmation.js"),
+    include_script!("controls.js"),
+    include_script!("dom.js"),
+    include_script!("format.js"),
+    include_script!("history.js"),
+    include_script!("invoice.js"),
+    include_script!("main.js"),
+    include_script!("pay.js"),
+    include_script!("payees.js"),
+    include_script!("payment.js"),
+    include_script!("screen.js"),
+    include_script!("till.js"),
 ];
 
 pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     // The document is built per request, because most nodes never serve it.
     let get_document = async || Json(super::routes::build_document());
     let router = Router::new().route("/openapi.json", get(get_document));
-    FILES.into_iter().fold(router, |router, (path, content_type, content)| {
+    FILES.iter().fold(router, |router, &(path, content_type, content)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

@@ -9,15 +9,15 @@ use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use meshpay_base::Instant;
 use meshpay_node::api::{ApiError, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, text};
-use tokio::time::Instant;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::payees;
+use super::{payees, takings};
 use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
@@ -32,7 +32,7 @@ const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
 /// How often a waiting request looks for the expiry of its invoice, which has no event.
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-type Handle = State<Arc<NodeHandle>>;
+pub(super) type Handle = State<Arc<NodeHandle>>;
 pub(super) type Answer<T> = Result<Json<T>, ErrorBody>;
 
 /// Calls the node and extracts the variant of [`Response`] that the request documents.
@@ -44,6 +44,7 @@ macro_rules! call_node {
         }
     };
 }
+pub(super) use call_node;
 
 /// The routes of [`Document`]. They are listed twice because a router that collects the document
 /// builds it at every start.
@@ -74,7 +75,7 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
         decode_target, list_history, list_channels, open_channel, close_channel, visit_ledger,
         stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
-        payees::remove_payee
+        payees::remove_payee, takings::get_takings
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))
@@ -112,7 +113,9 @@ async fn visit_ledger(State(handle): Handle) -> Answer<Info> {
 
 async fn request_info(handle: &NodeHandle, request: Request) -> Answer<Info> {
     let info = call_node!(handle, request, Response::Info);
-    Ok(Json(Info::describe(*info, handle.clock.get_now().wall)))
+    let mut info = Info::describe(*info, handle.clock.get_now().wall);
+    info.warnings.extend(handle.get_link_warnings());
+    Ok(Json(info))
 }
 
 /// Creates an invoice.
@@ -126,7 +129,7 @@ async fn create_invoice(
 }
 
 /// Returns when the wait that `query` asks for ends.
-fn compute_deadline(query: WaitQuery) -> Result<Instant, ErrorBody> {
+fn compute_deadline(handle: &NodeHandle, query: WaitQuery) -> Result<Instant, ErrorBody> {
     let timeout_ms = query.timeout_ms.unwrap_or(PayRequest::DEFAULT_TIMEOUT_MS);
     let timeout = Duration::from_millis(timeout_ms);
     if timeout > MAX_TIMEOUT {
@@ -135,7 +138,7 @@ fn compute_deadline(query: WaitQuery) -> Result<Instant, ErrorBody> {
         return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
     }
     let is_waiting = query.wait.is_some_and(|wait| wait != Wait::None);
-    Ok(Instant::now() + if is_waiting { timeout } else { Duration::ZERO })
+    Ok(handle.clock.get_instant() + if is_waiting { timeout } else { Duration::ZERO })
 }
 
 /// Returns an invoice, optionally once it is paid or expired.
@@ -147,13 +150,13 @@ async fn get_invoice(
     Path(id): Path<InvoiceId>,
     Query(query): Query<WaitQuery>,
 ) -> Answer<Invoice> {
-    let deadline = compute_deadline(query)?;
+    let deadline = compute_deadline(&handle, query)?;
     loop {
         // Subscribed before the read, so that a payment between the two is not missed.
         let mut events = handle.subscribe_events();
         let invoice =
             Invoice::from(*call_node!(handle, Request::GetInvoice { id }, Response::Invoice));
-        let now = Instant::now();
+        let now = handle.clock.get_instant();
         if matches!(invoice.status, InvoiceStatus::Paid | InvoiceStatus::Expired) || deadline <= now
         {
             return Ok(Json(invoice));
@@ -165,9 +168,7 @@ async fn get_invoice(
                 }
             }
         };
-        tokio::time::timeout_at(deadline.min(now + EXPIRY_POLL_INTERVAL), wait_for_receipt)
-            .await
-            .ok();
+        tokio::time::timeout(EXPIRY_POLL_INTERVAL.min(deadline - now), wait_for_receipt).await.ok();
     }
 }
 
@@ -202,9 +203,9 @@ async fn get_payment(
     Path(id): Path<PaymentId>,
     Query(query): Query<WaitQuery>,
 ) -> Answer<Payment> {
-    let (deadline, wait) = (compute_deadline(query)?, query.wait.unwrap_or(Wait::None));
+    let (deadline, wait) = (compute_deadline(&handle, query)?, query.wait.unwrap_or(Wait::None));
     loop {
-        let timeout = MAX_NODE_WAIT.min(deadline - Instant::now());
+        let timeout = MAX_NODE_WAIT.min(deadline - handle.clock.get_instant());
         let request = Request::GetPayment { id, wait: wait.into(), timeout };
         let payment = Payment::from(&*call_node!(handle, request, Response::Payment));
         let is_met = match payment.status {
@@ -212,7 +213,7 @@ async fn get_payment(
             PaymentStatus::Committed => wait != Wait::Final,
             PaymentStatus::Pending | PaymentStatus::Recovering => false,
         };
-        if is_met || deadline <= Instant::now() {
+        if is_met || deadline <= handle.clock.get_instant() {
             return Ok(Json(payment));
         }
     }
@@ -237,8 +238,18 @@ async fn list_history(
         let message = format!("limit is {limit}; expected 1 to {}", HistoryQuery::MAX_LIMIT);
         return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
     }
-    let request = Request::ListHistory { before: query.before, limit };
-    let entries = call_node!(handle, request, Response::History);
+    let times = query.since.unwrap_or(0)..query.until.unwrap_or(u64::MAX);
+    let is_filtered = query.since.or(query.until).is_some();
+    let page_size = if is_filtered { HistoryQuery::MAX_LIMIT } else { limit };
+    let (mut entries, mut before) = (Vec::new(), query.before);
+    // A clock can be set back, so an entry that is too old does not end the search.
+    while entries.len() < limit && before != Some(0) {
+        let request = Request::ListHistory { before, limit: page_size };
+        let page = call_node!(handle, request, Response::History);
+        before = Some(page.last().map_or(0, |entry| entry.sequence));
+        entries.extend(page.into_iter().filter(|entry| times.contains(&entry.time.0)));
+    }
+    entries.truncate(limit);
     let next_before = entries.get(limit - 1).map(|it| it.sequence).filter(|&it| it > 0);
     Ok(Json(HistoryPage {
         entries: entries.into_iter().map(HistoryEntry::from).collect(),

@@ -12,9 +12,12 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, LinkKind};
 
 use super::LinkEvent;
+use super::log_limit::LogLimit;
 use super::udp::DatagramProtocol;
 
-const PREFIX: [u8; 3] = [b'M', b'P', 1];
+/// Covers every format that crosses a link: nodes of different versions get no link.
+const VERSION: u8 = 2;
+const PREFIX: [u8; 3] = [b'M', b'P', VERSION];
 const HEADER_BYTES: usize = PREFIX.len() + 16;
 /// Keeps a datagram within the minimum MTU of IPv6.
 const MTU_BYTES: usize = 1200;
@@ -48,11 +51,30 @@ struct Neighbor {
     /// When the link times out; `None` while it is down.
     expiry: Option<Instant>,
     keep_alive_deadline: Instant,
+    /// The version of its datagrams if that is not [`VERSION`], and when the observation expires.
+    other_version: Option<(u8, Instant)>,
+    log_limit: LogLimit,
 }
 
 impl Neighbor {
-    fn end_link(&mut self, link: LinkId) -> LinkEvent {
-        tracing::info!(neighbor = %self.address, "link down");
+    fn log_change(&mut self, now: Instant, message: &str) {
+        self.log_limit.log(now, |suppressed_count| {
+            tracing::info!(neighbor = %self.address, suppressed_count, "{message}");
+        });
+    }
+
+    fn record_other_version(&mut self, now: Instant, version: u8) {
+        if self.other_version.replace((version, now + LINK_TIMEOUT)).is_none() {
+            self.log_limit.log(now, |suppressed_count| {
+                let (neighbor, own_version) = (self.address, VERSION);
+                let message = "no link: the neighbor runs another protocol version";
+                tracing::warn!(%neighbor, version, own_version, suppressed_count, "{message}");
+            });
+        }
+    }
+
+    fn end_link(&mut self, now: Instant, link: LinkId) -> LinkEvent {
+        self.log_change(now, "link down");
         self.expiry = None;
         self.own_session = self.own_session.wrapping_add(1);
         LinkEvent::LinkDown { link }
@@ -69,6 +91,7 @@ pub(crate) struct NeighborTable {
     neighbors: Vec<Neighbor>,
     events: VecDeque<LinkEvent>,
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
+    discard_log_limit: LogLimit,
 }
 
 impl NeighborTable {
@@ -79,9 +102,12 @@ impl NeighborTable {
             peer_session: 0,
             expiry: None,
             keep_alive_deadline: now,
+            other_version: None,
+            log_limit: LogLimit::default(),
         };
         let neighbors = addresses.iter().map(create_neighbor).collect();
-        Self { neighbors, events: VecDeque::new(), datagrams: VecDeque::new() }
+        let (events, datagrams, discard_log_limit) = Default::default();
+        Self { neighbors, events, datagrams, discard_log_limit }
     }
 }
 
@@ -91,22 +117,30 @@ impl DatagramProtocol for NeighborTable {
 
     fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
         let index = self.neighbors.iter().position(|neighbor| neighbor.address == source);
+        if let (Some(index), &[b'M', b'P', version, ..]) = (index, bytes)
+            && version != VERSION
+        {
+            return self.neighbors[index].record_other_version(now, version);
+        }
         let (Some(index), Some(datagram)) = (index, Datagram::decode(bytes)) else {
-            return tracing::debug!(%source, "discarded a datagram: not a neighbour, or malformed");
+            return self.discard_log_limit.log(now, |suppressed_count| {
+                let message = "discarded a datagram: not a neighbor, or malformed";
+                tracing::debug!(%source, suppressed_count, "{message}");
+            });
         };
         let (link, neighbor) = (LinkId(index as u32), &mut self.neighbors[index]);
         if datagram.session != neighbor.peer_session {
             neighbor.peer_session = datagram.session;
             neighbor.keep_alive_deadline = now;
             if neighbor.expiry.is_some() {
-                self.events.push_back(neighbor.end_link(link));
+                self.events.push_back(neighbor.end_link(now, link));
             }
         }
         if datagram.echo != neighbor.own_session {
             return;
         }
         if neighbor.expiry.replace(now + LINK_TIMEOUT).is_none() {
-            tracing::info!(neighbor = %source, "link up");
+            neighbor.log_change(now, "link up");
             let (kind, mtu_bytes) = (LinkKind::Radio, MTU_BYTES);
             self.events.push_back(LinkEvent::LinkUp { link, kind, mtu_bytes });
         }
@@ -118,8 +152,9 @@ impl DatagramProtocol for NeighborTable {
     fn handle_timeout(&mut self, now: Instant) {
         for (index, neighbor) in self.neighbors.iter_mut().enumerate() {
             if neighbor.expiry.is_some_and(|expiry| expiry <= now) {
-                self.events.push_back(neighbor.end_link(LinkId(index as u32)));
+                self.events.push_back(neighbor.end_link(now, LinkId(index as u32)));
             }
+            neighbor.other_version.take_if(|(_, expiry)| *expiry <= now);
             if neighbor.keep_alive_deadline <= now {
                 neighbor.keep_alive_deadline = now + KEEP_ALIVE_INTERVAL;
                 self.datagrams.push_back(neighbor.encode_datagram(&[]));
@@ -154,6 +189,18 @@ impl DatagramProtocol for NeighborTable {
     fn restart_session(&mut self, now: Instant, session: u64) {
         let addresses: Vec<_> = self.neighbors.iter().map(|neighbor| neighbor.address).collect();
         *self = Self::new(&addresses, session, now);
+    }
+
+    fn list_warnings(&self) -> Vec<String> {
+        let describe = |Neighbor { address, other_version, .. }: &Neighbor| {
+            let (version, _) = (*other_version)?;
+            let older = if version < VERSION { "that device" } else { "this device" };
+            Some(format!(
+                "The neighbor {address} runs protocol version {version} and this device version \
+                 {VERSION}, so they have no link. Upgrade meshpay on {older}."
+            ))
+        };
+        self.neighbors.iter().filter_map(describe).collect()
     }
 }
 

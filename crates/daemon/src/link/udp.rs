@@ -8,7 +8,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::{LinkDriver, LinkEvent};
-use crate::clock::Clock;
+use crate::clock::{Clock, Timer};
 
 /// The most datagrams read per wake-up, so that a flood cannot starve timers and clients.
 const MAX_BATCH_DATAGRAM_COUNT: usize = 32;
@@ -26,6 +26,10 @@ pub(crate) trait DatagramProtocol {
     fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)>;
     /// Starts a new session and discards all links without an event.
     fn restart_session(&mut self, now: Instant, session: u64);
+    /// See [`LinkDriver::list_warnings`].
+    fn list_warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 pub(crate) struct UdpDriver<P> {
@@ -33,6 +37,7 @@ pub(crate) struct UdpDriver<P> {
     socket: AsyncFd<UdpSocket>,
     protocol: P,
     clock: Clock,
+    timer: Timer,
     buffer: Vec<u8>,
 }
 
@@ -41,7 +46,8 @@ impl<P: DatagramProtocol> UdpDriver<P> {
         let socket = tokio::net::UdpSocket::bind(address).await?.into_std()?;
         #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
         let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        Ok(Self { socket, protocol, clock, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
+        let timer = clock.create_timer()?;
+        Ok(Self { socket, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
     }
 
     fn receive_batch(&mut self) {
@@ -63,7 +69,7 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
     async fn wait_for_activity(&mut self) {
         tokio::select! {
             _ = self.socket.readable() => {}
-            () = self.clock.sleep_until(self.protocol.get_next_deadline()) => {}
+            () = self.timer.sleep_until(self.protocol.get_next_deadline()) => {}
         }
         self.receive_batch();
     }
@@ -88,5 +94,9 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
 
     fn reset_links(&mut self) {
         self.protocol.restart_session(self.clock.get_instant(), rand::random());
+    }
+
+    fn list_warnings(&self) -> Vec<String> {
+        self.protocol.list_warnings()
     }
 }

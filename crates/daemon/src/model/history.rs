@@ -1,7 +1,7 @@
 //! The wallet's history.
 
 use meshpay_base::Address;
-use meshpay_protocol::{self as protocol, Activity, Amount};
+use meshpay_protocol::{self as protocol, Activity, Amount, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,6 +14,10 @@ use super::{Failure, Payment};
 pub struct HistoryQuery {
     /// Only entries with a lower `sequence`.
     pub before: Option<u64>,
+    /// Only entries of this time or later.
+    pub since: Option<u64>,
+    /// Only entries before this time.
+    pub until: Option<u64>,
     /// The most entries, from 1 to 1,000; 50 by default.
     #[param(minimum = 1, maximum = 1000)]
     pub limit: Option<usize>,
@@ -65,6 +69,9 @@ pub struct HistoryEntry {
     /// The short address of the payee, the payer or the channel peer.
     #[schema(value_type = Option<String>)]
     pub counterparty: Option<Address>,
+    /// Its public key. Identify it by the key: two keys can share a short address.
+    #[schema(value_type = Option<String>)]
+    pub counterparty_key: Option<NodeKey>,
     /// The id of the payment or the channel.
     pub id: Option<String>,
     pub memo: String,
@@ -75,8 +82,8 @@ pub struct HistoryEntry {
 
 impl From<protocol::HistoryEntry> for HistoryEntry {
     fn from(source: protocol::HistoryEntry) -> Self {
-        let create_entry = |kind, amount: Amount, party: Option<(Address, String)>| {
-            let (counterparty, id) = party.unzip();
+        let create_entry = |kind, amount: Amount, party: Option<(NodeKey, String)>| {
+            let (counterparty_key, id) = party.unzip();
             Self {
                 sequence: source.sequence,
                 time: source.time.0,
@@ -84,7 +91,8 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
                 change_cents: 0,
                 amount_cents: amount.0,
                 fee_cents: None,
-                counterparty,
+                counterparty: counterparty_key.map(|key| key.to_address()),
+                counterparty_key,
                 id,
                 memo: String::new(),
                 receipt: None,
@@ -93,23 +101,24 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
         };
         let entry = match source.activity {
             Activity::ChannelOpened { channel, peer, deposit } => {
-                let party = Some((peer.to_address(), channel.to_string()));
+                let party = Some((peer, channel.to_string()));
                 create_entry(HistoryKind::Deposit, deposit, party)
             }
             Activity::ChannelPaidOut { channel, peer, payout } => {
-                let party = Some((peer.to_address(), channel.to_string()));
+                let party = Some((peer, channel.to_string()));
                 create_entry(HistoryKind::Payout, payout, party)
             }
             Activity::Sent(payment) => {
-                let Payment { id, payee, fee_cents, memo, receipt, failure, .. } =
+                let Payment { id, payee_key, fee_cents, memo, receipt, failure, .. } =
                     (&*payment).into();
                 let kind = if failure.is_some() { HistoryKind::Failed } else { HistoryKind::Sent };
-                let entry = create_entry(kind, payment.order.amount, Some((payee, id.to_string())));
+                let entry =
+                    create_entry(kind, payment.order.amount, Some((payee_key, id.to_string())));
                 Self { fee_cents, memo, receipt, failure, ..entry }
             }
             Activity::Received { receipt, memo } => {
                 let terms = &receipt.terms;
-                let party = Some((terms.payer.to_address(), terms.payment_id.to_string()));
+                let party = Some((terms.payer, terms.payment_id.to_string()));
                 let entry = create_entry(HistoryKind::Received, terms.amount, party);
                 Self { memo, receipt: Some(receipt.to_string()), ..entry }
             }

@@ -137,6 +137,9 @@ pub struct Payment {
     /// The payee's short address.
     #[schema(value_type = String)]
     pub payee: Address,
+    /// The payee's public key. Identify a payee by it: two keys can share a short address.
+    #[schema(value_type = String)]
+    pub payee_key: NodeKey,
     /// What the payee receives.
     pub amount_cents: u64,
     /// What the payer adds for relays. Null until committed, and after the loss of the store.
@@ -169,6 +172,7 @@ impl From<&protocol::Payment> for Payment {
             id: payment.order.id,
             status,
             payee: payment.order.payee.to_address(),
+            payee_key: payment.order.payee,
             amount_cents: payment.order.amount.0,
             fee_cents: path.map(|path| path.fee.0),
             memo: payment.order.memo.clone(),
@@ -313,6 +317,9 @@ impl From<api::InvoiceView> for Invoice {
 /// A payee's signed statement that it was paid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
+    /// The payer's short address.
+    #[schema(value_type = String)]
+    pub payer: Address,
     /// The payer's public key.
     #[schema(value_type = String)]
     pub payer_key: NodeKey,
@@ -335,6 +342,7 @@ impl From<&protocol::Receipt> for Receipt {
     fn from(receipt: &protocol::Receipt) -> Self {
         let terms = &receipt.terms;
         Self {
+            payer: terms.payer.to_address(),
             payer_key: terms.payer,
             payee_key: terms.payee,
             payment_id: terms.payment_id,

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use meshpay_node::api::WalletEvent;
+use meshpay_node::api::{Request, WalletEvent};
 use meshpay_node::{Input, Node, Output, RequestId};
 use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
@@ -56,10 +56,10 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             self.drain_queues()?;
             // Under a flood of datagrams no branch below is ever pending.
             tokio::task::coop::consume_budget().await;
-            let Daemon { home, links, handle, calls, signals, .. } = &mut *self.daemon;
+            let Daemon { home, links, handle, calls, signals, timer, .. } = &mut *self.daemon;
             tokio::select! {
                 () = links.wait_for_activity() => {}
-                () = handle.clock.sleep_until(self.node.get_next_deadline()) => {
+                () = timer.sleep_until(self.node.get_next_deadline()) => {
                     self.give_input(Input::Timeout)?;
                 }
                 Some(call) = calls.recv() => self.handle_calls(call)?,
@@ -120,6 +120,9 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn handle_calls(&mut self, first: Call) -> Result<(), Fault> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
+            if matches!(request, Request::GetInfo) {
+                self.daemon.handle.set_link_warnings(self.daemon.links.list_warnings());
+            }
             let delay = get_system_time().saturating_sub(sent_at);
             match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
                 Ok(id) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_node::api::{MIN_TIMEOUT, PayRequest, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::{Clock, get_system_time};
 use crate::metrics::Metrics;
@@ -53,13 +53,15 @@ pub(crate) struct NodeHandle {
     pub metrics: Metrics,
     calls: mpsc::Sender<Call>,
     subscribers: Mutex<Vec<mpsc::Sender<Arc<WalletEvent>>>>,
+    link_warnings: watch::Sender<Vec<String>>,
 }
 
 impl NodeHandle {
     pub(super) fn create() -> (Arc<Self>, mpsc::Receiver<Call>) {
         let (calls, receiver) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        (Arc::new(Self { clock, metrics, calls, subscribers: Mutex::default() }), receiver)
+        let (subscribers, link_warnings) = Default::default();
+        (Arc::new(Self { clock, metrics, calls, subscribers, link_warnings }), receiver)
     }
 
     /// Passes `request` to the node and waits for its answer.
@@ -87,6 +89,15 @@ impl NodeHandle {
         subscribers.retain(|subscriber| !subscriber.is_closed());
         subscribers.push(sender);
         receiver
+    }
+
+    /// Returns what the link driver reported at the last [`Request::GetInfo`].
+    pub fn get_link_warnings(&self) -> Vec<String> {
+        self.link_warnings.borrow().clone()
+    }
+
+    pub(super) fn set_link_warnings(&self, warnings: Vec<String>) {
+        self.link_warnings.send_replace(warnings);
     }
 
     pub(super) fn publish_event(&self, event: WalletEvent) {

@@ -1,0 +1,70 @@
+// The Balance tab.
+
+import { callApi, watchData } from "./api.js";
+import { createLockCards } from "./channels.js";
+import {
+  createCard,
+  createElement,
+  createRow,
+  createSection,
+  createText,
+  createWarningCards,
+  setChildren,
+} from "./dom.js";
+import { formatAmount } from "./format.js";
+import { createEntryCard } from "./history.js";
+import { createPaymentCard } from "./payment.js";
+
+const RECENT_ENTRY_COUNT = 3;
+
+/** @param {Info["balance"]} balance */
+function createBalanceCard(balance) {
+  return createCard(
+    "balance",
+    createText(formatAmount(balance.balance_cents), "amount"),
+    createRow("You can send up to", formatAmount(balance.max_sendable_cents)),
+    createRow("You can receive up to", formatAmount(balance.max_receivable_cents)),
+    balance.locked_cents > 0 && createRow("Locked in payments", formatAmount(balance.locked_cents)),
+    balance.account_cents > 0 &&
+      createRow("In your ledger account", formatAmount(balance.account_cents)),
+    createElement(
+      "div",
+      { className: "actions" },
+      createElement("a", { href: "#pay" }, "Send money"),
+      createElement("a", { href: "#receive" }, "Request money"),
+    ),
+  );
+}
+
+/** @param {AbortSignal} signal */
+async function loadBalance(signal) {
+  /** @type {[Info, Channel[], Payment[], HistoryPage]} */
+  const [{ balance, warnings }, channels, payments, { entries }] = await Promise.all([
+    callApi("/v1/info", signal),
+    callApi("/v1/channels", signal),
+    callApi("/v1/payments", signal),
+    callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
+  ]);
+  return { balance, warnings, channels, payments, entries };
+}
+
+/** @type {View} */
+export function showBalance(root, signal) {
+  /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
+  const show = ({ balance, warnings, channels, payments, entries }) =>
+    setChildren(
+      root,
+      ...createWarningCards(warnings),
+      createBalanceCard(balance),
+      createSection("Locked funds", channels.flatMap(createLockCards)),
+      createSection(
+        "Payments in progress",
+        payments.map((payment) => createPaymentCard(payment, signal)),
+      ),
+      createSection(
+        "Recent",
+        entries.map((entry) => createEntryCard(entry, signal)),
+      ),
+    );
+  return watchData(() => loadBalance(signal), show, signal);
+}

@@ -1,0 +1,133 @@
+// What the payer sees and chooses before a payment.
+
+import { callApi } from "./api.js";
+import { createAmountInput, createButton, createForm } from "./controls.js";
+import { createCard, createElement, createRow, createText, createWarningCards } from "./dom.js";
+import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { createBadge, createPayeeEditor } from "./payees.js";
+import { createPaymentCard } from "./payment.js";
+
+/** How long after a payment another one to the same payee gets a warning. */
+const RECENT_PAYMENT_S = 300;
+
+/**
+ * @param {string} text An invoice or an address.
+ * @param {number | null} amountCents The amount to propose for an address.
+ * @param {AbortSignal} signal
+ * @returns {Promise<Order>}
+ */
+export async function loadOrder(text, amountCents, signal) {
+  /** @type {[Target, Info, Payment[]]} */
+  const [target, info, activePayments] = await Promise.all([
+    callApi("/v1/decode", signal, { text }),
+    callApi("/v1/info", signal),
+    callApi("/v1/payments", signal),
+  ]);
+  // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
+  /** @type {HistoryPage} */
+  const { entries } = await callApi("/v1/history", signal);
+  return { text, amountCents, target, info, activePayments, entries };
+}
+
+/**
+ * Returns the known reasons why paying may fail, or may pay for the same thing twice.
+ * @param {Order} order
+ */
+function listWarnings({ target, info, activePayments, entries }) {
+  const warnings = [...info.warnings];
+  if ((target.amount_cents ?? 0) > info.balance.max_sendable_cents) {
+    warnings.push("This is more than you can send now.");
+  }
+  /** @param {number} cents */
+  const isLikeAmount = (cents) => (target.amount_cents ?? cents) === cents;
+  const active = activePayments.find(
+    (payment) => payment.payee_key === target.payee_key && isLikeAmount(payment.amount_cents),
+  );
+  const recent = entries.find(
+    (entry) =>
+      entry.kind === "sent" &&
+      entry.counterparty_key === target.payee_key &&
+      isLikeAmount(entry.amount_cents) &&
+      info.time - entry.time < RECENT_PAYMENT_S,
+  );
+  if (active) {
+    const amount = formatAmount(active.amount_cents);
+    warnings.push(`Your payment of ${amount} to this payee is still running. This is another.`);
+  } else if (recent) {
+    const [amount, time] = [formatAmount(recent.amount_cents), formatTime(recent.time)];
+    warnings.push(`You paid this payee ${amount} at ${time}. This is another payment.`);
+  }
+  return warnings;
+}
+
+/**
+ * @param {Order} order
+ * @param {(request: PayRequest) => void} pay
+ * @param {() => void} leave
+ * @param {AbortSignal} signal
+ * @returns {Child[]}
+ */
+export function createConfirmation(order, pay, leave, signal) {
+  const { text, target, info } = order;
+  if (target.payment) {
+    const time = formatTime(target.payment.created_at);
+    const verb = target.payment.status === "saved" ? "paid" : "began to pay";
+    return [
+      createCard("advice", `You ${verb} this at ${time}. Do not pay it again.`),
+      createPaymentCard(target.payment, signal),
+      createButton("New payment", leave),
+    ];
+  }
+  const summary = createCard(
+    "centered",
+    target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
+    createText(target.memo),
+    createRow("To", createBadge(target.payee_key, target.payee)),
+    createRow("You can send up to", formatAmount(info.balance.max_sendable_cents)),
+  );
+  return [
+    summary,
+    ...createWarningCards(listWarnings(order)),
+    createPaymentForm(order, pay),
+    createButton("Cancel", leave),
+    target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
+  ];
+}
+
+function createPaymentId() {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/**
+ * @param {Order} order
+ * @param {(request: PayRequest) => void} pay
+ */
+function createPaymentForm({ text, target, amountCents }, pay) {
+  const amount = createAmountInput("amount", true);
+  amount.value = amountCents === null ? "" : formatAmount(amountCents);
+  const maxFee = createAmountInput("max_fee", false);
+  maxFee.placeholder = "5% of the amount, at least 0.50";
+  const range = { type: "number", min: "1", max: "86400", required: true };
+  const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
+  const submit = async () =>
+    pay({
+      id: createPaymentId(),
+      target: text,
+      amount_cents: target.amount_cents ?? parseAmount(amount.value),
+      max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
+      timeout_ms: timeout.valueAsNumber * 1000,
+      sent_at_ms: Date.now(),
+      is_repeat: false,
+      wait: "none",
+    });
+  const options = createElement(
+    "details",
+    {},
+    createElement("summary", {}, "Fee and timeout"),
+    createElement("label", {}, "Highest relay fee", maxFee),
+    createElement("label", {}, "Timeout in seconds", timeout),
+  );
+  const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
+  return createForm("Pay now", submit, amountField, options);
+}

@@ -1,0 +1,37 @@
+// Amounts and times, to and from text.
+
+/** @param {number} cents */
+export function formatAmount(cents) {
+  const digits = String(Math.abs(cents)).padStart(3, "0");
+  return `${cents < 0 ? "−" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`;
+}
+
+/**
+ * Unicode encodes the digits of each script as consecutive code points from 0 to 9.
+ * @param {string} digit
+ */
+function convertDigit(digit) {
+  let value = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint((digit.codePointAt(0) ?? 0) - value - 1))) {
+    value += 1;
+  }
+  return String(value % 10);
+}
+
+/**
+ * Returns the cents of a text such as `2`, `2.`, `.5` or `2,50`, in the digits of any script.
+ * @param {string} text
+ */
+export function parseAmount(text) {
+  const ascii = text.trim().replace(/\p{Nd}/gu, convertDigit);
+  const match = /^(?=\D?\d)(\d{0,10})(?:[.,٫،．，。](\d{0,2}))?$/.exec(ascii);
+  if (!match) {
+    throw new Error(`"${text}" is not an amount. Enter a number such as 2.50.`);
+  }
+  return Number(`${match[1]}${(match[2] ?? "").padEnd(2, "0")}`);
+}
+
+/** @param {number} timeS Seconds since the Unix epoch. */
+export function formatTime(timeS) {
+  return new Date(timeS * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+}

@@ -1,0 +1,76 @@
+// The History tab, and the card of one entry.
+
+import { callApi, watchData } from "./api.js";
+import { createCodeDisclosure } from "./codes.js";
+import { createForm } from "./controls.js";
+import { createCard, createRow, createText, setChildren } from "./dom.js";
+import { formatAmount, formatTime } from "./format.js";
+import { createBadge } from "./payees.js";
+
+const KIND_TEXTS = {
+  deposit: "Channel opened",
+  payout: "Channel paid out",
+  sent: "Paid",
+  failed: "Not paid",
+  received: "Received",
+  relay_fee: "Fee earned",
+};
+
+/**
+ * @param {HistoryEntry} entry
+ * @param {AbortSignal} signal
+ */
+export function createEntryCard(entry, signal) {
+  const change = `${entry.change_cents > 0 ? "+" : ""}${formatAmount(entry.change_cents)}`;
+  const fee = entry.fee_cents ? `fee ${formatAmount(entry.fee_cents)}` : null;
+  const kind = KIND_TEXTS[entry.kind];
+  const title =
+    entry.counterparty_key && entry.counterparty
+      ? createBadge(entry.counterparty_key, entry.counterparty)
+      : "Relayed payment";
+  const details = [kind, formatTime(entry.time), fee].filter(Boolean).join(" · ");
+  return createCard(
+    `entry ${entry.kind}`,
+    createRow(title, entry.failure ? formatAmount(entry.amount_cents) : change),
+    createText(entry.memo),
+    createText(details, "muted"),
+    entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),
+    entry.receipt && createCodeDisclosure("Receipt", entry.receipt, signal),
+  );
+}
+
+/**
+ * Returns the cards of `page`, and a button that replaces itself with the next page.
+ * @param {HistoryPage} page
+ * @param {AbortSignal} signal
+ * @returns {HTMLElement[]}
+ */
+function createHistoryCards(page, signal) {
+  const cards = page.entries.map((entry) => createEntryCard(entry, signal));
+  const form = createForm("Show older", async () => {
+    /** @type {HistoryPage} */
+    const next = await callApi(`/v1/history?before=${page.next_before}`, signal);
+    form.replaceWith(...createHistoryCards(next, signal));
+  });
+  return page.next_before === null ? cards : [...cards, form];
+}
+
+/**
+ * Puts new entries on top, so that older pages and open receipts stay.
+ * @type {View}
+ */
+export function showHistory(root, signal) {
+  let newestShown = "";
+  /** @param {HistoryPage} page */
+  const show = (page) => {
+    const index = page.entries.findIndex((entry) => JSON.stringify(entry) === newestShown);
+    newestShown = JSON.stringify(page.entries[0]);
+    if (index >= 0) {
+      root.prepend(...page.entries.slice(0, index).map((entry) => createEntryCard(entry, signal)));
+    } else {
+      const hint = page.entries.length === 0 && createText("Nothing has happened yet.");
+      setChildren(root, hint, ...createHistoryCards(page, signal));
+    }
+  };
+  return watchData(() => callApi("/v1/history", signal), show, signal);
+}

@@ -1,0 +1,125 @@
+// Shows one invoice at the till, from its QR code to its result.
+
+import { callApi, retryCall, WAIT_QUERY } from "./api.js";
+import { createCopyableText, createQrCode } from "./codes.js";
+import { createButton } from "./controls.js";
+import {
+  createCard,
+  createElement,
+  createErrorCard,
+  createRow,
+  createText,
+  createWarningCards,
+  setChildren,
+} from "./dom.js";
+import { formatAmount, formatTime } from "./format.js";
+import { createBadge } from "./payees.js";
+
+const INVOICE_KEY = "invoice";
+const FINAL_STATUSES = ["paid", "expired"];
+
+/** The class, the headline and the explanation of each status. */
+const STATUS_TEXTS = {
+  open: ["", "", "Waiting for the payment…"],
+  settling: ["pending", "Confirming…", "A payment has arrived and is not final yet."],
+  paid: ["success", "Paid", "The money is yours."],
+  expired: [
+    "failure",
+    "Expired",
+    "The request timed out, or this device restarted. Make a new one.",
+  ],
+};
+
+/**
+ * Returns the invoice that this tab must show again. A final one is shown again only by a reload.
+ * @param {boolean} isReload
+ * @param {AbortSignal} signal
+ */
+export async function findStoredInvoiceId(isReload, signal) {
+  const id = sessionStorage.getItem(INVOICE_KEY);
+  if (id && !isReload) {
+    /** @type {Invoice | null} */
+    const invoice = await retryCall(() => callApi(`/v1/invoices/${id}`, signal), signal).catch(
+      () => null,
+    );
+    signal.throwIfAborted();
+    if (invoice && FINAL_STATUSES.includes(invoice.status)) {
+      sessionStorage.removeItem(INVOICE_KEY);
+      return null;
+    }
+  }
+  return id;
+}
+
+/**
+ * Returns the known reasons why `invoice` cannot be paid now.
+ * @param {Invoice} invoice
+ * @param {Info} info
+ */
+function listWarnings(invoice, { warnings, balance }) {
+  const limit = formatAmount(balance.max_receivable_cents);
+  const isTooLarge = invoice.amount_cents > balance.max_receivable_cents;
+  return isTooLarge ? [...warnings, `Your channels can receive at most ${limit} now.`] : warnings;
+}
+
+/**
+ * @param {Invoice} invoice
+ * @param {Child[]} details
+ */
+function createInvoiceCard(invoice, details) {
+  const [className, headline, explanation] = STATUS_TEXTS[invoice.status];
+  const { receipt } = invoice;
+  return createCard(
+    `centered ${className}`,
+    createText(headline, `verdict ${className}`),
+    createText(formatAmount(invoice.amount_cents), "amount"),
+    createText(invoice.memo),
+    ...details,
+    receipt && createRow("From", createBadge(receipt.payer_key, receipt.payer)),
+    !invoice.text && createRow("Requested", formatTime(invoice.created_at)),
+    createText(explanation),
+    invoice.text && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
+    invoice.text && createCopyableText(invoice.text),
+  );
+}
+
+/**
+ * Shows the invoice until it is final.
+ * @param {HTMLElement} root
+ * @param {AbortSignal} signal
+ * @param {string} id
+ * @param {() => void} showForm
+ */
+export async function followInvoice(root, signal, id, showForm) {
+  sessionStorage.setItem(INVOICE_KEY, id);
+  const slot = createElement("div", { role: "status" });
+  setChildren(root, slot);
+  const leave = () => {
+    sessionStorage.removeItem(INVOICE_KEY);
+    showForm();
+  };
+  let shown = "";
+  const refreshInvoice = async () => {
+    /** @type {Invoice} */
+    const invoice = await callApi(`/v1/invoices/${id}${shown && `?${WAIT_QUERY}`}`, signal);
+    /** @type {Info | null} */
+    const info = invoice.text ? await callApi("/v1/info", signal) : null;
+    const warnings = info ? listWarnings(invoice, info) : [];
+    const state = JSON.stringify([invoice.status, warnings]);
+    if (state !== shown) {
+      const code = invoice.text && (await createQrCode(invoice.text, signal));
+      const badge = info && createBadge(info.key, info.short_address);
+      const card = createInvoiceCard(invoice, [...createWarningCards(warnings), code, badge]);
+      setChildren(slot, card, createButton("New request", leave));
+      shown = state;
+    }
+    return invoice.status;
+  };
+  try {
+    while (!FINAL_STATUSES.includes(await retryCall(refreshInvoice, signal))) {
+      // The node holds each call until the status changes or the wait ends.
+    }
+  } catch (error) {
+    setChildren(slot, createErrorCard(error), createButton("New request", leave));
+  }
+}

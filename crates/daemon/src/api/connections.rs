@@ -1,0 +1,113 @@
+//! Accepts connections within the limit. Those that have not shown the token cannot keep out one
+//! that has it, and none holds its slot for long without progress.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_io_timeout::TimeoutWriter;
+use tower_layer::Layer;
+
+use super::IO_TIMEOUT;
+use crate::model::{ErrorBody, ErrorCode};
+
+const MAX_HEAD_BYTES: usize = 16 << 10;
+/// Connections past the limit that are told so. Further ones are closed at once.
+const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Whether a request of the connection had the token. An extension of each of its requests.
+#[derive(Clone, Default)]
+pub(super) struct Authentication(Arc<AtomicBool>);
+
+impl Authentication {
+    pub fn confirm(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Serves `router` until the future is dropped, which closes every connection.
+pub(super) async fn serve_connections(
+    listener: TcpListener,
+    router: Router,
+    max_count: usize,
+) -> Infallible {
+    let (mut tasks, mut rejections) = (JoinSet::new(), JoinSet::new());
+    // By the order of arrival.
+    let mut connections = BTreeMap::<u64, (AbortHandle, Authentication)>::new();
+    let mut accepted_count = 0;
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            Some(_) = tasks.join_next() => continue,
+            Some(_) = rejections.join_next() => continue,
+            accepted = listener.accept() => accepted,
+        };
+        let stream = match accepted.and_then(|(it, _)| it.set_nodelay(true).map(|()| it)) {
+            Ok(stream) => stream,
+            Err(cause) => {
+                tracing::warn!(%cause, "cannot accept an API connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        if tasks.len() >= max_count {
+            // Lets new connections read their first request, which keeps them from being closed.
+            tokio::task::yield_now().await;
+        }
+        if connections.len() < max_count || free_slot(&mut connections, max_count) {
+            let authentication = Authentication::default();
+            let service = Extension(authentication.clone()).layer(router.clone());
+            let service = TowerToHyperService::new(service);
+            let task = tasks.spawn(create_builder().serve_connection(wrap_stream(stream), service));
+            connections.insert(accepted_count, (task, authentication));
+            accepted_count += 1;
+        } else if rejections.len() < MAX_REJECTED_CONNECTION_COUNT {
+            let message = format!("api_limits.max_connection_count = {max_count} is reached");
+            let error = ErrorBody::new(ErrorCode::LimitReached, message);
+            let service = TowerToHyperService::new(Router::new().fallback(async || error));
+            let stream = wrap_stream(stream);
+            rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
+        }
+    }
+}
+
+/// Forgets the connections that have ended. If `max_count` remain, closes the oldest that has not
+/// shown the token. Returns whether a slot is free.
+fn free_slot(
+    connections: &mut BTreeMap<u64, (AbortHandle, Authentication)>,
+    max_count: usize,
+) -> bool {
+    connections.retain(|_, (task, _)| !task.is_finished());
+    if connections.len() >= max_count
+        && let Some((_, (task, _))) =
+            connections.extract_if(.., |_, (_, it)| !it.is_confirmed()).next()
+    {
+        task.abort();
+    }
+    connections.len() < max_count
+}
+
+fn create_builder() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IO_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    builder
+}
+
+fn wrap_stream(stream: TcpStream) -> TokioIo<std::pin::Pin<Box<TimeoutWriter<TcpStream>>>> {
+    let mut writer = TimeoutWriter::new(stream);
+    writer.set_timeout(Some(IO_TIMEOUT));
+    TokioIo::new(Box::pin(writer))
+}

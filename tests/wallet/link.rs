@@ -1,0 +1,76 @@
+//! A link between two nodes that a test can slow down or cut.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use crate::network::Network;
+
+/// The one-way delay, or `None` while the link is cut.
+type Condition = Mutex<Option<Duration>>;
+
+/// Forwards datagrams until it is dropped.
+pub struct Link(Arc<Condition>);
+
+impl Link {
+    /// Restarts two neighbors so that their datagrams pass through the returned link.
+    pub fn insert(network: &mut Network, indices: [usize; 2]) -> Self {
+        let addresses =
+            indices.map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
+        let sockets = addresses.map(|address| UdpSocket::bind((address.ip(), 0)).unwrap());
+        let link = Self(Arc::new(Mutex::new(Some(Duration::ZERO))));
+        for (own, other) in [(0, 1), (1, 0)] {
+            let node = &mut network.nodes[indices[own]];
+            node.kill();
+            node.edit_config(|config| {
+                config.neighbors.retain(|&neighbor| neighbor != addresses[other]);
+                config.neighbors.push(sockets[own].local_addr().unwrap());
+            });
+            node.start();
+            let [input, output] = [own, other].map(|it| sockets[it].try_clone().unwrap());
+            forward_datagrams(input, output, addresses[other], Arc::downgrade(&link.0));
+        }
+        network.wait_until_idle();
+        link
+    }
+
+    /// Restores the link, with `delay` in each direction.
+    pub fn set_delay(&self, delay: Duration) {
+        *self.0.lock().unwrap() = Some(delay);
+    }
+
+    /// Drops every datagram, also those in flight.
+    pub fn cut(&self) {
+        *self.0.lock().unwrap() = None;
+    }
+}
+
+fn forward_datagrams(
+    input: UdpSocket,
+    output: UdpSocket,
+    destination: SocketAddr,
+    condition: Weak<Condition>,
+) {
+    let (sender, receiver) = mpsc::channel();
+    let get_delay = |condition: &Weak<Condition>| *condition.upgrade()?.lock().unwrap();
+    let input_condition = condition.clone();
+    input.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 1500];
+        while input_condition.strong_count() > 0 {
+            if let (Ok(length), Some(delay)) =
+                (input.recv(&mut buffer), get_delay(&input_condition))
+            {
+                sender.send((Instant::now() + delay, buffer[..length].to_vec())).unwrap();
+            }
+        }
+    });
+    std::thread::spawn(move || {
+        for (arrival, datagram) in receiver {
+            std::thread::sleep(arrival.saturating_duration_since(Instant::now()));
+            if get_delay(&condition).is_some() {
+                output.send_to(&datagram, destination).ok();
+            }
+        }
+    });
+}

@@ -1,0 +1,17 @@
+// Preloaded into a node, this library makes a pause look like a suspend: it holds CLOCK_MONOTONIC
+// back by as many seconds as the file $SUSPEND_FILE has bytes.
+
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock_id, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock_id, time);
+    struct stat status;
+    if (clock_id == CLOCK_MONOTONIC && stat(getenv("SUSPEND_FILE"), &status) == 0) {
+        time->tv_sec -= status.st_size;
+    }
+    return result;
+}

@@ -1,0 +1,92 @@
+//! A vendor's day: takings, the history of a range of days, and channels that fill.
+
+use serde_json::{Value, json};
+
+use crate::browser::Browser;
+use crate::link::Link;
+use crate::network::{DEPOSIT_CENTS, Network};
+use crate::process::{Exit, assert_contains};
+use crate::recovery::set_clock_offset;
+
+#[test]
+fn takings_and_history_follow_local_days() {
+    let network = Network::start_line(2);
+    let [payer, vendor] = &network.nodes[..] else { panic!("expected two nodes") };
+    let (address, now) = (vendor.get_address(), jiff::Timestamp::now());
+    let today = now.to_zoned_datetime(jiff::tz::TimeZone::UTC).date();
+    let [first_day, second_day] =
+        [today.tomorrow().unwrap(), today.tomorrow().unwrap().tomorrow().unwrap()];
+    // Midnight between the two days is at 18:15 UTC in Nepal. The clock is set back once.
+    for (utc_time, amount) in [("18:05", "1.00"), ("18:20", "2.00"), ("09:00", "4.00")] {
+        let time: jiff::Timestamp = format!("{first_day}T{utc_time}Z").parse().unwrap();
+        for node in [payer, vendor] {
+            set_clock_offset(node, time.as_second() - now.as_second());
+        }
+        payer.run_json(&["pay", &address, amount]);
+    }
+    network.wait_until_idle();
+    let run =
+        |arguments: &[&str]| Exit::run(vendor.create_command(arguments).env("TZ", "NPT-5:45"));
+    let [first_day, second_day] = [first_day, second_day].map(|day| day.to_string());
+    let expected_days = json!([
+        { "date": first_day, "count": 2, "amount_cents": 500 },
+        { "date": second_day, "count": 1, "amount_cents": 200 },
+    ]);
+    assert_eq!(run(&["takings", "--json"]).parse_json()["days"], expected_days);
+    assert_eq!(
+        run(&["takings", "--json", "--since", &second_day]).parse_json()["amount_cents"],
+        200
+    );
+
+    let range = ["history", "--since", &first_day, "--until", &first_day];
+    let page = run(&[&range[..], &["--json"]].concat()).parse_json();
+    let amounts: Vec<&Value> =
+        page["entries"].as_array().unwrap().iter().map(|it| &it["amount_cents"]).collect();
+    assert_eq!(amounts, [400, 100]);
+    let text = run(&[&range[..], &["--csv"]].concat()).stdout;
+    let rows: Vec<Vec<&str>> =
+        text.lines().skip(1).map(|line| line.split(',').skip(3).take(2).collect()).collect();
+    assert_eq!(rows, [["100", "10100"], ["400", "10700"]]);
+    run(&["history", "--since", "01/02/2027"]).expect_error(2, "YEAR-MONTH-DAY");
+    run(&["takings", "--since", &second_day, "--until", &first_day]).expect_error(1, "later than");
+}
+
+#[test]
+fn vendor_is_warned_while_a_third_of_its_room_is_left() {
+    let network = Network::start_line(2);
+    let vendor = &network.nodes[1];
+    for sale_count in 1..=7 {
+        network.pay_invoice(0, 1, &format!("{}c", DEPOSIT_CENTS / 10));
+        network.wait_until_idle();
+        assert_eq!(vendor.run(&["balance"]).stdout.contains("are filling"), sale_count == 7);
+    }
+    vendor.run(&["invoice", "10.00"]).expect_error(0, "30.00 more, which is about 3 of your usual");
+    vendor.run(&["invoice", "31.00"]).expect_error(0, "can receive at most 30.00 now");
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn till_shows_payments_to_the_address_and_warns_of_full_channels() {
+    let mut network = Network::start_line(2);
+    let link = Link::insert(&mut network, [0, 1]);
+    let [payer, vendor] = &network.nodes[..] else { panic!("expected two nodes") };
+    vendor.run_json(&["payee", "add", "Lucia", &payer.get_address()]);
+    let browser = Browser::open_wallet(vendor).await;
+    browser.click_label("Receive").await;
+    browser.find_element("//summary[starts-with(., 'Your address')]").await.click().await.unwrap();
+    let address = browser.scan_code("till-address").await;
+    for amount in ["20.00", "25.00", "30.00"] {
+        payer.run_json(&["pay", &address, amount]);
+        browser.wait_for_text(&format!("+{amount}")).await;
+    }
+    browser.wait_for_text("Your channels are filling").await;
+    browser.find_element("//details[@open]//img").await;
+    assert_contains(&browser.read_view().await, "Lucia");
+    browser.capture_view("till-takings").await;
+
+    browser.request_payment("26").await;
+    browser.wait_for_text("Your channels can receive at most 25.00").await;
+    browser.capture_view("till-full").await;
+    link.cut();
+    browser.wait_for_text("No other device is in range").await;
+}
