@@ -1,61 +1,136 @@
-//! A home directory of format version 1 stays readable.
+//! What commit e099bb6 stored opens whole, and carries on to the right balances.
 //!
-//! After a release, a change of any stored record needs a new version and a migration. Only before
-//! one may the fixture be replaced: `MESHPAY_REPLACE_FIXTURE=1 cargo test --test wallet version_1`.
+//! `version-1/generate.py` describes the town. Every channel began with 100.00 at each end, and
+//! each relay keeps 2 cents.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
+use std::time::SystemTime;
 
-use flate2::Compression;
 use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
+use meshpay_protocol::limits::DISPUTE_WINDOW;
+use serde_json::Value;
 
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
+use crate::network::{Network, Node, draw_loopback_address, get_text};
+use crate::process::wait_until;
 
-/// The files of a test wallet by name, as compressed JSON.
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/home-v1.json.gz");
+const ARCHIVE: &[u8] = include_bytes!("version-1/town.tar.gz");
+const ARCHIVE_IP: &str = "127.77.77.77";
+const NODE_COUNT: usize = 5;
 
-/// Records the home of a node that has paid, been paid, relayed and failed to pay.
-fn replace_fixture() {
-    let mut network = Network::start_line(3);
-    for (payer, payee, amount) in [(1, 0, "3.00"), (2, 1, "5.00"), (0, 2, "1.00")] {
-        network.pay_invoice(payer, payee, amount);
-        network.wait_until_idle();
+/// Unpacks the town, with its clocks at the time of the power loss, and returns its manifest too.
+fn unpack_town() -> (Network, Value) {
+    let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address().to_string());
+    tar::Archive::new(GzDecoder::new(ARCHIVE)).unpack(directory.path()).unwrap();
+    let manifest = fs::read(directory.path().join("manifest.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let network = Network::load(directory, format!("{ip}:7400"), NODE_COUNT);
+    for Node { home, .. } in &network.nodes {
+        let config = fs::read_to_string(home.get_config_path()).unwrap();
+        fs::write(home.get_config_path(), config.replace(ARCHIVE_IP, &ip)).unwrap();
+        home.write_clock_offset(manifest["time"].as_i64().unwrap() - now_s).unwrap();
     }
-    let address = network.nodes[0].get_address();
-    network.nodes[1].run(&["pay", &address, "900.00", "--timeout", "2"]).expect_code(3);
-    network.nodes[1].kill();
-    let directory = network.nodes[1].home.get_directory();
-    let names = ["identity.key", "channels.bin", "data/store.redb"];
-    let files = BTreeMap::from(names.map(|name| (name, fs::read(directory.join(name)).unwrap())));
-    let mut encoder = GzEncoder::new(File::create(FIXTURE_PATH).unwrap(), Compression::best());
-    serde_json::to_writer(&mut encoder, &files).unwrap();
-    encoder.finish().unwrap();
+    (network, manifest)
+}
+
+fn get_status(node: &Node, id: &Value) -> Value {
+    node.run(&["status", &get_text(id), "--json"]).parse_json()
+}
+
+/// The fields of a history entry that name the event and its money.
+fn select_fields(entry: &Value) -> [&Value; 8] {
+    ["sequence", "time", "kind", "change_cents", "counterparty", "id", "memo", "receipt"]
+        .map(|field| &entry[field])
 }
 
 #[test]
-fn node_starts_on_a_home_of_version_1() {
-    if std::env::var_os("MESHPAY_REPLACE_FIXTURE").is_some() {
-        replace_fixture();
+fn homes_of_version_1_open_whole() {
+    let (mut network, manifest) = unpack_town();
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        node.start();
+        let history = node.run_json(&["history", "--limit=100"]);
+        let entries = history["entries"].as_array().unwrap().iter().rev();
+        let expected = manifest["histories"][index].as_array().unwrap();
+        assert_eq!(
+            Vec::from_iter(entries.take(expected.len()).map(select_fields)),
+            Vec::from_iter(expected.iter().rev().map(select_fields)),
+        );
+        for receipt in expected.iter().filter_map(|entry| entry["receipt"].as_str()) {
+            node.run_json(&["receipt", "verify", receipt]);
+        }
+        // Each node runs alone, so that it shows what it stored.
+        let balance = node.run_json(&["balance"]);
+        let funds = [&balance["balance_cents"], &balance["locked_cents"]];
+        let expected = [[4088, 5008], [24_100, 5904], [14_502, 5502], [10_392, 504], [10_000, 0]];
+        assert_eq!(funds, expected[index], "node {index}");
+        let payments = &manifest["payments"];
+        if index == 0 {
+            assert_eq!(get_status(node, &payments["saved"]["id"])["status"], "saved");
+            assert_eq!(get_status(node, &payments["settling"]["id"])["status"], "committed");
+            let payees = node.run_json(&["payee", "list"]);
+            assert_eq!(payees[0]["name"], "Água Vendor");
+            assert_eq!(payees[0]["address"], manifest["addresses"][3]);
+        } else if index == 3 {
+            assert_eq!(get_status(node, &payments["saved"]["invoice"]["id"])["status"], "paid");
+            assert_eq!(get_status(node, &manifest["unpaid_invoice"]["id"])["memo"], "unpaid");
+        }
+        node.kill();
     }
-    let directory = tempfile::tempdir().unwrap();
-    let mut node = Node::initialize(directory.path(), &[]);
-    fs::create_dir(node.home.get_data_directory()).unwrap();
-    let text = std::io::read_to_string(GzDecoder::new(File::open(FIXTURE_PATH).unwrap())).unwrap();
-    for (name, content) in serde_json::from_str::<BTreeMap<String, Vec<u8>>>(&text).unwrap() {
-        fs::write(directory.path().join(name), content).unwrap();
-    }
-    node.start();
+}
 
-    assert_eq!(node.get_balance(), 2 * DEPOSIT_CENTS - 300 + 500 + FEE_CENTS);
-    let kinds = ["deposit", "deposit", "sent", "received", "relay_fee", "failed", "balance"];
-    assert_eq!(node.list_history_kinds(), kinds);
-    let payment = node.run_json(&["status", &node.export_history()[2]["id"]]);
-    let verdict = node.run_json(&["receipt", "verify", &get_text(&payment["receipt"])]);
-    assert_eq!(verdict["receipt"]["amount_cents"], 300);
-    let invoice = node.run_json(&["receipt", "verify", &node.export_history()[3]["receipt"]]);
-    assert_eq!(
-        node.run_json(&["status", &get_text(&invoice["receipt"]["invoice_id"])])["status"],
-        "paid"
-    );
+#[test]
+fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
+    let (mut network, manifest) = unpack_town();
+    network.start_ledger();
+    network.nodes.iter_mut().for_each(Node::start);
+    let nodes = &network.nodes;
+    let wait_for_status = |node: &Node, id: &Value, expected: &[&str]| {
+        wait_until(&format!("{id} is one of {expected:?}"), || {
+            expected.iter().any(|status| get_status(node, id)["status"] == *status)
+        });
+    };
+    let payments = &manifest["payments"];
+    wait_for_status(&nodes[0], &payments["settling"]["id"], &["saved"]);
+    wait_for_status(&nodes[0], &payments["accepted"]["id"], &["failed"]);
+    wait_for_status(&nodes[3], &payments["pending"]["id"], &["failed"]);
+    wait_until("the line is idle", || [0, 2, 3].iter().all(|index| nodes[*index].is_idle()));
+
+    let addresses = [0, 3].map(|index| get_text(&manifest["addresses"][index]));
+    nodes[0].run_json(&["pay", "Água Vendor", "1.00"]);
+    nodes[3].run_json(&["pay", &addresses[0], "0.50"]);
+    network.run_ledger_command(&["fund", &addresses[1], "100.00"]);
+    let acceptance = ["channel", "open", &addresses[0], "100.00", "--peer-deposit=100.00"];
+    assert_eq!(nodes[3].run_json(&acceptance)["channel"]["own_balance_cents"], 10_000);
+
+    wait_for_status(&nodes[4], &payments["disputed"]["invoice"]["id"], &["settling", "paid"]);
+    nodes[4].run_json(&["channel", "sync"]);
+    network.advance_ledger_clock(DISPUTE_WINDOW);
+    nodes[1].run_json(&["channel", "sync"]);
+    wait_for_status(&nodes[1], &payments["disputed"]["id"], &["saved"]);
+
+    // The database now holds records of both versions.
+    network.kill_ledger();
+    network.start_ledger();
+    for node in &network.nodes {
+        for channel in node.run_json(&["channel", "sync"]).as_array().unwrap() {
+            node.run_json(&["channel", "close", &get_text(&channel["id"])]);
+        }
+    }
+    wait_until("every channel is closed", || {
+        let lists = network.nodes.iter().map(|node| node.run_json(&["channel", "sync"]));
+        lists.flat_map(|it| it.as_array().unwrap().clone()).all(|it| it["phase"] == "closed")
+    });
+    let accounts =
+        network.nodes.iter().map(|it| it.run_json(&["balance"])["account_cents"].clone());
+    let (sent, returned, fees) = (1200 + 2000 + 100, 300 + 50, 5 * 2);
+    let expected = [
+        30_000 - 700 - (sent + 3 * 4) + returned,
+        30_000 - 400 + fees,
+        30_000 + 700 + fees,
+        20_000 + sent - (returned + 2 * 4),
+        10_000 + 400,
+    ];
+    assert_eq!(Vec::from_iter(accounts), expected);
+    assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_accounts"], 120_000);
+    network.nodes.iter().for_each(|node| drop(node.export_history()));
 }

@@ -4,8 +4,11 @@ use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use meshpay_base::Timestamp;
 use meshpay_daemon::{Config, Home};
+use meshpay_ledger::key_file;
 use meshpay_protocol::FeePolicy;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -165,6 +168,14 @@ impl Network {
         network
     }
 
+    /// Takes over a ledger and the homes `0` to `node_count - 1` in `directory`, and starts none.
+    pub fn load(directory: TempDir, ledger_address: String, node_count: usize) -> Self {
+        let homes =
+            (0..node_count).map(|index| Home::new(directory.path().join(index.to_string())));
+        let nodes = homes.map(|home| Node { home, process: None }).collect();
+        Self { nodes, ledger: None, ledger_address, directory }
+    }
+
     fn add_node(&mut self, ip: Ipv4Addr, index: usize, node_count: usize) {
         let format_address = |index| format!("{ip}:{}", 7500 + index);
         let mut arguments = vec![
@@ -189,13 +200,35 @@ impl Network {
     }
 
     pub fn start_ledger(&mut self) {
-        let command = self.create_ledger_command(&["serve", "--listen", &self.ledger_address]);
+        let command = self.create_ledger_command(&[
+            "serve",
+            "--test-controls",
+            "--listen",
+            &self.ledger_address,
+        ]);
         self.ledger.insert(Process::spawn(command)).wait_for_log("\"key\"");
     }
 
-    pub fn run_ledger_command(&self, arguments: &[&str]) {
-        let mut command = self.create_ledger_command(arguments);
-        Exit::run(command.args(["--ledger", &self.ledger_address])).expect_code(0);
+    /// Ends the ledger with SIGKILL.
+    pub fn kill_ledger(&mut self) {
+        self.ledger = None;
+    }
+
+    pub fn try_ledger_command(&self, arguments: &[&str]) -> Exit {
+        Exit::run(self.create_ledger_command(arguments).args(["--ledger", &self.ledger_address]))
+    }
+
+    #[track_caller]
+    pub fn run_ledger_command(&self, arguments: &[&str]) -> Exit {
+        self.try_ledger_command(arguments).expect_code(0)
+    }
+
+    pub fn advance_ledger_clock(&self, duration: Duration) {
+        let time = self.run_ledger_command(&["audit"]).parse_json()["time"].as_u64().unwrap();
+        let operator = key_file::load(&self.directory.path().join("ledger")).unwrap();
+        let client = meshpay_ledger::Client::new(&self.ledger_address);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(client.advance_clock(&operator, Timestamp(time) + duration)).unwrap();
     }
 
     #[track_caller]

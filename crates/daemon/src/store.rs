@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
 
+use meshpay_protocol::migration::upgrade_record;
 use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
 use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
@@ -11,9 +12,11 @@ use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefin
 use crate::files::{create_private_file, sync_parent_directory};
 
 /// The layout of the tables. The records in them carry versions of their own.
-pub const STORE_VERSION: u64 = 1;
+pub const STORE_VERSION: u64 = 2;
 
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
+/// Exists only within the transaction of a migration.
+const MIGRATED_RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("migrated-records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 const VERSION_KEY: &str = "version";
 /// Holds the branch pages of a busy kiosk. A phone's whole store is smaller.
@@ -26,7 +29,7 @@ pub enum DatabaseError {
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
     /// The file was written by a release with another layout.
-    #[error("the store has format version {0}; this release reads version {STORE_VERSION}")]
+    #[error("the store has format version {0}; this release reads versions 1 to {STORE_VERSION}")]
     UnsupportedVersion(u64),
     /// The device failed or is full. The store must be opened again.
     #[error("{0}")]
@@ -77,7 +80,8 @@ impl RedbStore {
 
     /// Opens the store in `backend`, or creates it if `backend` is empty. Verifies every checksum,
     /// and then commits once: that proves the device writable, and syncs a commit that is visible
-    /// although its own sync failed or was interrupted.
+    /// although its own sync failed or was interrupted. That commit also migrates a store of version
+    /// 1, so a crash leaves one version or the other.
     pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
@@ -86,11 +90,12 @@ impl RedbStore {
         let store = Self { database };
         store.run_transaction(|transaction| {
             transaction.open_table(RECORDS)?;
-            match transaction.open_table(METADATA)?.insert(VERSION_KEY, STORE_VERSION)? {
-                Some(old) if old.value() != STORE_VERSION => {
-                    Err(DatabaseError::UnsupportedVersion(old.value()))
-                }
-                _ => Ok(()),
+            let mut metadata = transaction.open_table(METADATA)?;
+            let old_version = metadata.insert(VERSION_KEY, STORE_VERSION)?.map(|old| old.value());
+            match old_version {
+                None | Some(STORE_VERSION) => Ok(()),
+                Some(1) => migrate_records(transaction),
+                Some(version) => Err(DatabaseError::UnsupportedVersion(version)),
             }
         })?;
         Ok(store)
@@ -128,6 +133,21 @@ impl RedbStore {
         let open_and_read = || read(self.database.begin_read()?.open_table(RECORDS)?);
         open_and_read().map_err(|error| StoreError::Read(error.to_string()))
     }
+}
+
+fn migrate_records(transaction: &redb::WriteTransaction) -> Result<(), DatabaseError> {
+    let (old, mut new) =
+        (transaction.open_table(RECORDS)?, transaction.open_table(MIGRATED_RECORDS)?);
+    for entry in old.iter()? {
+        let (key, value) = entry?;
+        let records = upgrade_record(key.value(), value.value())
+            .map_err(|error| DatabaseError::Corrupt(error.to_string()))?;
+        for (key, value) in records {
+            new.insert(key.as_slice(), value.as_slice())?;
+        }
+    }
+    transaction.delete_table(old)?;
+    Ok(transaction.rename_table(new, RECORDS)?)
 }
 
 impl Store for RedbStore {

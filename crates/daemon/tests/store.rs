@@ -21,11 +21,20 @@ fn read_all_records(store: &dyn Store) -> Vec<(Vec<u8>, Vec<u8>)> {
 }
 
 /// A device that outlives its store, and on which one chosen sync fails.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Device {
     memory: Arc<InMemoryBackend>,
     /// The sync that decrements this from 1 fails.
     sync_countdown: Arc<AtomicI64>,
+    /// The writes that succeed before all others fail.
+    write_budget: Arc<AtomicI64>,
+}
+
+impl Default for Device {
+    fn default() -> Self {
+        let write_budget = Arc::new(AtomicI64::new(i64::MAX));
+        Self { memory: Arc::default(), sync_countdown: Arc::default(), write_budget }
+    }
 }
 
 impl StorageBackend for Device {
@@ -42,6 +51,9 @@ impl StorageBackend for Device {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        if self.write_budget.fetch_sub(1, Ordering::Relaxed) <= 0 {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         self.memory.write(offset, data)
     }
 
@@ -71,17 +83,32 @@ fn failed_sync_is_a_device_error_and_leaves_a_whole_batch() {
     }
 }
 
-/// The file was written by format version 1 and is never regenerated.
-#[test]
-fn store_of_version_1_is_readable() {
+/// A device with the store of a payee that format version 1 wrote. The file is never regenerated.
+fn load_version_1_device() -> Device {
     let mut content = Vec::new();
     let compressed = &include_bytes!("data/store-v1.redb.gz")[..];
     flate2::read::GzDecoder::new(compressed).read_to_end(&mut content).unwrap();
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, content).unwrap();
-    let store = RedbStore::open_file(file.path()).unwrap();
-    let expected = [(b"b".to_vec(), b"second".to_vec()), (b"a".to_vec(), b"first".to_vec())];
-    assert_eq!(read_all_records(&store), expected);
+    let device = Device::default();
+    device.set_len(content.len() as u64).unwrap();
+    device.write(0, &content).unwrap();
+    device
+}
+
+#[test]
+fn migration_that_is_interrupted_at_any_write_is_repeated() {
+    let expected = read_all_records(&RedbStore::open_backend(load_version_1_device()).unwrap());
+    assert!(expected.len() >= 13, "version 1 stored 13 records; {} are left", expected.len());
+    for write_count in 0.. {
+        let device = load_version_1_device();
+        device.write_budget.store(write_count, Ordering::Relaxed);
+        let is_complete = RedbStore::open_backend(device.clone()).is_ok();
+        device.write_budget.store(i64::MAX, Ordering::Relaxed);
+        assert_eq!(read_all_records(&RedbStore::open_backend(device).unwrap()), expected);
+        if is_complete {
+            assert!(write_count > 2, "the migration made {write_count} writes");
+            break;
+        }
+    }
 }
 
 #[test]
@@ -90,12 +117,12 @@ fn store_of_a_later_version_is_refused_and_keeps_its_version() {
     let database = redb::Database::builder().create_with_backend(device.clone()).unwrap();
     let transaction = database.begin_write().unwrap();
     let metadata = TableDefinition::<&str, u64>::new("metadata");
-    transaction.open_table(metadata).unwrap().insert("version", 2).unwrap();
+    transaction.open_table(metadata).unwrap().insert("version", 3).unwrap();
     transaction.commit().unwrap();
     drop(database);
     for _ in 0..2 {
         let result = RedbStore::open_backend(device.clone());
-        assert!(matches!(result, Err(DatabaseError::UnsupportedVersion(2))), "{result:?}");
+        assert!(matches!(result, Err(DatabaseError::UnsupportedVersion(3))), "{result:?}");
     }
 }
 

@@ -29,6 +29,12 @@ pub enum ClientError {
     /// The response does not decode.
     #[error("the ledger's response is unreadable: {0}")]
     Malformed(DecodeError),
+    /// The ledger runs a release with another wire format.
+    #[error(
+        "the ledger uses wire format version {0} and this release version {WIRE_VERSION}; upgrade \
+         the one with the lower version"
+    )]
+    OtherVersion(u8),
     /// The response is of another type than the request expects.
     #[error("the ledger's response does not match the request")]
     UnexpectedReply,
@@ -149,7 +155,10 @@ impl Client {
             _ => ClientError::Connection { address: self.address.clone(), cause },
         })?;
         let response: Response =
-            decode_versioned(WIRE_VERSION, &response).map_err(ClientError::Malformed)?;
+            decode_versioned(WIRE_VERSION, &response).map_err(|error| match error {
+                DecodeError::UnsupportedVersion { found, .. } => ClientError::OtherVersion(found),
+                error => ClientError::Malformed(error),
+            })?;
         Ok(response?)
     }
 

@@ -4,6 +4,7 @@ mod close;
 mod dispute;
 mod open;
 mod records;
+mod v1;
 
 use std::collections::{BTreeMap, BTreeSet};
 

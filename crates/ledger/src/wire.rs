@@ -10,7 +10,7 @@ use crate::error::RequestError;
 use crate::rules::Audit;
 
 /// The first byte of every request and response.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 define_bytes! {
     /// Names a deposit, so that a repeated one is credited once.

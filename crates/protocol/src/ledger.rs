@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
+use crate::migration::{self, Upgrade};
 use crate::state::{Opening, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
-const CHANNEL_LIST_VERSION: u8 = 1;
+const CHANNEL_LIST_VERSION: u8 = 2;
 
 define_bytes! {
     /// The random value that ties an [`AccountView`] to its [`Visit`].
@@ -201,9 +203,23 @@ impl ChannelList {
         encode_versioned(CHANNEL_LIST_VERSION, &(self, hash("channel-list", self)))
     }
 
-    /// The inverse of [`encode`](Self::encode).
+    /// The inverse of [`encode`](Self::encode). It also reads format version 1.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (list, checksum): (Self, Digest) = decode_versioned(CHANNEL_LIST_VERSION, bytes)?;
+        if bytes.first() == Some(&migration::v1::VERSION) {
+            return Self::decode_with_checksum::<migration::v1::ChannelList>(
+                migration::v1::VERSION,
+                bytes,
+            )
+            .map(Upgrade::upgrade);
+        }
+        Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes)
+    }
+
+    fn decode_with_checksum<T: Serialize + DeserializeOwned>(
+        version: u8,
+        bytes: &[u8],
+    ) -> Result<T, DecodeError> {
+        let (list, checksum): (T, Digest) = decode_versioned(version, bytes)?;
         if checksum != hash("channel-list", &list) {
             return Err(DecodeError::Malformed("the checksum does not match".to_owned()));
         }

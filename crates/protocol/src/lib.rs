@@ -12,6 +12,7 @@ pub mod ledger;
 pub mod limits;
 mod lock;
 pub mod message;
+pub mod migration;
 mod records;
 pub mod state;
 mod store;

@@ -17,9 +17,9 @@ pub(super) struct Dispute {
     /// The first time at which a submission is too late.
     pub ends_at: Timestamp,
     /// What each side submitted. The opposite side signed it.
-    submitted: [Option<SignedState>; 2],
+    pub submitted: [Option<SignedState>; 2],
     /// The locks that each side declared with its submission.
-    offered: [OfferedLocks; 2],
+    pub offered: [OfferedLocks; 2],
 }
 
 impl Dispute {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Timestamp;
+use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{Certificate, Claim, LedgerStatus, Outcome};
+use meshpay_protocol::migration;
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use super::dispute::Dispute;
 use crate::wire::{Deposit, DepositId};
+
+const RECORD_VERSION: u8 = 2;
 
 /// One key's money and channels.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,7 +78,7 @@ pub struct Filing {
     pub(super) time: Timestamp,
 }
 
-/// Names a [`Record`].
+/// Names a [`Record`]. Its encoding is the key in the database, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecordKey {
     Header,
@@ -92,6 +96,22 @@ pub enum Record {
     Channel(ChannelId, Box<Channel>),
     Filing(Condition, Filing),
     Deposit(Deposit),
+}
+
+impl Record {
+    /// The stored form: a format version and the record.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_versioned(RECORD_VERSION, self)
+    }
+
+    /// The inverse of [`encode`](Self::encode). It also reads format version 1, so a database is
+    /// migrated record by record, as each changes.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.first() {
+            Some(&migration::v1::VERSION) => migration::decode_v1::<super::v1::Record>(bytes),
+            _ => decode_versioned(RECORD_VERSION, bytes),
+        }
+    }
 }
 
 impl Ledger {

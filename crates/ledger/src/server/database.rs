@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use meshpay_protocol::codec::{DecodeError, decode_versioned, encode, encode_versioned};
+use meshpay_protocol::codec::{DecodeError, encode};
 use redb::{ReadableTable, TableDefinition};
 
 use super::ServerError;
@@ -10,8 +10,6 @@ use crate::{Record, RecordKey};
 
 const FILE_NAME: &str = "ledger.redb";
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
-/// The first byte of every stored value.
-const RECORD_VERSION: u8 = 1;
 /// The ledger keeps all records in memory, so the database reads them only once.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -51,7 +49,7 @@ impl Database {
             let transaction = self.database.begin_write()?;
             let mut records = Vec::new();
             for entry in transaction.open_table(RECORDS)?.iter()? {
-                records.push(decode_versioned(RECORD_VERSION, entry?.1.value()));
+                records.push(Record::decode(entry?.1.value()));
             }
             Ok(records)
         };
@@ -67,7 +65,7 @@ impl Database {
             transaction.set_two_phase_commit(true);
             let mut table = transaction.open_table(RECORDS)?;
             for (key, record) in changes {
-                table.insert(&encode(key)[..], &encode_versioned(RECORD_VERSION, record)[..])?;
+                table.insert(&encode(key)[..], &record.encode()[..])?;
             }
             drop(table);
             Ok(transaction.commit()?)

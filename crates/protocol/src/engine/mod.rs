@@ -25,7 +25,9 @@ pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topi
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
 use meshpay_base::Instant;
-use outbox::{Key, scan_records};
+use outbox::scan_records;
+pub(crate) use outbox::{Key, RECORD_VERSION};
+pub(crate) use payee::IncomingRecord;
 use roles::Roles;
 use services::{Scope, Services};
 

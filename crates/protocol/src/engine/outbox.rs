@@ -13,7 +13,7 @@ use crate::lock::ChannelId;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId};
 
-const RECORD_VERSION: u8 = 1;
+pub(crate) const RECORD_VERSION: u8 = 2;
 
 /// The key of a stored record. Its encoding starts with the index of the variant, so new variants
 /// go last.

@@ -29,7 +29,7 @@ pub(super) type PaymentKey = (NodeKey, PaymentId);
 
 /// What the payee stores of a payment. An accepted lock needs no record: the channel holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum IncomingRecord {
+pub(crate) enum IncomingRecord {
     /// The payee signed the receipt and settles this lock.
     Settling { reference: LockReference, hash: SecretHash, proof: Proof },
     /// The last hop countersigned the settlement.

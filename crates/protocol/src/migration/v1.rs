@@ -1,0 +1,196 @@
+//! The stored types of format version 1 (commit e099bb6). Their fields and the order of their
+//! variants never change; only the conversions follow the current types.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshpay_base::{Address, Timestamp};
+
+use crate::codec::Digest;
+use crate::state::BootNonce;
+use crate::{
+    Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature, freeze,
+};
+
+/// The first byte of every stored value.
+pub const VERSION: u8 = 1;
+
+// Terms and locks.
+freeze! {
+    pub struct Terms => crate::Terms {
+        payer: NodeKey,
+        payee: NodeKey,
+        payment_id: PaymentId,
+        invoice_id: Option<InvoiceId>,
+        hash: SecretHash,
+        amount: Amount,
+        deadline: Timestamp,
+    }
+    pub struct Receipt => crate::Receipt { terms: Terms, signature: Signature }
+    pub struct Proof => crate::Proof { secret: Secret, receipt: Signature }
+    pub struct Condition => crate::Condition { hash: SecretHash, terms_hash: Digest, payee: NodeKey }
+    pub struct LockReference => crate::LockReference { channel: ChannelId, index: u64 }
+    pub struct Hop => crate::Hop { node: Address, fee: Amount }
+    pub struct Lock => crate::Lock {
+        condition: Condition,
+        amount: Amount,
+        deadline: Timestamp,
+        route: Vec<Hop>,
+        reference: Option<LockReference>,
+        payload: Vec<u8>,
+    }
+    pub struct FeePolicy => crate::FeePolicy { base_cents: u64, rate_ppm: u64 }
+    pub struct ReleaseReason => crate::ReleaseReason { cause: ReleaseCause, remaining_hop_count: u8 }
+    pub enum ReleaseCause => crate::ReleaseCause {
+        NoLiquidity,
+        Unreachable,
+        UnknownPeer,
+        TooManyLocks,
+        Fee(policy: FeePolicy),
+        Expired,
+        DeadlineTooFar,
+        Restarted,
+        InvalidTerms,
+        InvalidInvoice,
+        InvoiceTaken,
+        Aborted,
+    }
+}
+
+// Channel states.
+freeze! {
+    pub enum NodeKind => meshpay_base::NodeKind { Phone, Kiosk }
+    pub enum Side => crate::state::Side { A, B }
+    pub struct Party => crate::state::Party { key: NodeKey, kind: NodeKind, deposit: Amount }
+    pub struct Opening => crate::state::Opening { parties: [Party; 2], generation: u32 }
+    pub enum Operation => crate::state::Operation {
+        Add(lock: Arc<Lock>),
+        Settle { index: u64, proof: Proof },
+        Release { index: u64, reason: ReleaseReason },
+        Drop { index: u64 },
+        Fence(nonce: BootNonce),
+        Close,
+    }
+    pub struct LockEntry => crate::state::LockEntry { lock: Arc<Lock>, proof: Option<Proof> }
+    pub struct SideState => crate::state::SideState {
+        balance: Amount,
+        next_lock_index: u64,
+        locks: BTreeMap<u64, LockEntry>,
+        fence: Option<BootNonce>,
+        is_closing: bool,
+    } with |_| { funding: Default::default() }
+    pub struct ChannelState => crate::state::ChannelState { version: u64, sides: [SideState; 2] }
+    pub struct SignedState => crate::state::SignedState {
+        state: ChannelState,
+        list: Option<Vec<Operation>>,
+        signature: Option<Signature>,
+    }
+}
+
+// The channel list.
+freeze! {
+    pub struct Agreement => crate::ledger::Agreement { opening: Opening, signatures: [Signature; 2] }
+    pub struct Certificate => crate::ledger::Certificate {
+        body: Agreement,
+        signer: NodeKey,
+        signature: Signature,
+    }
+    pub enum Claim => crate::ledger::Claim { Pending, Paid(proof: Proof), Refunded }
+    pub struct LockOutcome => crate::ledger::LockOutcome {
+        offerer: Side,
+        index: u64,
+        lock: Arc<Lock>,
+        claim: Claim,
+    }
+    pub struct Outcome => crate::ledger::Outcome { payouts: [Amount; 2], locks: Vec<LockOutcome> }
+    pub enum LedgerStatus => crate::ledger::LedgerStatus {
+        Open,
+        Disputed { ends_at: Timestamp, submitted: [Option<(u64, bool)>; 2] },
+        Closed(outcome: Outcome),
+    }
+    pub struct ListedChannel => crate::ledger::ListedChannel {
+        certificate: Certificate,
+        status: LedgerStatus,
+    }
+    pub struct ChannelList => crate::ledger::ChannelList {
+        ledger_key: Option<NodeKey>,
+        ledger_time: Timestamp,
+        account_balance: Amount,
+        channels: Vec<ListedChannel>,
+    }
+}
+
+// The store.
+freeze! {
+    pub(super) enum Key {
+        Owner,
+        Channel(ChannelId),
+        ActivePayment(PaymentId),
+        FinalPayment(PaymentId),
+        Invoice(InvoiceId),
+        Sale(NodeKey, PaymentId),
+        History([u8; 8]),
+        Payout(ChannelId),
+    }
+    pub(super) struct ReplicaRecord => crate::channel::ReplicaRecord {
+        evidence: SignedState,
+        last_list: Option<Vec<Operation>>,
+        pending_list: Option<Vec<Operation>>,
+        signature: Option<Signature>,
+    }
+    pub(super) enum CloseIntent => crate::channel::CloseIntent { None, Cooperative, Unilateral }
+    pub struct Order => crate::Order {
+        id: PaymentId,
+        payee: NodeKey,
+        payee_locator: Vec<u8>,
+        invoice_id: Option<InvoiceId>,
+        amount: Amount,
+        memo: String,
+    }
+    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount }
+    pub enum FailureReason => crate::FailureReason {
+        NoRoute,
+        NoLiquidity,
+        Timeout,
+        Refused,
+        InvalidInvoice,
+        InvoiceTaken,
+        FeeTooHigh,
+        Clock,
+        Interrupted,
+    }
+    pub enum PaymentStatus => crate::PaymentStatus {
+        Pending,
+        Recovering,
+        Committed { secret: Secret, path: Path },
+        Saved { receipt: Box<Receipt>, path: Option<Path> },
+        Failed(reason: FailureReason),
+    }
+    pub struct Payment => crate::Payment {
+        order: Order,
+        created_at: Timestamp,
+        deadline: Timestamp,
+        status: PaymentStatus,
+    }
+    pub struct InvoiceRecord => crate::InvoiceRecord {
+        id: InvoiceId,
+        amount: Amount,
+        memo: String,
+        created_at: Timestamp,
+        expires_at: Timestamp,
+        taken_by: Option<(NodeKey, PaymentId)>,
+    }
+    pub(super) enum SaleRecord => crate::engine::IncomingRecord {
+        Settling { reference: LockReference, hash: SecretHash, proof: Proof },
+        Paid(receipt: Box<Receipt>),
+        Closed,
+    }
+    pub enum Activity => crate::Activity {
+        ChannelOpened { channel: ChannelId, peer: NodeKey, deposit: Amount },
+        ChannelPaidOut { channel: ChannelId, peer: NodeKey, payout: Amount },
+        Sent(payment: Box<Payment>),
+        Received { receipt: Box<Receipt>, memo: String },
+        FeeEarned { fee: Amount },
+    }
+    pub struct HistoryEntry => crate::HistoryEntry { sequence: u64, time: Timestamp, activity: Activity }
+}

@@ -1,0 +1,191 @@
+#!/usr/bin/env python3
+"""Writes town.tar.gz: five homes and a ledger that lose power in mid-payment.
+
+Usage: generate.py MESHPAY, where MESHPAY is a build of commit e099bb6. Needs libfaketime.
+The archive is never regenerated; this script records how it was made.
+
+Links:     4 - 1,  0 - 1 - 2 - 3
+Channels:  0-1, 1-2 and 2-3 open, 0-2 closed, 1-4 disputed, 0-3 proposed
+"""
+
+import glob
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+import time
+
+LINKS = [(0, 1), (1, 2), (2, 3), (1, 4)]
+IP = "127.77.77.77"
+LEDGER = f"{IP}:7400"
+# A ledger's time never decreases, so the stored dispute runs whenever a test opens it.
+ENVIRONMENT = os.environ | {
+    "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+    "FAKETIME": "+36500d",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+}
+binary, root = os.path.abspath(sys.argv[1]), tempfile.mkdtemp()
+processes, link_delay_s, is_link_up = {}, 0.0, True
+
+
+def spawn(*arguments, stdout=subprocess.DEVNULL):
+    return subprocess.Popen(
+        [binary, *arguments], cwd=root, env=ENVIRONMENT, stdout=stdout, stderr=subprocess.DEVNULL
+    )
+
+
+def run_wallet(node, *arguments):
+    process = spawn(*arguments, f"--home={node}", "--json", stdout=subprocess.PIPE)
+    return json.loads(process.communicate()[0].splitlines()[-1])
+
+
+def wait_until(is_met):
+    deadline = time.monotonic() + 60
+    while not is_met():
+        assert time.monotonic() < deadline, "timed out"
+        time.sleep(0.01)
+
+
+def wait_until_idle(nodes):
+    def is_idle(node):
+        statistics = run_wallet(node, "status").get("node", {}).get("statistics")
+        return statistics and statistics["link_count"] and not statistics["busy_channel_count"]
+
+    wait_until(lambda: all(map(is_idle, nodes)))
+
+
+def get_proxy_port(node, neighbor):
+    return 7600 + 10 * node + neighbor
+
+
+def deliver_datagram(sink, datagram, port):
+    if is_link_up:
+        sink.sendto(datagram, (IP, port))
+
+
+def forward_datagrams(source, sink, port):
+    while True:
+        datagram = source.recv(2048)
+        threading.Timer(link_delay_s, deliver_datagram, (sink, datagram, port)).start()
+
+
+def start_proxy(link):
+    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in link]
+    for index, node in enumerate(link):
+        sockets[index].bind((IP, get_proxy_port(node, link[1 - index])))
+    for index in (0, 1):
+        arguments = (sockets[index], sockets[1 - index], 7500 + link[1 - index])
+        threading.Thread(target=forward_datagrams, args=arguments, daemon=True).start()
+
+
+def list_neighbors(node):
+    return [sum(link) - node for link in LINKS if node in link]
+
+
+def edit_config(node, old, new):
+    with open(f"{root}/{node}/config.toml", "r+") as file:
+        text = file.read()
+        assert old in text
+        file.seek(0)
+        file.truncate(file.write(text.replace(old, new)))
+
+
+def propose_channel(node, peer):
+    spawn("ledger", "fund", "--data-dir=ledger", f"--ledger={LEDGER}", addresses[node], "100.00").wait()
+    return run_wallet(node, "channel", "open", addresses[peer], "100.00", "--peer-deposit=100.00")["id"]
+
+
+def open_channel(node, peer):
+    channel = propose_channel(node, peer)
+    propose_channel(peer, node)
+    run_wallet(node, "channel", "sync")
+    return channel
+
+
+def get_phase(node, channel):
+    return next(it["phase"] for it in run_wallet(node, "channel", "sync") if it["id"] == channel)
+
+
+def get_state(node, payment_or_invoice_id):
+    return run_wallet(node, "status", payment_or_invoice_id).get("status")
+
+
+def start_payment(name, payer, payee, amount):
+    invoice = run_wallet(payee, "invoice", amount, f"--memo={name}")
+    payment_id = os.urandom(16).hex()
+    manifest["payments"][name] = {"id": payment_id, "invoice": invoice}
+    processes[name] = spawn("pay", invoice["text"], f"--id={payment_id}", f"--home={payer}")
+    return lambda: get_state(payer, payment_id)
+
+
+try:
+    processes["ledger"] = spawn("ledger", "serve", "--data-dir=ledger", f"--listen={LEDGER}")
+    for link in LINKS:
+        start_proxy(link)
+    for node in range(5):
+        options = [f"--neighbor={IP}:{get_proxy_port(node, it)}" for it in list_neighbors(node)]
+        options += ["--kiosk"] * (node in (1, 2))
+        run_wallet(node, "init", f"--ledger={LEDGER}", f"--udp-listen={IP}:{7500 + node}", *options)
+        edit_config(node, "base_cents = 0", "base_cents = 2")
+        processes[node] = spawn("node", f"--home={node}")
+    wait_until_idle(range(5))
+    addresses = [run_wallet(node, "address")["address"] for node in range(5)]
+
+    closed = open_channel(0, 2)
+    wait_until_idle(range(5))
+    assert run_wallet(0, "pay", addresses[2], "7.00")["status"] == "saved"
+    run_wallet(0, "channel", "close", closed)
+    wait_until(lambda: get_phase(0, closed) == get_phase(2, closed) == "closed")
+    disputed = [open_channel(*link) for link in LINKS][-1]
+    propose_channel(0, 3)
+    wait_until_idle(range(5))
+    addresses = [run_wallet(node, "address")["address"] for node in range(5)]
+    manifest = {"addresses": addresses, "disputed_channel": disputed, "payments": {}}
+    run_wallet(0, "payee", "add", "Água Vendor", addresses[3])
+    start_payment("saved", 0, 3, "12.00")
+    assert processes["saved"].wait() == 0
+    assert run_wallet(3, "pay", addresses[0], "3.00")["status"] == "saved"
+    assert run_wallet(0, "pay", addresses[3], "900.00", "--timeout=2")["status"] == "failed"
+    manifest["unpaid_invoice"] = run_wallet(3, "invoice", "9.00", "--memo=unpaid")
+    wait_until_idle(range(5))
+    manifest["histories"] = [run_wallet(node, "history", "--limit=100")["entries"] for node in range(5)]
+
+    link_delay_s = 0.4
+    get_status = start_payment("disputed", 1, 4, "4.00")
+    wait_until(lambda: get_status() == "committed")
+    processes[4].kill()
+    run_wallet(1, "channel", "close", disputed, "--force")
+    wait_until(lambda: get_phase(1, disputed) == "disputed")
+
+    # Each payment starts before the last has ended, so the power loss finds each at another stage.
+    get_status = start_payment("settling", 0, 3, "20.00")
+    time.sleep(1.0)
+    get_accepted_status = start_payment("accepted", 0, 3, "30.00")
+    wait_until(lambda: get_status() == "committed")
+    start_payment("pending", 3, 0, "5.00")
+    invoice_id = manifest["payments"]["settling"]["invoice"]["id"]
+    wait_until(lambda: get_state(3, invoice_id) == "settling")
+    is_link_up = False
+    assert (get_status(), get_accepted_status()) == ("committed", "pending")
+    assert [len(it["locks"]) for it in run_wallet(3, "channel", "list")] == [3]
+    manifest["time"] = run_wallet(0, "status")["node"]["time"]
+finally:
+    for process in processes.values():
+        process.send_signal(signal.SIGKILL)
+        process.wait()
+
+for node in range(5):
+    for neighbor in list_neighbors(node):
+        edit_config(node, f":{get_proxy_port(node, neighbor)}", f":{7500 + neighbor}")
+with open(f"{root}/manifest.json", "w") as file:
+    json.dump(manifest, file, indent=1)
+with tarfile.open(f"{os.path.dirname(os.path.abspath(__file__))}/town.tar.gz", "w:gz") as archive:
+    archive.add(root, ".")
+shutil.rmtree(root)
+os._exit(0)
