@@ -7,6 +7,7 @@ mod api;
 mod browser;
 mod commands;
 mod compatibility;
+mod failures;
 mod link;
 mod network;
 mod page;

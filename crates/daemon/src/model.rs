@@ -2,6 +2,7 @@
 //! node's types. Amounts are cents, and times are seconds since the Unix epoch.
 
 mod channel;
+mod failure;
 mod history;
 mod node;
 mod payee;
@@ -12,12 +13,13 @@ pub use channel::{
     Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
     OpenChannelResponse,
 };
+pub use failure::{Failure, FailureParty};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
-    Failure, Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt,
-    Target, TextRequest, Wait, WaitQuery,
+    Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt, Target,
+    TextRequest, Wait, WaitQuery,
 };
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 

@@ -14,7 +14,7 @@ use crate::admission::AdmissionOptions;
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
     pub kind: NodeKind,
-    /// What this node charges as a relay, and expects of other relays until they say otherwise.
+    /// What this node charges as a relay.
     pub fees: FeePolicy,
     /// The most channel hops in one route.
     pub max_hop_count: usize,

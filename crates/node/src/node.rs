@@ -74,8 +74,13 @@ impl Node {
         let mesh_config = MeshConfig { address, kind, options: config.mesh.clone() };
         let mesh = Mesh::new(mesh_config, derive_seed("mesh"), now.monotonic);
         let max_hop_count = config.max_hop_count.min(MAX_HOP_COUNT) as u8;
-        let router_config =
-            RouterConfig { address, kind, max_hop_count, options: config.routing.clone() };
+        let router_config = RouterConfig {
+            address,
+            kind,
+            fees: config.fees,
+            max_hop_count,
+            options: config.routing.clone(),
+        };
         let router = Router::new(router_config, derive_seed("router"), now.monotonic);
         let engine_config = EngineConfig {
             kind,
@@ -98,7 +103,7 @@ impl Node {
             transport: Transport::new(identity, engine.boot_nonce()),
             engine,
             mesh,
-            pathfinder: Pathfinder::new(router, config.fees),
+            pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
             visits: Visits::new(now.monotonic),
             retransmitter: Retransmitter::default(),

@@ -1,25 +1,15 @@
 //! Connects the router, which chooses each payment's attempts, with the engine, which makes them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh};
 use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, FailureReason, FeePolicy, Hop, Payment, PaymentId,
-    PaymentStatus, ReleaseCause,
+    ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus, ReleaseCause,
 };
-use meshpay_routing::{
-    ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, Router, SearchId,
-    SearchRequest,
-};
+use meshpay_routing::{ChannelInfo, Output, PathEstimate, Radio, Router, SearchId, SearchRequest};
 
 use crate::transport::pack_routing;
-
-/// The relays whose own fee policy a payer remembers.
-const KNOWN_FEE_POLICY_COUNT: usize = 256;
-/// A deadline that another node finds expired this long before its time shows a wrong clock.
-const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
 
 /// The router's view of the mesh at one instant.
 pub(crate) struct MeshRadio<'a> {
@@ -74,31 +64,16 @@ pub(crate) enum Step {
     AnnounceLocation,
 }
 
-/// The search of one pending payment.
-#[derive(Debug)]
-pub(crate) struct Search {
-    pub id: PaymentId,
-    pub amount: Amount,
-    pub max_fee: Amount,
-    pub deadline: Instant,
-    pub is_invoice: bool,
-    /// A cause of failure that the router cannot name, and the user can remove.
-    pub obstacle: Option<FailureReason>,
-}
-
 pub(crate) struct Pathfinder {
     pub router: Router,
-    searches: BTreeMap<SearchId, Search>,
+    payment_ids: BTreeMap<SearchId, PaymentId>,
     search_ids: BTreeMap<PaymentId, SearchId>,
     search_count: u64,
-    default_fees: FeePolicy,
-    known_fees: BTreeMap<Address, FeePolicy>,
 }
 
 impl Pathfinder {
-    pub fn new(router: Router, default_fees: FeePolicy) -> Self {
-        let (searches, search_ids, known_fees) = Default::default();
-        Self { router, searches, search_ids, search_count: 0, default_fees, known_fees }
+    pub fn new(router: Router) -> Self {
+        Self { router, payment_ids: BTreeMap::new(), search_ids: BTreeMap::new(), search_count: 0 }
     }
 
     pub fn update_channel(&mut self, now: Instant, peer: Address, channel: &ChannelView) {
@@ -111,7 +86,9 @@ impl Pathfinder {
             peer_kind: channel.peer_kind,
             outbound_cents: channel.own_balance.0,
             inbound_cents: channel.peer_balance.0,
+            locked_cents: channel.locks.iter().map(|lock| lock.amount.0).sum(),
             is_usable: channel.phase == ChannelPhase::Open,
+            is_resuming: channel.phase == ChannelPhase::Resuming,
         };
         self.router.update_channel(now, info);
     }
@@ -119,17 +96,14 @@ impl Pathfinder {
     pub fn start_search(
         &mut self,
         radio: &MeshRadio<'_>,
-        search: Search,
-        payee: Address,
-        hints: &[u8],
+        id: PaymentId,
+        request: SearchRequest<'_>,
     ) {
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
-        let Search { amount: Amount(amount_cents), deadline, is_invoice, .. } = search;
-        let request = SearchRequest { payee, hints, amount_cents, deadline, is_invoice };
         self.router.start_search(radio.now, search_id, request, radio);
-        self.search_ids.insert(search.id, search_id);
-        self.searches.insert(search_id, search);
+        self.search_ids.insert(id, search_id);
+        self.payment_ids.insert(search_id, id);
     }
 
     /// Ends the search of `payment` if it is decided.
@@ -140,74 +114,33 @@ impl Pathfinder {
             _ => None,
         };
         if let Some(search_id) = self.search_ids.remove(&payment.order.id) {
-            self.searches.remove(&search_id);
+            self.payment_ids.remove(&search_id);
             self.router.finish_search(now, search_id, route);
         }
     }
 
-    /// Tells the router of a released attempt, or returns the step that follows without it.
+    /// Tells the router of a released attempt.
     pub fn handle_attempt_failed(
         &mut self,
         radio: &MeshRadio<'_>,
         id: PaymentId,
         (route, hop_index): (&[Address], usize),
         cause: ReleaseCause,
-    ) -> Option<Step> {
-        let search_id = *self.search_ids.get(&id)?;
-        let search = self.searches.get_mut(&search_id)?;
-        let is_from_payee = hop_index >= route.len();
-        let cause = match cause {
-            ReleaseCause::InvalidInvoice if is_from_payee => {
-                return Some(Step::GiveUp(id, FailureReason::InvalidInvoice));
-            }
-            ReleaseCause::InvoiceTaken if is_from_payee => {
-                return Some(Step::GiveUp(id, FailureReason::InvoiceTaken));
-            }
-            ReleaseCause::Fee(policy) => {
-                if let Some(relay) = hop_index.checked_sub(1).map(|index| route[index])
-                    && self.learn_fee_policy(relay, policy)
-                {
-                    return self.price_route(radio, search_id, route);
-                }
-                FailureCause::Fee
-            }
-            ReleaseCause::Expired | ReleaseCause::DeadlineTooFar => {
-                if search.deadline - radio.now > CLOCK_ERROR_MARGIN {
-                    search.obstacle = Some(FailureReason::Clock);
-                }
-                if is_from_payee { FailureCause::PayeeRefused } else { FailureCause::Clock }
-            }
-            ReleaseCause::NoLiquidity => FailureCause::NoLiquidity,
-            ReleaseCause::Unreachable => FailureCause::PeerUnreachable,
-            ReleaseCause::UnknownPeer => FailureCause::UnknownPeer,
-            ReleaseCause::TooManyLocks => FailureCause::TooManyLocks,
-            // A relay may have altered the lock, so another route can still succeed.
-            ReleaseCause::Restarted
-            | ReleaseCause::InvalidTerms
-            | ReleaseCause::InvalidInvoice
-            | ReleaseCause::InvoiceTaken
-            | ReleaseCause::Aborted => FailureCause::RelayRestarted,
-        };
-        let hop_index = hop_index.min(route.len() - 1);
-        self.router.handle_attempt_failed(radio.now, search_id, route, hop_index, cause, radio);
-        None
-    }
-
-    /// Returns whether `policy` is news.
-    fn learn_fee_policy(&mut self, relay: Address, policy: FeePolicy) -> bool {
-        if self.known_fees.len() >= KNOWN_FEE_POLICY_COUNT {
-            self.known_fees.pop_first();
+    ) {
+        if let Some(&search_id) = self.search_ids.get(&id) {
+            self.router.handle_attempt_failed(radio.now, search_id, route, hop_index, cause, radio);
         }
-        self.known_fees.insert(relay, policy).unwrap_or(self.default_fees) != policy
     }
 
-    pub fn poll_step(&mut self, radio: &MeshRadio<'_>) -> Option<Step> {
+    pub fn poll_step(&mut self) -> Option<Step> {
         loop {
             let step = match self.router.poll_output()? {
-                Output::Attempt { search, route } => self.price_route(radio, search, &route),
-                Output::GiveUp { search, reason } => self.searches.get(&search).map(|search| {
-                    Step::GiveUp(search.id, search.obstacle.unwrap_or(to_failure_reason(reason)))
-                }),
+                Output::Attempt { search, route } => {
+                    self.payment_ids.get(&search).map(|&id| Step::Attempt(id, route))
+                }
+                Output::GiveUp { search, reason } => {
+                    self.payment_ids.get(&search).map(|&id| Step::GiveUp(id, reason))
+                }
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),
                 Output::Send { destination, is_to_kiosk, is_upkeep, payload } => {
                     let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));
@@ -221,46 +154,5 @@ impl Pathfinder {
                 return step;
             }
         }
-    }
-
-    /// The attempt along `route`, unless its fees exceed the payer's maximum.
-    fn price_route(
-        &mut self,
-        radio: &MeshRadio<'_>,
-        search_id: SearchId,
-        route: &[Address],
-    ) -> Option<Step> {
-        let search = self.searches.get_mut(&search_id)?;
-        let mut hops: Vec<Hop> =
-            route.iter().map(|node| Hop { node: *node, fee: Amount::ZERO }).collect();
-        let mut total = search.amount;
-        for index in (1..route.len()).rev() {
-            let policy = self.known_fees.get(&route[index - 1]).unwrap_or(&self.default_fees);
-            hops[index].fee = policy.compute_fee(total);
-            total = [total, hops[index].fee].into_iter().sum();
-        }
-        if total.saturating_sub(search.amount) <= search.max_fee {
-            return Some(Step::Attempt(search.id, hops));
-        }
-        search.obstacle = Some(FailureReason::FeeTooHigh);
-        let costliest = (0..hops.len()).max_by_key(|index| hops[*index].fee)?;
-        self.router.handle_attempt_failed(
-            radio.now,
-            search_id,
-            route,
-            costliest,
-            FailureCause::Fee,
-            radio,
-        );
-        None
-    }
-}
-
-fn to_failure_reason(reason: GiveUpReason) -> FailureReason {
-    match reason {
-        GiveUpReason::NoRoute => FailureReason::NoRoute,
-        GiveUpReason::NoLiquidity => FailureReason::NoLiquidity,
-        GiveUpReason::Timeout => FailureReason::Timeout,
-        GiveUpReason::Refused => FailureReason::Refused,
     }
 }

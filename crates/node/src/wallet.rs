@@ -9,6 +9,7 @@ use meshpay_protocol::{
     Amount, ChannelId, ChannelPhase, Engine, InvoiceId, InvoiceStatus, Order, PaymentId, Refusal,
     RequestError, Store, StoreError,
 };
+use meshpay_routing::SearchRequest;
 
 use crate::api::{
     ApiError, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo, PayRequest, Request,
@@ -16,7 +17,7 @@ use crate::api::{
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
-use crate::pathfinding::{MeshRadio, Search};
+use crate::pathfinding::MeshRadio;
 use crate::transport::encode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
@@ -148,11 +149,18 @@ impl Node {
         if needs_attempts {
             let max_fee =
                 request.max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT));
-            let search = Search { id, amount, max_fee, deadline, is_invoice, obstacle: None };
             let (address, radio) =
                 (payee.key.to_address(), MeshRadio { mesh: &self.mesh, now: now.monotonic });
             self.transport.remember_key(address, payee.key);
-            self.pathfinder.start_search(&radio, search, address, &payee.hints);
+            let search = SearchRequest {
+                payee: address,
+                hints: &payee.hints,
+                amount_cents: amount.0,
+                max_fee_cents: max_fee.0,
+                deadline,
+                is_invoice,
+            };
+            self.pathfinder.start_search(&radio, id, search);
         }
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
     }

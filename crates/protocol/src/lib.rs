@@ -6,6 +6,7 @@ mod channel;
 pub mod codec;
 mod engine;
 pub mod envelope;
+mod failure;
 pub mod funding;
 mod keys;
 pub mod ledger;
@@ -26,6 +27,7 @@ pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, LockOffer, Outgoing,
     RequestError, Topic, ViewError,
 };
+pub use failure::Party;
 pub use keys::{Identity, NodeKey, Signature};
 pub use lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
 pub use message::Message;

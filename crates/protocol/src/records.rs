@@ -4,6 +4,7 @@ use meshpay_base::{Address, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
+pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret};
@@ -67,47 +68,6 @@ impl PaymentStatus {
             Self::Committed { .. } => "committed",
             Self::Saved { .. } => "saved",
             Self::Failed(_) => "failed",
-        }
-    }
-}
-
-/// Why a payment failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FailureReason {
-    /// No channel path to the payee was found, or none could be reached.
-    NoRoute,
-    /// Every path that was found lacks the funds.
-    NoLiquidity,
-    /// The payee accepted no attempt before the deadline.
-    Timeout,
-    /// The payee refused the payment.
-    Refused,
-    /// The invoice is expired, or is from before the payee's restart.
-    InvalidInvoice,
-    /// Another payment paid the invoice or is paying it.
-    InvoiceTaken,
-    /// Every path that was found costs more than the maximum fee.
-    FeeTooHigh,
-    /// The payer's clock disagrees with that of a relay, the payee or the ledger.
-    Clock,
-    /// The payer restarted before it decided, and the payee confirmed that it was not paid.
-    Interrupted,
-}
-
-impl FailureReason {
-    /// The name of the reason in the API and in result files.
-    pub fn as_str(&self) -> &'static str {
-        match self {
-            Self::NoRoute => "no_route",
-            Self::NoLiquidity => "no_liquidity",
-            Self::Timeout => "timeout",
-            Self::Refused => "refused",
-            Self::InvalidInvoice => "invalid_invoice",
-            Self::InvoiceTaken => "invoice_taken",
-            Self::FeeTooHigh => "fee_too_high",
-            Self::Clock => "clock",
-            Self::Interrupted => "interrupted",
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::{FailureReason, Hop};
 
 /// Names one payment's search. The node chooses the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,6 +19,8 @@ pub struct SearchRequest<'a> {
     pub hints: &'a [u8],
     /// What the payee receives.
     pub amount_cents: u64,
+    /// The most that the relays of a route may charge together.
+    pub max_fee_cents: u64,
     /// When the search ends at the latest.
     pub deadline: Instant,
     /// Whether the payment is for an invoice, so that the payee waits for it.
@@ -35,8 +38,12 @@ pub struct ChannelInfo {
     pub outbound_cents: u64,
     /// What `peer` can lock toward this node now.
     pub inbound_cents: u64,
+    /// The open locks of both ends, each of which may end in this node's balance.
+    pub locked_cents: u64,
     /// Whether a new lock can be signed: the channel is open, resumed and not closing.
     pub is_usable: bool,
+    /// Whether the peer has not answered since the boot, so that the balances may be old.
+    pub is_resuming: bool,
     /// Whether this node waits for a countersignature, which a new lock must wait for too.
     pub is_pending: bool,
 }
@@ -85,40 +92,6 @@ pub trait Radio {
     }
 }
 
-/// Why a hop did not pass a lock on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FailureCause {
-    /// The channel's balance does not cover the amount.
-    NoLiquidity,
-    /// The lock was unlikely to reach the channel's far end in time.
-    PeerUnreachable,
-    /// The relay has no channel with the next node of the route.
-    UnknownPeer,
-    /// The channel is at its limit of unresolved locks.
-    TooManyLocks,
-    /// The deadline is out of range by the relay's clock.
-    Clock,
-    /// The lock does not cover the relay's fee, or the route's fees exceed the payer's maximum.
-    Fee,
-    /// The relay restarted while it held the lock.
-    RelayRestarted,
-    /// The payee released the lock.
-    PayeeRefused,
-}
-
-/// Why a search ended without an accepted attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum GiveUpReason {
-    /// No channel path of at most `max_hop_count` hops was found.
-    NoRoute,
-    /// Every known path lacks the balance.
-    NoLiquidity,
-    /// The known paths did not deliver a lock in time.
-    Timeout,
-    /// The payee refused the payment.
-    Refused,
-}
-
 /// An action for the node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -126,15 +99,15 @@ pub enum Output {
     Attempt {
         /// The payment.
         search: SearchId,
-        /// The nodes from the first hop to the payee.
-        route: Vec<Address>,
+        /// From the first hop to the payee, with the relays' fees.
+        route: Vec<Hop>,
     },
     /// Fail the payment and abort its open attempts. The router has forgotten the search.
     GiveUp {
         /// The payment.
         search: SearchId,
         /// The cause to report.
-        reason: GiveUpReason,
+        reason: FailureReason,
     },
     /// This phone has settled: tell its channel peers where it is, unless they know.
     AnnounceLocation,
@@ -153,6 +126,11 @@ pub enum Output {
 }
 
 impl ChannelInfo {
+    /// Whether the channel takes new locks, now or after its resume.
+    pub(crate) fn is_open(&self) -> bool {
+        self.is_usable || self.is_resuming
+    }
+
     /// Whether this node could sign a lock of `amount_cents`.
     pub(crate) fn can_send(&self, amount_cents: u64) -> bool {
         self.is_usable && self.outbound_cents >= amount_cents

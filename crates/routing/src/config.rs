@@ -1,6 +1,7 @@
 //! The router's settings.
 
 use meshpay_base::{Address, NodeKind};
+use meshpay_protocol::FeePolicy;
 use serde::{Deserialize, Serialize};
 
 /// The identity of a router and its settings.
@@ -10,6 +11,8 @@ pub struct RouterConfig {
     pub address: Address,
     /// This node's kind.
     pub kind: NodeKind,
+    /// What this node charges as a relay.
+    pub fees: FeePolicy,
     /// The largest number of channels in one route.
     pub max_hop_count: u8,
     /// Design alternatives.
@@ -27,15 +30,6 @@ pub struct RouterOptions {
     pub ask_kiosk_first: bool,
     /// Probes several routes when the best one has a relay of unknown position, or has failed.
     pub probe_risky_routes: bool,
-    /// Locks only on a route that a probe has confirmed, which leaves the fewest locks stuck. Off,
-    /// because it delays every counter payment, and finishes few where walkers carry the messages.
-    /// Turn it on in a connected town where locked funds matter more than latency. See
-    /// `journal/probe-before-lock.md`.
-    pub probe_first: bool,
-    /// Replaces tables and queries by one flood per search, which needs no routing state. Off,
-    /// because floods fill every link. Turn it on only as a baseline, on all nodes. See
-    /// `journal/discovery-storm.md`.
-    pub flood_search: bool,
     /// Pulls the delays and balances of backbone channels from radio neighbours.
     pub refresh_from_neighbours: bool,
     /// The share of a kiosk's channel limit that holds reports of settled phones, at most 60.
@@ -52,8 +46,6 @@ impl Default for RouterOptions {
             hedge: true,
             ask_kiosk_first: true,
             probe_risky_routes: true,
-            probe_first: false,
-            flood_search: false,
             refresh_from_neighbours: true,
             bridge_percent: 30,
             burst_spread_seconds: 60,

@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cache::Cache;
+use crate::fees::FeeDemands;
 use crate::graph::Graph;
 use crate::table::Table;
 use crate::units::Tick;
@@ -20,6 +21,7 @@ pub struct Shared {
     pub created_at: Instant,
     pub table: Table,
     pub cache: Cache,
+    pub fee_demands: FeeDemands,
     pub random: ChaCha8Rng,
     pub outputs: VecDeque<Output>,
 }

@@ -3,6 +3,7 @@
 use meshpay_base::{Address, NodeKind};
 use serde::{Deserialize, Serialize};
 
+use crate::fees::AdvertisedFees;
 use crate::units::{Delay, Liquidity, Tick};
 
 /// A report that repeats a state after this long is passed on as a change.
@@ -18,11 +19,12 @@ pub struct Vertex {
     /// The node's share of the town's channel count, in quarters. The sum over distinct kiosks is
     /// a lower bound of that count, and so is the sum over distinct phones.
     pub census_share: u16,
+    pub fees: Option<AdvertisedFees>,
 }
 
 impl Vertex {
     pub fn new(address: Address, kind: NodeKind) -> Self {
-        Self { address, kind, degree: 0, census_share: 0 }
+        Self { address, kind, degree: 0, census_share: 0, fees: None }
     }
 
     pub fn is_kiosk(&self) -> bool {
@@ -245,10 +247,13 @@ impl Graph {
                 known_indices.push(merged.len() as u16);
                 if other.get_key() < vertex.get_key() {
                     merged.push(other);
-                } else if (other.degree, other.census_share) >= (vertex.degree, vertex.census_share)
-                {
+                    continue;
+                }
+                let fees = AdvertisedFees::merge(other.fees, vertex.fees);
+                if (other.degree, other.census_share) >= (vertex.degree, vertex.census_share) {
                     vertex = other;
                 }
+                vertex.fees = fees;
             }
             offered_indices.push(merged.len() as u16);
             merged.push(vertex);
@@ -265,7 +270,7 @@ impl Graph {
         offered_indices
     }
 
-    /// Takes the degree of the vertex at `address` from `other`, if both graphs have it.
+    /// Takes the degree and the fees of the vertex at `address` from `other`, if both graphs have it.
     pub fn copy_vertex(&mut self, other: &Self, address: Address) {
         if let (Some(index), Some(source)) = (self.find_vertex(address), other.find_vertex(address))
         {

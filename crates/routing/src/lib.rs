@@ -11,6 +11,7 @@ mod carry;
 mod config;
 mod context;
 mod cost;
+mod fees;
 mod graph;
 mod neighbours;
 mod pacing;
@@ -26,9 +27,7 @@ mod units;
 mod upkeep;
 mod wire;
 
-pub use api::{
-    ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, SearchId, SearchRequest,
-};
+pub use api::{ChannelInfo, Output, PathEstimate, Radio, SearchId, SearchRequest};
 pub use config::{RouterConfig, RouterOptions};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;

@@ -3,23 +3,25 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_protocol::ReleaseCause;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
 use crate::context::Shared;
+use crate::fees::FeeDemands;
 use crate::graph::Graph;
 use crate::neighbours::Neighbours;
 use crate::pacing::Pacer;
-use crate::probe::{FloodFilter, forward_probe};
+use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
 use crate::search::Search;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::upkeep::Upkeep;
-use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
-use crate::{ChannelInfo, FailureCause, Output, Radio, RouterConfig, SearchId, SearchRequest};
+use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_hints, decode_value};
+use crate::{ChannelInfo, Output, Radio, RouterConfig, SearchId, SearchRequest};
 
 const QUERY_RATE: Rate = Rate::per_second(50, 200);
 const PROBE_RATE: Rate = Rate::per_second(200, 400);
@@ -39,7 +41,6 @@ pub struct Router {
     upkeep: Upkeep,
     neighbours: Neighbours,
     searches: BTreeMap<SearchId, Search>,
-    flood_filter: FloodFilter,
     pacer: Pacer,
     query_limit: TokenBucket,
     probe_limit: TokenBucket,
@@ -53,6 +54,7 @@ impl Router {
             created_at: now,
             table: Table::new(&config),
             cache: Cache::default(),
+            fee_demands: FeeDemands::default(),
             random: ChaCha8Rng::from_seed(seed),
             outputs: VecDeque::new(),
             config,
@@ -62,7 +64,6 @@ impl Router {
             neighbours: Neighbours::new(&mut shared, now),
             shared,
             searches: BTreeMap::new(),
-            flood_filter: FloodFilter::default(),
             pacer: Pacer::default(),
             query_limit: TokenBucket::default(),
             probe_limit: TokenBucket::default(),
@@ -79,9 +80,11 @@ impl Router {
         let get_usable_cents =
             |own: ChannelInfo| if own.is_usable { own.outbound_cents } else { 0 };
         let usable_cents = [previous.map_or(0, get_usable_cents), get_usable_cents(channel)];
-        if usable_cents[0] < usable_cents[1] {
+        let has_resumed =
+            previous.is_some_and(|previous| previous.is_resuming) && !channel.is_resuming;
+        if has_resumed || usable_cents[0] < usable_cents[1] {
             for search in self.searches.values_mut() {
-                search.handle_channel_improved(now, usable_cents);
+                search.handle_channel_improved(now, usable_cents, has_resumed);
             }
         }
     }
@@ -95,6 +98,7 @@ impl Router {
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
     pub fn handle_peer_restarted(&mut self, now: Instant, peer: Address) {
+        self.shared.fee_demands.remove_policy(peer);
         self.upkeep.reset_peer(&mut self.shared, now, peer);
     }
 
@@ -133,9 +137,6 @@ impl Router {
             {
                 forward_probe(&mut self.shared, probe, radio);
             }
-            Message::Flood(flood) if is_peer && self.shared.config.options.flood_search => {
-                self.flood_filter.forward_flood(&mut self.shared, flood, radio);
-            }
             Message::ProbeResult { search, route, failed_hop } => {
                 self.update_search(now, SearchId(search), radio, |search, shared| {
                     search.handle_probe_result(shared, now, route, failed_hop, radio);
@@ -144,11 +145,7 @@ impl Router {
             Message::Sketch(sketch) if is_peer => {
                 self.upkeep.handle_sketch(&mut self.shared, now, &sketch)
             }
-            Message::Sketch(_)
-            | Message::Report(_)
-            | Message::Query(_)
-            | Message::Probe(_)
-            | Message::Flood(_) => {}
+            Message::Sketch(_) | Message::Report(_) | Message::Query(_) | Message::Probe(_) => {}
         }
         Ok(())
     }
@@ -213,10 +210,8 @@ impl Router {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
-        if !self.shared.config.options.flood_search {
-            self.upkeep.handle_timeout(&mut self.shared, now, radio);
-            self.neighbours.handle_timeout(&mut self.shared, now, radio);
-        }
+        self.upkeep.handle_timeout(&mut self.shared, now, radio);
+        self.neighbours.handle_timeout(&mut self.shared, now, radio);
         let due = self.searches.iter().filter(|(_, search)| search.get_next_deadline() <= now);
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.update_search(now, id, radio, |_, _| {});
@@ -225,9 +220,7 @@ impl Router {
 
     /// The time of the next call of [`Self::handle_timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let has_upkeep = !self.shared.config.options.flood_search;
-        let upkeep = has_upkeep
-            .then(|| self.upkeep.get_next_deadline().min(self.neighbours.get_next_deadline()));
+        let upkeep = [self.upkeep.get_next_deadline(), self.neighbours.get_next_deadline()];
         self.searches.values().map(Search::get_next_deadline).chain(upkeep).min()
     }
 
@@ -257,23 +250,20 @@ impl Router {
         radio: &dyn Radio,
     ) {
         let tick = self.shared.get_tick(now);
-        let hints: Graph = decode_value(request.hints)
-            .and_then(|graph: WireGraph| graph.to_graph(tick))
-            .unwrap_or_default();
+        let hints = decode_hints(request.hints, tick).unwrap_or_default();
         self.searches.insert(search, Search::new(search, request, hints, now, radio));
         self.update_search(now, search, radio, |_, _| {});
     }
 
-    /// Handles the end of an attempt. The lock did not get to `route[failed_hop_index]`: 0 means
-    /// that this node could not use its own channel. For [`FailureCause::PayeeRefused`] the index
-    /// is ignored.
+    /// Handles the end of an attempt. The node before `route[failed_hop_index]` released it: this
+    /// node for index 0, and the payee for `route.len()`.
     pub fn handle_attempt_failed(
         &mut self,
         now: Instant,
         search: SearchId,
         route: &[Address],
         failed_hop_index: usize,
-        cause: FailureCause,
+        cause: ReleaseCause,
         radio: &dyn Radio,
     ) {
         self.update_search(now, search, radio, |search, shared| {
@@ -354,7 +344,6 @@ impl Router {
             + self.shared.cache.get_size_bytes()
             + self.upkeep.get_size_bytes()
             + self.neighbours.get_size_bytes()
-            + self.flood_filter.get_size_bytes()
             + self.searches.values().map(Search::get_size_bytes).sum::<usize>()
     }
 }

@@ -7,6 +7,7 @@ use meshpay_base::{Address, NodeKind};
 
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::cost::CostModel;
+use crate::fees::AdvertisedFees;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
@@ -32,6 +33,7 @@ const VICINITY_EDGE_COUNT: usize = 8;
 pub struct Table {
     address: Address,
     kind: NodeKind,
+    fees: AdvertisedFees,
     max_hop_count: usize,
     max_channel_limit: usize,
     own_channels: BTreeMap<Address, ChannelInfo>,
@@ -56,6 +58,7 @@ impl Table {
         Self {
             address: config.address,
             kind: config.kind,
+            fees: config.fees.into(),
             max_hop_count: config.max_hop_count.into(),
             max_channel_limit: config.options.max_channel_count.clamp(MIN_CHANNEL_LIMIT, 1024),
             own_channels: BTreeMap::new(),
@@ -163,6 +166,7 @@ impl Table {
         Vertex {
             degree: self.own_channels.len().min(127) as u8,
             census_share: u16::try_from(census_share).unwrap_or(u16::MAX),
+            fees: Some(self.fees),
             ..Vertex::new(self.address, self.kind)
         }
     }

@@ -62,17 +62,14 @@ impl Upkeep {
         self.peers.len() * size_of::<(Address, Cursor)>()
     }
 
-    /// Sends `peer` the whole table at the next push.
+    /// Sends `peer` the whole table at the next push, and asks for its table, which holds its fees.
     pub fn reset_peer(&mut self, shared: &mut Shared, now: Instant, peer: Address) {
         if shared.table.get_own_channels().contains_key(&peer) {
-            let is_new = !self.peers.contains_key(&peer);
             let cursor = self.peers.entry(peer).or_default();
-            (cursor.pushed_at, cursor.pushed_sketch_version) = (None, 0);
+            *cursor = Cursor::default();
             self.schedule_push(shared, now);
-            if is_new {
-                self.pull_interval = MIN_PULL_INTERVAL;
-                self.pull_at = self.pull_at.min(now + shared.add_jitter(2 * MIN_PULL_INTERVAL));
-            }
+            self.pull_interval = MIN_PULL_INTERVAL;
+            self.pull_at = self.pull_at.min(now + shared.add_jitter(2 * MIN_PULL_INTERVAL));
         }
     }
 

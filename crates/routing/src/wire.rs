@@ -1,14 +1,16 @@
 //! The encoding of routing messages and hints: one version byte, then postcard.
 
 use meshpay_base::{Address, NodeKind};
+use meshpay_protocol::ReleaseCause;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::fees::AdvertisedFees;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::sketch::Sketch;
 use crate::units::Tick;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// The largest routing message that is sent or parsed.
 pub const MAX_MESSAGE_BYTES: usize = 40 * 1024;
@@ -64,11 +66,8 @@ pub struct Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
     pub search: u64,
-    /// Distinguishes the floods of one search.
-    pub round: u32,
-    pub payee: Address,
     pub amount_cents: u64,
-    /// Starts with the payer. A directed probe names the whole path; a flood, the path so far.
+    /// From the payer to the payee.
     pub path: Vec<Address>,
 }
 
@@ -92,13 +91,11 @@ pub enum Message {
         is_burst: bool,
     },
     Probe(Probe),
-    Flood(Probe),
-    /// Ends a `Probe` or a `Flood`. `failed_hop` holds the index in `route`, and whether the
-    /// balance was the cause.
+    /// Ends a `Probe`. `failed_hop` holds the index in `route` that a lock would not reach.
     ProbeResult {
         search: u64,
         route: Vec<Address>,
-        failed_hop: Option<(u8, bool)>,
+        failed_hop: Option<(u8, ReleaseCause)>,
     },
     /// What a channel peer knows about the size of the town.
     Sketch(Sketch),
@@ -109,6 +106,8 @@ pub enum Message {
 pub struct WireGraph {
     vertices: Vec<WireVertex>,
     edges: Vec<WireEdge>,
+    /// The distinct fee policies of `vertices`.
+    fee_policies: Vec<AdvertisedFees>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +116,8 @@ struct WireVertex {
     /// The degree, at most 127, above one bit that is set for a kiosk.
     degree_and_kind: u8,
     census_share: u16,
+    /// One more than an index into `fee_policies`, or 0 if the fees are unknown.
+    fee_number: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,10 +134,18 @@ impl WireGraph {
         if graph.get_edge_count() > MAX_WIRE_EDGE_COUNT {
             return Self::from_graph(&graph.select_edges(0..MAX_WIRE_EDGE_COUNT), now);
         }
+        let mut fee_policies = Vec::new();
+        let mut get_fee_number = |fees| {
+            if !fee_policies.contains(&fees) && fee_policies.len() < u8::MAX.into() {
+                fee_policies.push(fees);
+            }
+            fee_policies.iter().position(|&known| known == fees).map_or(0, |index| index as u8 + 1)
+        };
         let encode_vertex = |vertex: &Vertex| WireVertex {
             address: vertex.address,
             degree_and_kind: vertex.degree.min(127) << 1 | u8::from(vertex.is_kiosk()),
             census_share: vertex.census_share,
+            fee_number: vertex.fees.map_or(0, &mut get_fee_number),
         };
         let mut low_end = 0;
         let encode_edge = |edge: &Edge| WireEdge {
@@ -148,6 +157,7 @@ impl WireGraph {
         Self {
             vertices: graph.get_vertices().iter().map(encode_vertex).collect(),
             edges: graph.get_edges().iter().map(encode_edge).collect(),
+            fee_policies,
         }
     }
 
@@ -160,6 +170,8 @@ impl WireGraph {
             kind: if vertex.degree_and_kind & 1 == 1 { NodeKind::Kiosk } else { NodeKind::Phone },
             degree: vertex.degree_and_kind >> 1,
             census_share: vertex.census_share,
+            fees: (vertex.fee_number.checked_sub(1))
+                .and_then(|index| self.fee_policies.get(usize::from(index)).copied()),
         };
         let mut low_end = 0u16;
         let decode_edge = |edge: &WireEdge| {
@@ -177,6 +189,24 @@ impl WireGraph {
     }
 }
 
+/// Decodes the hints of an invoice or an address. Addresses of version 1 are still in use.
+pub fn decode_hints(bytes: &[u8], now: Tick) -> Result<Graph, DecodeError> {
+    let [1, body @ ..] = bytes else { return decode_value::<WireGraph>(bytes)?.to_graph(now) };
+    let (vertices, edges): (Vec<(Address, u8, u16)>, _) = decode_body(body)?;
+    let add_fees = |(address, degree_and_kind, census_share)| WireVertex {
+        address,
+        degree_and_kind,
+        census_share,
+        fee_number: 0,
+    };
+    let vertices = vertices.into_iter().map(add_fees).collect();
+    WireGraph { vertices, edges, fee_policies: Vec::new() }.to_graph(now)
+}
+
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(format!("{error:?}")))
+}
+
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(&(FORMAT_VERSION, value)).expect("routing values have an encoding")
 }
@@ -185,8 +215,7 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError>
     match bytes {
         _ if bytes.len() > MAX_MESSAGE_BYTES => Err(DecodeError::TooLong(bytes.len())),
         [] => Err(DecodeError::Malformed("the input is empty".into())),
-        [FORMAT_VERSION, body @ ..] => postcard::from_bytes_exact(body)
-            .map_err(|error| DecodeError::Malformed(format!("{error:?}"))),
+        [FORMAT_VERSION, body @ ..] => decode_body(body),
         [version, ..] => Err(DecodeError::UnknownVersion(*version)),
     }
 }

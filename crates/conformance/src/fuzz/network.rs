@@ -116,8 +116,13 @@ const MAX_HOP_COUNT: u8 = 6;
 /// Node `node` of a line, in search of a node that is not on the line.
 fn create_router(node: u8) -> Router {
     let (kind, options) = (NodeKind::Kiosk, RouterOptions::default());
-    let config =
-        RouterConfig { address: get_address(node), kind, max_hop_count: MAX_HOP_COUNT, options };
+    let config = RouterConfig {
+        address: get_address(node),
+        kind,
+        fees: Default::default(),
+        max_hop_count: MAX_HOP_COUNT,
+        options,
+    };
     let mut router = Router::new(config, [node; 32], Instant(0));
     for peer in [node - 1, node + 1].map(get_address) {
         let channel = ChannelInfo {
@@ -126,7 +131,9 @@ fn create_router(node: u8) -> Router {
             peer_kind: kind,
             outbound_cents: 500,
             inbound_cents: 500,
+            locked_cents: 0,
             is_usable: true,
+            is_resuming: false,
         };
         router.update_channel(Instant(0), channel);
     }
@@ -198,5 +205,12 @@ pub(super) const ROUTING: Target = Target {
 };
 
 fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequest<'_> {
-    SearchRequest { payee, hints, amount_cents, deadline: DEADLINE, is_invoice: true }
+    SearchRequest {
+        payee,
+        hints,
+        amount_cents,
+        max_fee_cents: 50,
+        deadline: DEADLINE,
+        is_invoice: true,
+    }
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use meshpay_base::Address;
 use meshpay_node::api;
-use meshpay_protocol::{
-    self as protocol, Amount, FailureReason, InvoiceId, NodeKey, PaymentId, text,
-};
+use meshpay_protocol::{self as protocol, Amount, InvoiceId, NodeKey, PaymentId, text};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
+
+use super::Failure;
 
 /// The status at which a request is answered, unless its timeout comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -166,7 +166,12 @@ impl From<&protocol::Payment> for Payment {
             Source::Saved { receipt, path } => {
                 (PaymentStatus::Saved, path.as_ref(), Some(receipt.to_string()), None)
             }
-            Source::Failed(reason) => (PaymentStatus::Failed, None, None, Some((*reason).into())),
+            Source::Failed(reason) => (
+                PaymentStatus::Failed,
+                None,
+                None,
+                Some(Failure::new(*reason, payment.order.amount)),
+            ),
         };
         Self {
             id: payment.order.id,
@@ -182,61 +187,6 @@ impl From<&protocol::Payment> for Payment {
             receipt,
             failure,
         }
-    }
-}
-
-/// Why a payment failed, and what the payer can do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Failure {
-    /// A stable name, such as `no_route`.
-    pub reason: String,
-    /// The cause, for display.
-    pub message: String,
-    /// What to do, for display.
-    pub remedy: String,
-}
-
-impl From<FailureReason> for Failure {
-    fn from(reason: FailureReason) -> Self {
-        let (message, remedy) = match reason {
-            FailureReason::NoRoute => (
-                "No reachable path of channels leads to the payee.",
-                "Move closer to a kiosk or to the payee, then pay again.",
-            ),
-            FailureReason::NoLiquidity => (
-                "No path to the payee has enough funds for this amount.",
-                "Check how much you can send, and pay in smaller parts.",
-            ),
-            FailureReason::Timeout => (
-                "The payment did not reach the payee in time, or the payee did not answer.",
-                "Check that the payee's device is on and move closer to a kiosk, or pay again with \
-                 a longer timeout.",
-            ),
-            FailureReason::Refused => {
-                ("The payee refused the payment.", "Ask the payee for a new invoice.")
-            }
-            FailureReason::InvalidInvoice => (
-                "The invoice has expired, or the payee's device has restarted since creating it.",
-                "Ask the payee for a new invoice.",
-            ),
-            FailureReason::InvoiceTaken => (
-                "Another payment has paid this invoice, or is paying it.",
-                "Check your history and ask the payee before you pay again.",
-            ),
-            FailureReason::FeeTooHigh => (
-                "Every path costs more than the maximum fee.",
-                "Pay again with a higher maximum fee.",
-            ),
-            FailureReason::Clock => (
-                "This device's clock disagrees with that of a relay, the payee or the ledger.",
-                "Check the date and time on this device and on the payee's, then pay again.",
-            ),
-            FailureReason::Interrupted => (
-                "This device restarted during the payment, and the payee confirmed it was not paid.",
-                "Pay again.",
-            ),
-        };
-        Self { reason: reason.as_str().into(), message: message.into(), remedy: remedy.into() }
     }
 }
 

@@ -12,7 +12,7 @@ impl Node {
     /// Passes outputs between the components, and starts a commit. It sets `needs_exchange` again
     /// if an effect may have caused more work.
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
-        self.handle_effects(now, store);
+        self.handle_effects(now);
         self.run_pathfinder(now, store);
         self.start_due_visit(now.monotonic);
         if let Some(batch) =
@@ -21,13 +21,11 @@ impl Node {
             self.counters.commit_count += 1;
             self.outputs.push_back(Output::Commit(batch));
         }
-        self.needs_exchange = self.handle_effects(now, store);
+        self.needs_exchange = self.handle_effects(now);
     }
 
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
-        while let Some(step) =
-            self.pathfinder.poll_step(&MeshRadio { mesh: &self.mesh, now: now.monotonic })
-        {
+        while let Some(step) = self.pathfinder.poll_step() {
             self.take_step(now, store, step);
         }
     }
@@ -46,7 +44,7 @@ impl Node {
     }
 
     /// Returns whether there was any effect.
-    fn handle_effects(&mut self, now: Now, store: &dyn Store) -> bool {
+    fn handle_effects(&mut self, now: Now) -> bool {
         let (instant, mut has_effect) = (now.monotonic, false);
         while let Some(effect) = self.engine.poll_effect() {
             has_effect = true;
@@ -59,14 +57,7 @@ impl Node {
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, route, hop_index, cause } => {
                     let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                    if let Some(step) = self.pathfinder.handle_attempt_failed(
-                        &radio,
-                        id,
-                        (&route, hop_index),
-                        cause,
-                    ) {
-                        self.take_step(now, store, step);
-                    }
+                    self.pathfinder.handle_attempt_failed(&radio, id, (&route, hop_index), cause);
                 }
                 Effect::Received(receipt) => {
                     self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
+use meshpay_protocol::ReleaseCause;
 
 use super::iter_hops;
-use crate::FailureCause;
 use crate::cost::CostModel;
 use crate::graph::Graph;
 use crate::path::{BLOCKED, Costs};
@@ -18,7 +18,7 @@ const RELAY_PENALTY_MS: u32 = 1200;
 
 struct Failure {
     hop: [Address; 2],
-    cause: FailureCause,
+    cause: ReleaseCause,
     count: u32,
     excluded_until: Instant,
 }
@@ -34,17 +34,21 @@ impl Failures {
         &mut self,
         now: Instant,
         hop: [Address; 2],
-        cause: FailureCause,
+        cause: ReleaseCause,
         retry_delay: Duration,
         has_backoff: bool,
     ) {
         let position = self.entries.iter().position(|entry| entry.hop == hop);
         let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
         let factor = match cause {
-            FailureCause::RelayRestarted | FailureCause::PayeeRefused => 0,
-            FailureCause::PeerUnreachable | FailureCause::TooManyLocks => 1,
-            FailureCause::NoLiquidity => 4,
-            FailureCause::UnknownPeer | FailureCause::Clock | FailureCause::Fee => 1 << 16,
+            ReleaseCause::Unreachable | ReleaseCause::TooManyLocks => 1,
+            ReleaseCause::NoLiquidity => 4,
+            ReleaseCause::UnknownPeer
+            | ReleaseCause::Expired
+            | ReleaseCause::DeadlineTooFar
+            | ReleaseCause::Fee(_) => 1 << 16,
+            // A relay restarted or altered the lock, so the same hop can still succeed.
+            _ => 0,
         };
         let backoff = if has_backoff { 1 << (count - 1).min(4) } else { 1 };
         let excluded_until = now + retry_delay * factor * backoff;
@@ -67,10 +71,10 @@ impl Failures {
                 }
             }
             match failure.cause {
-                FailureCause::PeerUnreachable => {
+                ReleaseCause::Unreachable => {
                     penalize_vertex(graph, costs, model, to, RELAY_PENALTY_MS)
                 }
-                FailureCause::Clock => {
+                ReleaseCause::Expired | ReleaseCause::DeadlineTooFar => {
                     penalize_vertex(graph, costs, model, from, 10 * RELAY_PENALTY_MS)
                 }
                 _ => {}
@@ -87,8 +91,8 @@ impl Failures {
     pub fn predicts_refusal(&self, payer: Address, route: &[Address]) -> bool {
         self.entries.iter().any(|entry| {
             let is_refusal = match entry.cause {
-                FailureCause::NoLiquidity => true,
-                FailureCause::PeerUnreachable => route.last() != Some(&entry.hop[1]),
+                ReleaseCause::NoLiquidity => true,
+                ReleaseCause::Unreachable => route.last() != Some(&entry.hop[1]),
                 _ => false,
             };
             is_refusal && iter_hops(payer, route).skip(1).any(|hop| hop == entry.hop)
@@ -104,8 +108,9 @@ impl Failures {
         self.entries.iter().rev().take(MAX_EXCLUDED_HOP_COUNT).map(|entry| entry.hop).collect()
     }
 
-    pub fn get_last_cause(&self) -> Option<FailureCause> {
-        self.entries.last().map(|entry| entry.cause)
+    /// The failed hops with their causes, newest first.
+    pub fn iter_hops(&self) -> impl Iterator<Item = ([Address; 2], ReleaseCause)> {
+        self.entries.iter().rev().map(|entry| (entry.hop, entry.cause))
     }
 
     pub fn get_size_bytes(&self) -> usize {

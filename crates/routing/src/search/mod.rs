@@ -1,26 +1,31 @@
 //! One payment's attempts: which route to try, and when to retry, hedge, ask or give up.
 
+mod diagnosis;
 mod discovery;
 mod failures;
 mod plan;
+mod pricing;
 mod probing;
 mod schedule;
 
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
+use meshpay_protocol::{Amount, FailureReason, Hop, ReleaseCause};
 use rand::RngExt;
 
 use self::discovery::Discovery;
 use self::failures::Failures;
 use self::plan::Plan;
+use self::pricing::Unaffordable;
 use self::probing::Probes;
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
 use self::schedule::{INTERACTIVE_DURATION, Schedule};
 use crate::context::Shared;
+use crate::fees::sum_fees;
 use crate::graph::Graph;
 use crate::units::{Delay, Liquidity};
-use crate::{FailureCause, GiveUpReason, Output, Radio, SearchId, SearchRequest};
+use crate::{Output, PathEstimate, Radio, SearchId, SearchRequest};
 
 const MAX_ATTEMPT_COUNT: u32 = 24;
 /// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
@@ -37,15 +42,27 @@ const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 const MIN_DELAY_FACTOR: f32 = 0.75;
 /// The hedge delay starts after this multiple of the route's expected delay.
 const HEDGE_DELAY_FACTOR: f32 = 1.5;
+/// A deadline that another node finds expired this long before its time shows a wrong clock.
+const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
+/// How long a search whose routes are all too dear waits for an answer with a cheaper one.
+const UNAFFORDABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
 
 /// The nodes from the first hop to the payee.
 type Route = Vec<Address>;
 
+struct Attempt {
+    route: Route,
+    fee: Amount,
+    /// The time that the lock is expected to take to the payee.
+    delay: Duration,
+}
+
 pub struct Search {
     id: SearchId,
     payee: Address,
     amount_cents: u64,
+    max_fee: Amount,
     is_invoice: bool,
     started_at: Instant,
     timeout: Duration,
@@ -53,11 +70,16 @@ pub struct Search {
     give_up_at: Instant,
     /// The edges from the payee's hints and from answers.
     overlay: Graph,
-    open_attempts: Vec<Route>,
+    open_attempts: Vec<Attempt>,
     attempt_count: u32,
     /// Whether a probe confirmed the route of the newest attempt.
     is_last_attempt_confirmed: bool,
     refusal_count: u32,
+    /// The reason to give up at the next step, which the payee's release has supplied.
+    final_reason: Option<FailureReason>,
+    /// The cheapest route of the last step, if none was affordable.
+    unaffordable: Option<Unaffordable>,
+    has_had_link: bool,
     failures: Failures,
     discovery: Discovery,
     probes: Probes,
@@ -85,6 +107,7 @@ impl Search {
             id,
             payee,
             amount_cents,
+            max_fee: Amount(request.max_fee_cents),
             is_invoice,
             started_at: now,
             timeout,
@@ -95,6 +118,9 @@ impl Search {
             attempt_count: 0,
             is_last_attempt_confirmed: false,
             refusal_count: 0,
+            final_reason: None,
+            unaffordable: None,
+            has_had_link: false,
             failures: Failures::default(),
             discovery: Discovery::default(),
             probes: Probes::default(),
@@ -114,7 +140,7 @@ impl Search {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let routes = self.open_attempts.iter().map(|route| size_of_val(route.as_slice()));
+        let routes = self.open_attempts.iter().map(|attempt| size_of_val(attempt.route.as_slice()));
         size_of::<Self>()
             + self.overlay.get_size_bytes()
             + self.failures.get_size_bytes()
@@ -123,8 +149,14 @@ impl Search {
     }
 
     /// Makes a search that waits for an own channel look again, if that channel now covers it.
-    pub fn handle_channel_improved(&mut self, now: Instant, [old_cents, new_cents]: [u64; 2]) {
-        if self.hedge_at <= now && old_cents < self.amount_cents && self.amount_cents <= new_cents {
+    pub fn handle_channel_improved(
+        &mut self,
+        now: Instant,
+        [old_cents, new_cents]: [u64; 2],
+        has_resumed: bool,
+    ) {
+        let was_short = old_cents < self.amount_cents || self.unaffordable.is_some();
+        if self.hedge_at <= now && (has_resumed || (was_short && self.amount_cents <= new_cents)) {
             self.wake_at = now;
         }
     }
@@ -165,15 +197,62 @@ impl Search {
         now: Instant,
         route: &[Address],
         failed_hop_index: usize,
-        cause: FailureCause,
+        cause: ReleaseCause,
         radio: &dyn Radio,
     ) {
-        let Some(position) = self.open_attempts.iter().position(|open| open == route) else {
+        let Some(position) = self.open_attempts.iter().position(|open| open.route == route) else {
             return;
         };
-        self.open_attempts.remove(position);
+        let attempt = self.open_attempts.remove(position);
         self.hedge_at = now;
+        let is_late = cause == ReleaseCause::Expired
+            && self.started_at + self.timeout - now <= CLOCK_ERROR_MARGIN;
+        if is_late {
+            self.final_reason = self.open_attempts.is_empty().then_some(FailureReason::Timeout);
+            return;
+        }
+        if failed_hop_index >= route.len() {
+            return self.handle_payee_release(shared, now, route, cause, radio);
+        }
+        if let (ReleaseCause::Fee(policy), 1..) = (cause, failed_hop_index) {
+            shared.fee_demands.insert_policy(now, route[failed_hop_index - 1], policy);
+            let graph = shared.create_snapshot(&self.overlay, now, radio);
+            match self.price_route(shared, now, &graph, route) {
+                Ok(hops) if sum_fees(&hops) <= attempt.fee => {}
+                Ok(hops) if self.attempt_count < MAX_ATTEMPT_COUNT => {
+                    return self.start_attempt(
+                        shared,
+                        now,
+                        hops,
+                        attempt.delay,
+                        HEDGE_DELAY_FACTOR,
+                    );
+                }
+                _ => return,
+            }
+        }
         self.record_failure(shared, now, route, failed_hop_index, cause, radio);
+    }
+
+    fn handle_payee_release(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        route: &[Address],
+        cause: ReleaseCause,
+        radio: &dyn Radio,
+    ) {
+        self.refusal_count += 1;
+        self.final_reason = match cause {
+            ReleaseCause::InvalidInvoice => Some(FailureReason::InvalidInvoice),
+            ReleaseCause::InvoiceTaken => Some(FailureReason::InvoiceTaken),
+            _ if self.refusal_count < MAX_REFUSAL_COUNT => None,
+            ReleaseCause::Expired | ReleaseCause::DeadlineTooFar => Some(FailureReason::Clock),
+            ReleaseCause::Restarted => None,
+            _ => Some(FailureReason::Refused),
+        };
+        // The last relay may have altered the lock, so another one is preferred.
+        self.record_failure(shared, now, route, route.len() - 1, ReleaseCause::InvalidTerms, radio);
     }
 
     fn record_failure(
@@ -181,15 +260,11 @@ impl Search {
         shared: &mut Shared,
         now: Instant,
         route: &[Address],
-        failed_hop_index: usize,
-        cause: FailureCause,
+        index: usize,
+        cause: ReleaseCause,
         radio: &dyn Radio,
     ) {
         self.idle_since = now;
-        let is_refusal = cause == FailureCause::PayeeRefused;
-        self.refusal_count += u32::from(is_refusal);
-        let index =
-            if is_refusal { route.len() - 1 } else { failed_hop_index.min(route.len() - 1) };
         let from = if index == 0 { shared.config.address } else { route[index - 1] };
         let hop = [from, route[index]];
         // A refusal near the payer costs little radio time, and a radio path may return in seconds.
@@ -207,16 +282,16 @@ impl Search {
         shared: &mut Shared,
         now: Instant,
         [from, to]: [Address; 2],
-        cause: FailureCause,
+        cause: ReleaseCause,
         radio: &dyn Radio,
     ) {
         let graph = shared.create_snapshot(&self.overlay, now, radio);
         let Some((edge, side)) = graph.find_edge(from, to) else { return };
         let mut observed = graph.select_edges([edge]);
         observed.update_edge(0, shared.get_tick(now), |state| match cause {
-            FailureCause::PeerUnreachable => state.delay = Delay::UNREACHABLE,
-            FailureCause::UnknownPeer => *state = Default::default(),
-            FailureCause::NoLiquidity => {
+            ReleaseCause::Unreachable => state.delay = Delay::UNREACHABLE,
+            ReleaseCause::UnknownPeer => *state = Default::default(),
+            ReleaseCause::NoLiquidity => {
                 let [first, second] = state.liquidity.map(Liquidity::get_max_cents);
                 let cents = state.liquidity[side].get_min_cents().min(self.amount_cents / 2);
                 state.liquidity[side] = Liquidity::from_cents(cents);
@@ -246,27 +321,39 @@ impl Search {
         now: Instant,
         max_edge_count: usize,
         radio: &dyn Radio,
-    ) -> Result<(), GiveUpReason> {
-        if self.refusal_count >= MAX_REFUSAL_COUNT {
-            return Err(GiveUpReason::Refused);
-        }
+    ) -> Result<(), FailureReason> {
+        self.final_reason.map_or(Ok(()), Err)?;
+        self.wake_at = self.give_up_at;
+        self.check_own_channels(shared, now)?;
+        let mut peers = shared.table.get_own_channels().keys();
+        self.has_had_link = self.has_had_link
+            || !radio.get_neighbours().is_empty()
+            || peers.any(|&peer| radio.estimate_path(peer) != PathEstimate::Unreachable);
         let elapsed = now - self.started_at;
         self.schedule =
             Schedule::new(self.timeout, elapsed, self.is_invoice, radio.is_partitioned());
         let mut plan = self.create_plan(shared, now, radio);
-        let has_no_channel = shared.table.get_own_channels().is_empty();
-        if now >= self.give_up_at || has_no_channel || self.payee == shared.config.address {
+        if now >= self.give_up_at || self.payee == shared.config.address {
             return Err(self.diagnose_failure(shared, &plan));
         }
-        self.wake_at = self.give_up_at;
         if now < self.deferred_until {
-            self.wake_at = self.deferred_until;
+            self.wake_at = self.wake_at.min(self.deferred_until);
         } else if self.is_attempt_allowed(shared, now) {
             self.try_next_route(shared, now, &mut plan, radio);
         }
         self.send_probes(shared, now, &plan, radio);
         if self.open_attempts.is_empty() {
-            let idle_until = self.idle_since + self.schedule.idle_timeout;
+            let has_locks =
+                shared.table.get_own_channels().values().any(|own| own.locked_cents > 0);
+            let idle_until = match self.unaffordable {
+                Some(rejected)
+                    if !has_locks
+                        || matches!(rejected.reason, FailureReason::FeeAboveLimit { .. }) =>
+                {
+                    self.idle_since + self.schedule.idle_timeout.min(UNAFFORDABLE_TIMEOUT)
+                }
+                _ => self.idle_since + self.schedule.idle_timeout,
+            };
             if now >= idle_until || self.attempt_count >= MAX_ATTEMPT_COUNT {
                 return Err(self.diagnose_failure(shared, &plan));
             }
@@ -276,6 +363,10 @@ impl Search {
         }
         self.trim_overlay(&plan, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
         Ok(())
+    }
+
+    fn is_attempt_open(&self, route: &[Address]) -> bool {
+        self.open_attempts.iter().any(|attempt| attempt.route == route)
     }
 
     fn is_attempt_allowed(&self, shared: &Shared, now: Instant) -> bool {
@@ -296,25 +387,22 @@ impl Search {
         plan: &mut Plan,
         radio: &dyn Radio,
     ) {
-        if let Some((route, delay)) = self.take_confirmed_route(shared, now) {
-            self.start_attempt(shared, now, route, delay, HEDGE_DELAY_FACTOR);
+        if let Some((hops, delay)) = self.take_confirmed_route(shared, now, plan) {
+            self.start_attempt(shared, now, hops, delay, HEDGE_DELAY_FACTOR);
             self.is_last_attempt_confirmed = true;
             return self.probes.schedule_round(self.hedge_at);
         }
         if self.open_attempts.len() >= self.schedule.max_parallel_count {
             return;
         }
-        if shared.config.options.flood_search {
-            return self.send_flood(shared, now);
-        }
-        let path = plan.find_path(&plan.costs).unwrap_or_default();
+        let (path, hops) = self.find_affordable_path(shared, now, plan).unwrap_or_default();
         let delay = plan.get_delay(&path);
         let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
         if can_improve && let Some(time) = self.wait_for_kiosk(shared, now, plan, &path, radio) {
             return self.schedule_wake(now, [Some(time)]);
         }
         let route = plan.get_route(&path);
-        let is_new = !route.is_empty() && !self.open_attempts.contains(&route);
+        let is_new = !route.is_empty() && !self.is_attempt_open(&route);
         let is_doubtful =
             plan.is_doubtful(&path) || self.probes.iter_overdue_routes(now).nth(1).is_some();
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
@@ -336,7 +424,7 @@ impl Search {
             let hedge_factor =
                 if is_urgent { POOR_PATH_HEDGE_DELAY_FACTOR } else { HEDGE_DELAY_FACTOR };
             plan.penalize_route(&route);
-            self.start_attempt(shared, now, route, delay, hedge_factor);
+            self.start_attempt(shared, now, hops, delay, hedge_factor);
         }
     }
 
@@ -350,13 +438,14 @@ impl Search {
         &mut self,
         shared: &mut Shared,
         now: Instant,
-        route: Route,
+        hops: Vec<Hop>,
         delay: Duration,
         hedge_factor: f32,
     ) {
-        shared.outputs.push_back(Output::Attempt { search: self.id, route: route.clone() });
+        let route = hops.iter().map(|hop| hop.node).collect();
+        self.open_attempts.push(Attempt { route, fee: sum_fees(&hops), delay });
+        shared.outputs.push_back(Output::Attempt { search: self.id, route: hops });
         self.probes.handle_attempt_started(now + delay);
-        self.open_attempts.push(route);
         self.attempt_count += 1;
         self.is_last_attempt_confirmed = false;
         self.hedge_at = now

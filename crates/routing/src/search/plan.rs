@@ -6,12 +6,12 @@ use meshpay_base::{Address, Instant};
 
 use super::failures::penalize_vertex;
 use super::{Search, iter_hops};
+use crate::Radio;
 use crate::context::Shared;
 use crate::cost::CostModel;
 use crate::graph::Graph;
 use crate::path::{BLOCKED, Costs, Hop, PathTree, find_diverse_edges, find_path};
 use crate::query::{Direction, select_access_edges};
-use crate::{FailureCause, GiveUpReason, Radio};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
@@ -140,7 +140,7 @@ impl Search {
         let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
         let max_hop_count = shared.config.max_hop_count.into();
         let mut plan = Plan { graph, model, costs, payer: address, ends, max_hop_count };
-        self.open_attempts.iter().for_each(|route| plan.penalize_route(route));
+        self.open_attempts.iter().for_each(|attempt| plan.penalize_route(&attempt.route));
         plan
     }
 
@@ -204,23 +204,5 @@ impl Search {
             edge_count,
         );
         self.overlay = self.overlay.select_edges(ways_in);
-    }
-
-    pub(super) fn diagnose_failure(&self, shared: &Shared, plan: &Plan) -> GiveUpReason {
-        let channels = shared.table.get_own_channels().values();
-        let mut funded = channels.filter(|channel| channel.outbound_cents >= self.amount_cents);
-        let is_resuming = funded.any(|channel| !channel.is_usable);
-        match self.failures.get_last_cause() {
-            _ if !self.open_attempts.is_empty() => GiveUpReason::Timeout,
-            Some(FailureCause::NoLiquidity) => GiveUpReason::NoLiquidity,
-            Some(FailureCause::PayeeRefused) => GiveUpReason::Refused,
-            Some(FailureCause::UnknownPeer | FailureCause::Fee | FailureCause::Clock) => {
-                GiveUpReason::NoRoute
-            }
-            Some(_) => GiveUpReason::Timeout,
-            None if !plan.is_connected() => GiveUpReason::NoRoute,
-            None if is_resuming || plan.find_path(&plan.costs).is_some() => GiveUpReason::Timeout,
-            None => GiveUpReason::NoLiquidity,
-        }
     }
 }

@@ -6,19 +6,19 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
+use meshpay_protocol::ReleaseCause;
 
 use super::plan::Plan;
 use super::{Route, Search, iter_hops};
+use crate::Radio;
 use crate::context::Shared;
 use crate::path::Hop;
 use crate::wire::{Message, Probe};
-use crate::{FailureCause, Radio};
 
 const MAX_PROBE_COUNT: usize = 48;
 /// The probes in flight, by the number of unlocated relays on the best unused route.
 const INTERACTIVE_PROBE_COUNTS: [usize; 3] = [3, 4, 8];
 const BACKGROUND_PROBE_COUNTS: [usize; 3] = [1, 2, 4];
-const MAX_FLOOD_RESULT_COUNT: usize = 4;
 /// Added to twice a route's expected delay, for the lookups of its phones.
 const PROBE_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 /// How long a confirmation is used, and how long a route is not probed again.
@@ -96,7 +96,7 @@ impl Search {
             || plan.count_unlocated_relays(path) > 0
             || (!self.schedule.is_interactive && plan.graph.is_phone(self.payee));
         let is_useful = options.probe_risky_routes && is_risky && !radio.is_partitioned();
-        if path.len() == 1 || !(is_useful || options.probe_first) {
+        if path.len() == 1 || !is_useful {
             return None;
         }
         if self.probes.waiting_since.is_none() {
@@ -109,9 +109,7 @@ impl Search {
 
     /// How long a lock on `path` waits for a confirmed route.
     fn get_confirmation_timeout(&self, shared: &Shared, plan: &Plan, path: &[Hop]) -> Duration {
-        if shared.config.options.probe_first {
-            self.timeout
-        } else if self.schedule.is_interactive {
+        if self.schedule.is_interactive {
             Duration::ZERO
         } else if self.failures.predicts_refusal(shared.config.address, &plan.get_route(path)) {
             self.timeout
@@ -129,8 +127,7 @@ impl Search {
         plan: &Plan,
         radio: &dyn Radio,
     ) {
-        let options = &shared.config.options;
-        if options.flood_search || (radio.is_partitioned() && !options.probe_first) {
+        if radio.is_partitioned() {
             return;
         }
         if self.probes.next_round_at.take_if(|time| *time <= now).is_some() {
@@ -166,7 +163,7 @@ impl Search {
                 .entries
                 .iter()
                 .any(|probe| probe.route == route && probe.is_current(now));
-            if is_probed || self.open_attempts.contains(&route) {
+            if is_probed || self.is_attempt_open(&route) {
                 continue;
             }
             shared.send_message(route[0], &Message::Probe(self.create_probe(shared, &route)));
@@ -182,47 +179,35 @@ impl Search {
         }
     }
 
-    pub(super) fn send_flood(&mut self, shared: &mut Shared, now: Instant) {
-        if self.discovery.start_round(now, 5 * self.schedule.query_delay) {
-            let peers: Vec<Address> = (shared.table.get_own_channels().values())
-                .filter(|channel| channel.can_send(self.amount_cents))
-                .map(|channel| channel.peer)
-                .collect();
-            let message = Message::Flood(self.create_probe(shared, &[]));
-            peers.into_iter().for_each(|peer| shared.send_message(peer, &message));
-        }
-        self.schedule_wake(now, [self.discovery.get_next_round()]);
-    }
-
     fn create_probe(&self, shared: &Shared, route: &[Address]) -> Probe {
         Probe {
             search: self.id.0,
-            round: self.discovery.round_count,
-            payee: self.payee,
             amount_cents: self.amount_cents,
             path: [&[shared.config.address], route].concat(),
         }
     }
 
-    /// Handles the result of a probe or a flood.
+    /// Handles the result of a probe.
     pub fn handle_probe_result(
         &mut self,
         shared: &mut Shared,
         now: Instant,
         route: Route,
-        failed_hop: Option<(u8, bool)>,
+        failed_hop: Option<(u8, ReleaseCause)>,
         radio: &dyn Radio,
     ) {
-        if shared.config.options.flood_search {
-            return self.handle_flood_result(shared, now, route);
-        }
         let entries = &mut self.probes.entries;
         let Some(index) = entries.iter().position(|probe| probe.route == route) else { return };
-        if let Some((hop_index, is_balance)) = failed_hop {
+        if let Some((hop_index, cause)) = failed_hop {
             entries.remove(index);
-            let cause =
-                if is_balance { FailureCause::NoLiquidity } else { FailureCause::PeerUnreachable };
-            self.record_failure(shared, now, &route, hop_index.into(), cause, radio);
+            self.record_failure(
+                shared,
+                now,
+                &route,
+                usize::from(hop_index).min(route.len() - 1),
+                cause,
+                radio,
+            );
             if !self.is_last_attempt_confirmed {
                 self.probes.schedule_round(now);
             }
@@ -235,33 +220,17 @@ impl Search {
         }
     }
 
-    fn handle_flood_result(&mut self, shared: &Shared, now: Instant, route: Route) {
-        self.probes.entries.retain(|probe| probe.is_current(now));
-        if route.last() == Some(&self.payee)
-            && route.len() <= shared.config.max_hop_count.into()
-            && self.probes.entries.len() < MAX_FLOOD_RESULT_COUNT
-        {
-            let round_trip = Some(self.schedule.hedge_delay);
-            self.probes.entries.push(SentProbe {
-                route,
-                sent_at: now,
-                overdue_at: now,
-                round_trip,
-            });
-        }
-    }
-
     /// The fastest confirmed route that is still usable, with its probe's round-trip time.
     pub(super) fn take_confirmed_route(
         &mut self,
         shared: &Shared,
         now: Instant,
-    ) -> Option<(Route, Duration)> {
+        plan: &Plan,
+    ) -> Option<(Vec<meshpay_protocol::Hop>, Duration)> {
         let is_usable = |probe: &SentProbe| {
-            let channel = shared.table.get_own_channels().get(&probe.route[0]);
             probe.is_current(now)
-                && channel.is_some_and(|channel| channel.can_send(self.amount_cents))
-                && !self.open_attempts.contains(&probe.route)
+                && self.price_route(shared, now, &plan.graph, &probe.route).is_ok()
+                && !self.is_attempt_open(&probe.route)
                 && !iter_hops(shared.config.address, &probe.route)
                     .any(|hop| self.failures.is_excluded(now, hop))
         };
@@ -269,7 +238,8 @@ impl Search {
             .filter(|(_, probe)| is_usable(probe))
             .filter_map(|(index, probe)| Some((probe.round_trip?, index)))
             .min()?;
-        Some((self.probes.entries.remove(index).route, round_trip))
+        let route = self.probes.entries.remove(index).route;
+        Some((self.price_route(shared, now, &plan.graph, &route).ok()?, round_trip))
     }
 }
 

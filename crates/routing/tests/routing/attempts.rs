@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use meshpay_routing::{GiveUpReason, RouterOptions};
+use meshpay_protocol::FailureReason;
+use meshpay_routing::RouterOptions;
 
 use crate::network::Network;
 use crate::towns::{BALANCE_CENTS, create_detour, create_network};
@@ -44,7 +45,7 @@ fn flat_relay_is_avoided() {
 
 #[test]
 fn only_a_hedge_gets_past_a_silent_relay() {
-    for (hedge, expected) in [(true, Ok(DETOUR_ROUTE.into())), (false, Err(GiveUpReason::Timeout))]
+    for (hedge, expected) in [(true, Ok(DETOUR_ROUTE.into())), (false, Err(FailureReason::Timeout))]
     {
         let mut network = create_detour(RouterOptions { hedge, ..RouterOptions::default() });
         network.mesh.silent_nodes.insert(1);
@@ -52,41 +53,6 @@ fn only_a_hedge_gets_past_a_silent_relay() {
         assert_eq!(payment.result, Some(expected));
         assert!(payment.duration < Duration::from_secs(if hedge { 5 } else { 15 }));
     }
-}
-
-#[test]
-fn amount_above_the_own_balance_fails_without_a_lock() {
-    let payment = create_detour(RouterOptions::default()).pay_invoice(3, 4, BALANCE_CENTS + 1);
-    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoLiquidity)), 0));
-}
-
-#[test]
-fn depletion_of_every_path_is_no_liquidity() {
-    let mut network = create_detour(RouterOptions::default());
-    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
-    network.set_channel([0, 2], [0, 2 * BALANCE_CENTS]);
-    let payment = network.pay_invoice(3, 4, 100);
-    assert_eq!(payment.result, Some(Err(GiveUpReason::NoLiquidity)));
-    assert!(payment.duration < Duration::from_secs(15));
-}
-
-#[test]
-fn probe_spares_the_lock_on_a_depleted_route() {
-    let mut network =
-        create_detour(RouterOptions { probe_first: true, ..RouterOptions::default() });
-    network.set_channel([0, 1], [0, 2 * BALANCE_CENTS]);
-    let payment = network.pay_invoice(3, 4, 100);
-    assert_eq!((payment.result, payment.attempt_count), (Some(Ok(DETOUR_ROUTE.into())), 1));
-}
-
-#[test]
-fn flood_finds_a_route_without_tables() {
-    let mut network =
-        create_detour(RouterOptions { flood_search: true, ..RouterOptions::default() });
-    assert_eq!(network.upkeep_byte_count, 0);
-    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(30), true);
-    assert_eq!(payment.result, Some(Ok(DIRECT_ROUTE.into())));
-    assert_eq!(network.max_known_channel_count, 0);
 }
 
 /// Phone 0 pays phone 1 through one of eight phones, of which only `live_relay` answers.
@@ -122,7 +88,10 @@ fn payment_to_an_address_signs_no_lock_on_a_hop_that_refused_a_probe() {
     network.set_channel([1, 4], [0, 2 * BALANCE_CENTS]);
     network.set_channel([5, 4], [0, 2 * BALANCE_CENTS]);
     let payment = network.run_payment([3, 4], &hints, 100, Duration::from_secs(600), false);
-    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoLiquidity)), 0));
+    assert_eq!(
+        (payment.result.unwrap().unwrap_err().as_str(), payment.attempt_count),
+        ("no_liquidity", 0)
+    );
 }
 
 #[test]
@@ -132,7 +101,7 @@ fn only_an_invoice_with_a_short_timeout_gives_up_early() {
         network.mesh.silent_nodes.insert(0);
         let payment =
             network.run_payment([3, 4], &[], 100, Duration::from_secs(timeout_s), is_invoice);
-        assert_eq!(payment.result, Some(Err(GiveUpReason::Timeout)));
+        assert_eq!(payment.result, Some(Err(FailureReason::Timeout)));
         assert_eq!(payment.duration, Duration::from_secs(expected_s));
     }
 }

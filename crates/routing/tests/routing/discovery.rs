@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use meshpay_routing::GiveUpReason;
+use meshpay_protocol::FailureReason;
 
-use crate::network::{MAX_HOP_COUNT, Network};
+use crate::network::{MAX_HOP_COUNT, Network, get_address};
 use crate::towns::{BALANCE_CENTS, create_line, create_random_town, create_town};
 
 /// Pays between up to 200 pairs that have a path. Returns the share that succeeded, and the share
@@ -58,7 +58,7 @@ fn path_beyond_the_hop_limit_is_no_route() {
     let mut network = create_line(8);
     network.run_before_storm();
     let payment = network.pay_invoice(0, 7, 100);
-    assert_eq!((payment.result, payment.attempt_count), (Some(Err(GiveUpReason::NoRoute)), 0));
+    assert_eq!((payment.result, payment.attempt_count), (Some(Err(FailureReason::NoRoute)), 0));
 }
 
 #[test]
@@ -171,4 +171,15 @@ fn new_search_keeps_its_hints_for_a_retry_beside_many_stalled_ones() {
         assert!(matches!(payment.result, Some(Ok(_))), "{payment:?}");
         assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
     }
+}
+
+#[test]
+fn hints_of_version_1_lead_to_the_payee() {
+    let mut network = create_line(3);
+    network.mesh.is_fragmented = true;
+    // Two phones in the order of their addresses, and one channel with 8,192 cents at each end.
+    let [low, high] = [2, 1].map(|node| [&get_address(node).0[..], &[2, 0]].concat());
+    let hints = [&[1, 2], &low[..], &high, &[1, 0, 1, 48, 48, 0, 0]].concat();
+    let payment = network.run_payment([0, 2], &hints, 100, Duration::from_secs(3600), false);
+    assert_eq!(payment.result, Some(Ok(vec![1, 2])));
 }

@@ -3,6 +3,7 @@
 mod attempts;
 mod costs;
 mod discovery;
+mod failures;
 mod network;
 mod parsers;
 mod towns;

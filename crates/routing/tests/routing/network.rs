@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::{Amount, FailureReason, FeePolicy, Hop, ReleaseCause};
 use meshpay_routing::{
-    ChannelInfo, FailureCause, GiveUpReason, Output, PathEstimate, Radio, Router, RouterConfig,
-    RouterOptions, SearchId, SearchRequest,
+    ChannelInfo, Output, PathEstimate, Radio, Router, RouterConfig, RouterOptions, SearchId,
+    SearchRequest,
 };
 
 pub const MAX_HOP_COUNT: u8 = 6;
+pub const MAX_FEE_CENTS: u64 = 50;
 const LINK_DELAY: Duration = Duration::from_millis(20);
 const MESSAGE_DELAY: Duration = Duration::from_millis(100);
 
@@ -84,7 +86,7 @@ impl Radio for NodeRadio<'_> {
 enum Event {
     Timeout,
     Message(usize, Vec<u8>),
-    AttemptEnded(SearchId, Vec<Address>, Option<(usize, FailureCause)>),
+    AttemptEnded(SearchId, Vec<Address>, Option<(usize, ReleaseCause)>),
 }
 
 /// The course of one payment.
@@ -93,9 +95,11 @@ pub struct Payment {
     amount_cents: u64,
     started_at: Instant,
     /// The accepted route from the first hop to the payee, or why there is none.
-    pub result: Option<Result<Vec<usize>, GiveUpReason>>,
+    pub result: Option<Result<Vec<usize>, FailureReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
+    /// What the newest attempt offered the relays.
+    pub fee_cents: u64,
     /// The messages before the first lock, without those between radio neighbours.
     pub discovery_message_count: usize,
 }
@@ -104,6 +108,8 @@ pub struct Network {
     pub mesh: Mesh,
     pub routers: Vec<Router>,
     pub balances: Vec<BTreeMap<usize, u64>>,
+    /// A change takes effect at once, and is advertised from the next boot.
+    pub fees: BTreeMap<usize, FeePolicy>,
     pub now: Instant,
     pub upkeep_byte_count: usize,
     pub max_known_channel_count: usize,
@@ -127,6 +133,7 @@ impl Network {
             balances: vec![BTreeMap::new(); kinds.len()],
             timers: vec![None; kinds.len()],
             mesh: Mesh { kinds, ..Mesh::default() },
+            fees: BTreeMap::new(),
             now: Instant(0),
             upkeep_byte_count: 0,
             max_known_channel_count: 0,
@@ -148,6 +155,7 @@ impl Network {
         let config = RouterConfig {
             address: get_address(node),
             kind: self.mesh.kinds[node],
+            fees: self.fees.get(&node).copied().unwrap_or_default(),
             max_hop_count: MAX_HOP_COUNT,
             options: self.options.clone(),
         };
@@ -177,7 +185,9 @@ impl Network {
             peer_kind: self.mesh.kinds[peer],
             outbound_cents: self.balances[node][&peer],
             inbound_cents: self.balances[peer][&node],
+            locked_cents: 0,
             is_usable: true,
+            is_resuming: false,
             is_pending: false,
         };
         self.routers[node].update_channel(self.now, channel);
@@ -239,7 +249,14 @@ impl Network {
         self.routers[payer].start_search(
             now,
             self.search,
-            SearchRequest { payee, hints, amount_cents, deadline: now + timeout, is_invoice },
+            SearchRequest {
+                payee,
+                hints,
+                amount_cents,
+                max_fee_cents: MAX_FEE_CENTS,
+                deadline: now + timeout,
+                is_invoice,
+            },
             &radio,
         );
         self.drain_outputs(payer);
@@ -267,6 +284,7 @@ impl Network {
                 payee: get_address(payee),
                 hints: &hints,
                 amount_cents: 1,
+                max_fee_cents: MAX_FEE_CENTS,
                 deadline,
                 is_invoice: false,
             },
@@ -371,17 +389,23 @@ impl Network {
         }
     }
 
-    fn send_lock(&mut self, payer: usize, search: SearchId, route: Vec<Address>) {
+    fn send_lock(&mut self, payer: usize, search: SearchId, hops: Vec<Hop>) {
+        let route: Vec<Address> = hops.iter().map(|hop| hop.node).collect();
+        self.payment.fee_cents = hops.iter().map(|hop| hop.fee.0).sum();
         assert!((1..=MAX_HOP_COUNT.into()).contains(&route.len()), "route {route:?}");
         self.payment.attempt_count += 1;
         let (mut from, mut failure) = (payer, None);
         for (index, to) in route.iter().copied().map(get_node).enumerate() {
+            let policy = self.fees.get(&from).copied().filter(|_| index > 0).unwrap_or_default();
             let cause = match self.balances[from].get(&to) {
-                None => Some(FailureCause::UnknownPeer),
-                Some(&cents) if cents < self.payment.amount_cents => {
-                    Some(FailureCause::NoLiquidity)
+                _ if hops[index].fee < policy.compute_fee(Amount(self.payment.amount_cents)) => {
+                    Some(ReleaseCause::Fee(policy))
                 }
-                _ if self.mesh.flat_nodes.contains(&to) => Some(FailureCause::PeerUnreachable),
+                None => Some(ReleaseCause::UnknownPeer),
+                Some(&cents) if cents < self.payment.amount_cents => {
+                    Some(ReleaseCause::NoLiquidity)
+                }
+                _ if self.mesh.flat_nodes.contains(&to) => Some(ReleaseCause::Unreachable),
                 _ if self.mesh.silent_nodes.contains(&to) => return,
                 _ => None,
             };

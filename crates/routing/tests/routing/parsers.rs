@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::ReleaseCause;
 use meshpay_routing::{
     ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, Output, PathEstimate, Radio, Router, RouterConfig,
     RouterOptions, SearchId, SearchRequest,
@@ -11,7 +12,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
-use crate::network::get_address;
+use crate::network::{MAX_FEE_CENTS, get_address};
 
 const NOW: Instant = Instant(20_000_000);
 const DEADLINE: Instant = Instant(50_000_000);
@@ -27,12 +28,13 @@ impl Radio for FixedRadio {
 const RADIO: FixedRadio = FixedRadio(PathEstimate::Internet);
 
 /// Node `node` of a line, with a search for `node + 3` that has no route.
-fn create_router(node: usize, options: RouterOptions) -> Router {
+fn create_router(node: usize) -> Router {
     let config = RouterConfig {
         address: get_address(node),
         kind: NodeKind::Kiosk,
+        fees: Default::default(),
         max_hop_count: 6,
-        options,
+        options: RouterOptions::default(),
     };
     let mut router = Router::new(config, [0; 32], Instant(0));
     for peer in [node - 1, node + 1].map(get_address) {
@@ -41,7 +43,9 @@ fn create_router(node: usize, options: RouterOptions) -> Router {
             peer_kind: NodeKind::Kiosk,
             outbound_cents: 500,
             inbound_cents: 500,
+            locked_cents: 0,
             is_usable: true,
+            is_resuming: false,
             is_pending: false,
         };
         router.update_channel(Instant(0), channel);
@@ -60,20 +64,25 @@ fn take_payloads(router: &mut Router) -> Vec<Vec<u8>> {
         .collect()
 }
 
-/// What node 1 sends to node 2 in each mode, and what node 2 sends in response.
+/// What node 1 sends to node 2, and what node 2 sends in response.
 fn collect_valid_messages() -> Vec<Vec<u8>> {
-    let mut messages = Vec::new();
-    for (probe_first, flood_search) in [(true, false), (false, true)] {
-        let options = RouterOptions { probe_first, flood_search, ..RouterOptions::default() };
-        let [mut first, mut second] = [1, 2].map(|node| create_router(node, options.clone()));
-        let hints = second.get_hints(NOW, 160, None, &RADIO);
-        first.start_search(NOW, SearchId(2), create_request(get_address(3), &hints, 100), &RADIO);
-        for payload in take_payloads(&mut first) {
-            second.handle_message(NOW, get_address(1), &payload, &RADIO).unwrap();
-            messages.push(payload);
-        }
-        messages.extend(take_payloads(&mut second));
+    let [mut first, mut second] = [1, 2].map(create_router);
+    let hints = second.get_hints(NOW, 160, None, &RADIO);
+    first.start_search(NOW, SearchId(2), create_request(get_address(3), &hints, 100), &RADIO);
+    // The second route of a search is probed.
+    let (route, cause) = ([2, 3].map(get_address), ReleaseCause::Restarted);
+    first.handle_attempt_failed(NOW, SearchId(2), &route, 1, cause, &RADIO);
+    first.start_search(
+        NOW,
+        SearchId(3),
+        SearchRequest { is_invoice: false, ..create_request(get_address(3), &hints, 100) },
+        &RADIO,
+    );
+    let mut messages = take_payloads(&mut first);
+    for payload in &messages {
+        second.handle_message(NOW, get_address(1), payload, &RADIO).unwrap();
     }
+    messages.extend(take_payloads(&mut second));
     messages
 }
 
@@ -97,9 +106,9 @@ proptest! {
 
     #[test]
     fn rejected_bytes_change_nothing(body in prop::collection::vec(any::<u8>(), 0..300)) {
-        let mut router = create_router(2, RouterOptions::default());
+        let mut router = create_router(2);
         take_payloads(&mut router);
-        let payload = [&[1], body.as_slice()].concat();
+        let payload = [&[2], body.as_slice()].concat();
         if router.handle_message(NOW, get_address(1), &payload, &RADIO).is_err() {
             prop_assert_eq!(router.poll_output(), None);
             prop_assert_eq!(router.get_known_channel_count(), 0);
@@ -109,10 +118,9 @@ proptest! {
     #[test]
     fn search_ends_after_damaged_messages(
         damages in prop::collection::vec((any::<Index>(), create_edits()), 1..12),
-        flood_search in any::<bool>(),
     ) {
         let messages = collect_valid_messages();
-        let mut router = create_router(2, RouterOptions { flood_search, ..RouterOptions::default() });
+        let mut router = create_router(2);
         for (index, edits) in damages {
             let payload = apply_edits(index.get(&messages).clone(), &edits);
             let _ = router.handle_message(NOW, get_address(1), &payload, &RADIO);
@@ -125,20 +133,20 @@ proptest! {
 
     #[test]
     fn damaged_hints_yield_only_routes_to_the_payee(edits in create_edits(), amount in any::<u64>(), shift in 0..64u32) {
-        let hints = create_router(4, RouterOptions::default()).get_hints(NOW, 160, None, &RADIO);
-        let mut router = create_router(2, RouterOptions::default());
+        let hints = create_router(4).get_hints(NOW, 160, None, &RADIO);
+        let mut router = create_router(2);
         let (hints, payee) = (apply_edits(hints, &edits), get_address(4));
         router.start_search(NOW, SearchId(2), create_request(payee, &hints, amount >> shift), &RADIO);
         while let Some(output) = router.poll_output() {
             if let Output::Attempt { route, .. } = output {
-                prop_assert!(route.len() <= 6 && route.last() == Some(&payee));
+                prop_assert!(route.len() <= 6 && route.last().map(|hop| hop.node) == Some(payee));
             }
         }
     }
 
     #[test]
     fn hints_fit_their_limit(max_byte_count in 0..100usize) {
-        let hints = create_router(2, RouterOptions::default()).get_hints(NOW, max_byte_count, None, &RADIO);
+        let hints = create_router(2).get_hints(NOW, max_byte_count, None, &RADIO);
         prop_assert!(hints.len() <= max_byte_count);
         prop_assert!(max_byte_count < 40 || !hints.is_empty());
     }
@@ -146,7 +154,7 @@ proptest! {
 
 #[test]
 fn errors_name_the_version_and_the_size() {
-    let mut router = create_router(2, RouterOptions::default());
+    let mut router = create_router(2);
     let mut handle_payload =
         |payload: &[u8]| router.handle_message(NOW, get_address(1), payload, &RADIO);
     assert_eq!(handle_payload(&[9, 0]), Err(DecodeError::UnknownVersion(9)));
@@ -157,7 +165,7 @@ fn errors_name_the_version_and_the_size() {
 #[test]
 fn repeated_requests_are_rate_limited() {
     for payload in collect_valid_messages() {
-        let mut router = create_router(2, RouterOptions::default());
+        let mut router = create_router(2);
         for index in 0..2000 {
             let now = NOW + Duration::from_micros(index);
             router.handle_message(now, get_address(1), &payload, &RADIO).unwrap();
@@ -167,5 +175,12 @@ fn repeated_requests_are_rate_limited() {
 }
 
 fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequest<'_> {
-    SearchRequest { payee, hints, amount_cents, deadline: DEADLINE, is_invoice: true }
+    SearchRequest {
+        payee,
+        hints,
+        amount_cents,
+        max_fee_cents: MAX_FEE_CENTS,
+        deadline: DEADLINE,
+        is_invoice: true,
+    }
 }

@@ -1,0 +1,85 @@
+//! Why a payment failed, and at which node.
+
+use meshpay_base::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::amount::Amount;
+use crate::lock::ReleaseCause;
+
+/// A node on the route of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Party {
+    /// The node that made the payment.
+    Payer,
+    /// A node between the payer and the payee.
+    Relay(Address),
+    /// The last node of the route.
+    Payee,
+}
+
+/// Why a payment failed. Stored records hold the index of a variant, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FailureReason {
+    /// No channel path to the payee was found.
+    NoRoute,
+    /// A path lacked the funds. Only version 1, which did not keep the hop, recorded this.
+    NoLiquidity,
+    /// The payee accepted no attempt before the deadline, and no hop is known to be the cause.
+    Timeout,
+    /// The payee refused the payment.
+    Refused,
+    /// The invoice is expired, or is from before the payee's restart.
+    InvalidInvoice,
+    /// Another payment paid the invoice or is paying it.
+    InvoiceTaken,
+    /// The fees exceeded the maximum. Only version 1, which did not keep them, recorded this.
+    FeeTooHigh,
+    /// The payer's clock disagrees with that of a relay, the payee or the ledger.
+    Clock,
+    /// The payer restarted before it decided, and the payee confirmed that it was not paid.
+    Interrupted,
+    /// The payer has no channel that takes new locks.
+    NoChannel,
+    /// The payer had no link to another node while the payment was pending.
+    NoLink,
+    /// No channel of the payer covers the amount and `fee`.
+    InsufficientFunds {
+        /// The fees of the cheapest known route; zero if the amount alone is not covered.
+        fee: Amount,
+        /// The payer's balance in all channels, without open locks.
+        balance: Amount,
+        /// Its balance in the channel that came closest.
+        channel_balance: Amount,
+    },
+    /// The cheapest known route costs `fee`, which exceeds the payer's `max_fee`.
+    FeeAboveLimit { fee: Amount, max_fee: Amount },
+    /// No lock got from `sender` to `receiver`, and no other route was left.
+    HopFailed { sender: Party, receiver: Party, cause: ReleaseCause },
+}
+
+impl FailureReason {
+    /// The class of the reason, as the API and result files name it.
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::NoLiquidity
+            | Self::InsufficientFunds { .. }
+            | Self::HopFailed { cause: ReleaseCause::NoLiquidity, .. } => "no_liquidity",
+            Self::NoRoute
+            | Self::NoChannel
+            | Self::NoLink
+            | Self::HopFailed { cause: ReleaseCause::UnknownPeer, .. } => "no_route",
+            Self::FeeTooHigh
+            | Self::FeeAboveLimit { .. }
+            | Self::HopFailed { cause: ReleaseCause::Fee(_), .. } => "fee_too_high",
+            Self::Clock
+            | Self::HopFailed {
+                cause: ReleaseCause::Expired | ReleaseCause::DeadlineTooFar, ..
+            } => "clock",
+            Self::Timeout | Self::HopFailed { .. } => "timeout",
+            Self::Refused => "refused",
+            Self::InvalidInvoice => "invalid_invoice",
+            Self::InvoiceTaken => "invoice_taken",
+            Self::Interrupted => "interrupted",
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What relays charge: their advertised policies, and the ones that their releases name.
+//!
+//! An offer that is too low costs one retry, and one that is too high costs money. So a relay of
+//! unknown policy is offered nothing, and of two advertisements the lower one counts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use meshpay_protocol::{Amount, FeePolicy, Hop};
+use serde::{Deserialize, Serialize};
+
+use crate::graph::Graph;
+
+const MAX_DEMAND_COUNT: usize = 256;
+/// How long a policy from a release overrides the table. The relay may lower it meanwhile.
+const DEMAND_LIFETIME: Duration = Duration::from_secs(600);
+
+/// A [`FeePolicy`] in half the space. Larger values saturate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdvertisedFees {
+    base_cents: u32,
+    rate_ppm: u32,
+}
+
+impl AdvertisedFees {
+    /// A policy that charges no more than either of those that are known.
+    pub fn merge(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        first.into_iter().chain(second).reduce(|first, second| Self {
+            base_cents: first.base_cents.min(second.base_cents),
+            rate_ppm: first.rate_ppm.min(second.rate_ppm),
+        })
+    }
+}
+
+impl From<FeePolicy> for AdvertisedFees {
+    fn from(policy: FeePolicy) -> Self {
+        let narrow = |value| u32::try_from(value).unwrap_or(u32::MAX);
+        Self { base_cents: narrow(policy.base_cents), rate_ppm: narrow(policy.rate_ppm) }
+    }
+}
+
+impl From<AdvertisedFees> for FeePolicy {
+    fn from(fees: AdvertisedFees) -> Self {
+        Self { base_cents: fees.base_cents.into(), rate_ppm: fees.rate_ppm.into() }
+    }
+}
+
+/// The policies that relays named when they released a lock for its fee, oldest first.
+#[derive(Default)]
+pub struct FeeDemands(VecDeque<(Address, FeePolicy, Instant)>);
+
+impl FeeDemands {
+    pub fn insert_policy(&mut self, now: Instant, relay: Address, policy: FeePolicy) {
+        self.remove_policy(relay);
+        if self.0.len() == MAX_DEMAND_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((relay, policy, now));
+    }
+
+    pub fn remove_policy(&mut self, relay: Address) {
+        self.0.retain(|&(other, ..)| other != relay);
+    }
+
+    fn get_policy(&self, now: Instant, graph: &Graph, relay: Address) -> FeePolicy {
+        let mut current = self.0.iter().filter(|&&(.., at)| now - at < DEMAND_LIFETIME);
+        let demanded = current.find_map(|&(other, policy, _)| (other == relay).then_some(policy));
+        let get_advertised = || Some(graph.get_vertices()[graph.find_vertex(relay)?].fees?.into());
+        demanded.or_else(get_advertised).unwrap_or_default()
+    }
+
+    /// The hops of `route`, each with the fee of the relay before it.
+    pub fn price_route(
+        &self,
+        now: Instant,
+        graph: &Graph,
+        route: &[Address],
+        amount: Amount,
+    ) -> Vec<Hop> {
+        let mut hops: Vec<Hop> =
+            route.iter().map(|&node| Hop { node, fee: Amount::ZERO }).collect();
+        let mut outgoing = amount;
+        for index in (1..route.len()).rev() {
+            hops[index].fee = self.get_policy(now, graph, route[index - 1]).compute_fee(outgoing);
+            outgoing = [outgoing, hops[index].fee].into_iter().sum();
+        }
+        hops
+    }
+}
+
+pub fn sum_fees(hops: &[Hop]) -> Amount {
+    hops.iter().map(|hop| hop.fee).sum()
+}
