@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Distribution, GroupFigures, Report};
+use crate::{Day, Distribution, GroupFigures, Report};
 
 /// Stands for a figure that is undefined or infinite.
 const MISSING: &str = "-";
@@ -32,18 +32,10 @@ pub(crate) const TABLE_ROWS: [TableRow; 16] = [
     ("Ceiling", |group| format_percent(group.ceiling.on_time)),
     ("On time, of the ceiling", |group| format_percent(group.on_time_of_ceiling)),
     ("Within 15 s (bound)", |group| {
-        format!(
-            "{} ({})",
-            format_percent(group.shares.within_15_s),
-            format_percent(group.bound.within_15_s)
-        )
+        format_share_and_limit(group.shares.within_15_s, group.bound.within_15_s)
     }),
     ("Within 60 s (bound)", |group| {
-        format!(
-            "{} ({})",
-            format_percent(group.shares.within_60_s),
-            format_percent(group.bound.within_60_s)
-        )
+        format_share_and_limit(group.shares.within_60_s, group.bound.within_60_s)
     }),
     ("Ceiling by the deadline", |group| format_percent(group.ceiling.by_deadline)),
     ("Committed, of that ceiling", |group| format_percent(group.committed_of_ceiling)),
@@ -59,6 +51,30 @@ pub(crate) const TABLE_ROWS: [TableRow; 16] = [
             format_number(roofline.receipt_time_s.p50, 2),
             format_number(roofline.median_ratio, 2)
         )
+    }),
+];
+
+fn format_share_and_limit(share: f64, limit: f64) -> String {
+    format!("{} ({})", format_percent(share), format_percent(limit))
+}
+
+fn format_on_time(group: &GroupFigures) -> String {
+    format_share_and_limit(group.shares.on_time, group.bound.on_time)
+}
+
+/// A column of the table of days: its title, and how to format a cell.
+type DayColumn = (&'static str, fn(&Day) -> String);
+pub(crate) type DayRow = [String; DAY_COLUMNS.len()];
+
+pub(crate) const DAY_COLUMNS: [DayColumn; 6] = [
+    ("Day", |day| (day.period.start_s as u64 / 86_400 + 1).to_string()),
+    ("Offered", |day| day.payments.all.offered_count.to_string()),
+    ("Counter on time (bound)", |day| format_on_time(&day.payments.counter)),
+    ("Remote on time (bound)", |day| format_on_time(&day.payments.remote)),
+    ("Committed", |day| format_percent(day.payments.all.committed_by_deadline)),
+    ("Saved by the deadline (ceiling)", |day| {
+        let all = &day.payments.all;
+        format_share_and_limit(all.shares.by_deadline, all.ceiling.by_deadline)
     }),
 ];
 
@@ -82,6 +98,13 @@ impl Report {
         ]
     }
 
+    /// Returns the table of the days with payments, if there are several.
+    pub(crate) fn list_day_rows(&self) -> Option<Vec<DayRow>> {
+        let days = self.series.days.iter().filter(|day| day.payments.all.offered_count > 0);
+        let rows: Vec<_> = days.map(|day| DAY_COLUMNS.map(|(_, format)| format(day))).collect();
+        (rows.len() > 1).then_some(rows)
+    }
+
     /// Returns the figures that are not per payment method, one titled line each.
     pub(crate) fn list_lines(&self) -> Vec<(&'static str, String)> {
         let lines = [
@@ -99,9 +122,11 @@ impl Report {
 
     fn describe_load(&self) -> String {
         format!(
-            "at most {:.0} payments in flight and {} of the channel capacity locked",
+            "at most {:.0} payments in flight and {} of the channel capacity locked; {} of the locks \
+             ended within 30 minutes after their deadline",
             self.load.peak_in_flight_count,
-            format_percent(self.load.peak_locked_share)
+            format_percent(self.load.peak_locked_share),
+            format_percent(self.load.locks_ended_within_30_minutes)
         )
     }
 
@@ -127,9 +152,10 @@ impl Report {
     fn describe_bytes(&self) -> String {
         format!(
             "{} an hour from the median phone, {} per channel hop, {} on the radio per saved \
-             payment",
+             payment ({} without overhead)",
             format_number(self.traffic.phone_bytes_per_hour.p50, 0),
             format_number(self.traffic.payment_bytes_per_channel_hop, 0),
+            format_number(self.traffic.total_bytes_per_saved_payment, 0),
             format_number(self.traffic.radio_bytes_per_saved_payment, 0)
         )
     }
@@ -191,6 +217,15 @@ impl Display for Report {
             TABLE_ROWS.map(|(title, format)| (title, groups.map(|(_, group)| format(group))));
         for (title, [counter, remote, all]) in [titles].into_iter().chain(rows) {
             writeln!(formatter, "{title:<27}  {counter:>22}  {remote:>22}  {all:>22}")?;
+        }
+        if let Some(rows) = self.list_day_rows() {
+            for row in [DAY_COLUMNS.map(|(title, _)| title.to_owned())].into_iter().chain(rows) {
+                for ((title, _), cell) in DAY_COLUMNS.iter().zip(row) {
+                    let separator = if *title == DAY_COLUMNS[0].0 { "\n" } else { "  " };
+                    write!(formatter, "{separator}{cell:>width$}", width = title.len())?;
+                }
+            }
+            writeln!(formatter)?;
         }
         for (title, group) in
             groups.iter().take(2).filter(|(_, group)| !group.not_on_time_by_cause.is_empty())

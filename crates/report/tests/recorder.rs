@@ -242,6 +242,36 @@ fn live_mesh_path_is_a_contact_for_the_mesh_share_only() {
 }
 
 #[test]
+fn locks_that_end_within_30_minutes_after_the_deadline_are_counted() {
+    for (duration_s, end_s, expected) in
+        [(2000, 1930.0, Some(1.0)), (2000, 1931.0, Some(0.0)), (1929, 200.0, None)]
+    {
+        let mut fixture = Fixture::new(&ALWAYS_LINKED);
+        fixture.scenario.settings.duration_us = duration_s * SECOND_US;
+        fixture.offer_payment(100.0, Method::Address);
+        fixture.sign_lock(105.0);
+        fixture.push_states(106.0, true);
+        fixture.push_states(end_s, false);
+        assert_eq!(fixture.record_run().unwrap().load.locks_ended_within_30_minutes, expected);
+    }
+}
+
+#[test]
+fn every_share_is_also_given_per_day() {
+    let mut fixture = Fixture::new(&[[0, 1, 0, 100_000]]);
+    fixture.scenario.settings.duration_us = 100_000 * SECOND_US;
+    for (time_s, delay_s) in [(10.0, 1.0), (90_000.0, 1.0), (91_000.0, 10.0)] {
+        let index = fixture.offer_payment(time_s, Method::Invoice);
+        fixture.save_payment(index, time_s + delay_s, time_s + delay_s);
+    }
+    let report = fixture.record_run().unwrap();
+    let shares = report.series.days.iter().map(|day| day.payments.counter.shares);
+    let shares: Vec<_> = shares.map(|shares| (shares.on_time, shares.within_15_s)).collect();
+    assert_eq!(shares, [(1.0, 1.0), (0.5, 1.0)]);
+    assert!(report.to_string().contains("\n  2        2         50.00% (100.00%)"), "{report}");
+}
+
+#[test]
 fn burst_is_found_and_an_even_load_has_none() {
     for (gap_s, expected) in [(0.05, Some(200)), (2.0, None)] {
         let mut fixture = Fixture::new(&ALWAYS_LINKED);

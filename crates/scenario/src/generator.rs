@@ -10,28 +10,34 @@ mod grid;
 mod habits;
 mod layout;
 mod links;
+mod market;
 mod movement;
 mod options;
 mod payments;
+mod preset;
 mod radio;
 
 use clap::ValueEnum;
 
 use self::habits::Habits;
 use self::layout::Layout;
+use self::market::Vendor;
 use self::movement::Movement;
-pub use self::options::{FaultClass, GeneratorOptions, Preset};
+pub use self::options::{FaultClass, GeneratorOptions};
 pub(crate) use self::options::{GENERATOR_VERSION, check_range, check_seed};
+pub use self::preset::Preset;
 use self::radio::ContactStream;
 use crate::graph::ChannelGraph;
 use crate::{
-    Channel, Contact, Contacts, Error, LinkSettings, Node, NodeKind, SECOND_US, Scenario, Settings,
-    merge_contacts,
+    Channel, Contact, Contacts, Error, LinkSettings, Node, NodeId, NodeKind, SECOND_US, Scenario,
+    Settings, merge_contacts,
 };
 
 /// What contacts and payments are derived from.
 struct Town {
     layout: Layout,
+    /// Empty unless the preset has a market.
+    vendors: Vec<Vendor>,
     channels: Vec<Channel>,
     graph: ChannelGraph,
     habits: Vec<Habits>,
@@ -41,11 +47,16 @@ struct Town {
 impl Town {
     fn generate(options: &GeneratorOptions) -> Self {
         let layout = Layout::generate(options);
-        let channels = channels::generate_channels(options, &layout);
+        let vendors = market::generate_vendors(options, &layout);
+        let channels = channels::generate_channels(options, &layout, &vendors);
         let graph = ChannelGraph::new(layout.get_node_count(), &channels);
         let habits = habits::generate_habits(options, &layout, &graph);
-        let movement = Movement::generate(options, &layout, &habits);
-        Self { layout, channels, graph, habits, movement }
+        let movement = Movement::generate(options, &layout, &habits, &vendors, &graph);
+        Self { layout, vendors, channels, graph, habits, movement }
+    }
+
+    fn is_vendor(&self, node: NodeId) -> bool {
+        self.vendors.iter().any(|vendor| vendor.node == node)
     }
 }
 
@@ -61,19 +72,23 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Error> 
 fn build_scenario(options: &GeneratorOptions) -> Scenario {
     let settings = build_settings(options);
     let town = Town::generate(options);
-    let payments = payments::generate_payments(options, &town);
-    let faults = faults::generate_faults(options, &town.layout, &payments, settings.duration_us);
-    let Town { layout, channels, movement, .. } = town;
-    let mut nodes = build_nodes(&layout);
-    let contacts = if options.preset == Preset::TenDays {
-        Contacts::Generated(options.clone())
-    } else {
-        for (node, waypoints) in nodes[layout.kiosks.len()..].iter_mut().zip(&movement.waypoints) {
+    let mut nodes = build_nodes(&town);
+    let is_streamed = options.preset == Preset::TenDays;
+    let mut contacts = Vec::new();
+    if !is_streamed {
+        let phones = &mut nodes[town.layout.kiosks.len()..];
+        for (node, waypoints) in phones.iter_mut().zip(&town.movement.waypoints) {
             node.waypoints.clone_from(waypoints);
         }
-        let stream = ContactStream::new(options, &layout, movement, settings.duration_us);
-        Contacts::Stored(merge_contacts(stream.collect()))
-    };
+        let movement = town.movement.clone();
+        let stream = ContactStream::new(options, &town.layout, movement, settings.duration_us);
+        contacts = merge_contacts(stream.collect());
+    }
+    let payments = payments::generate_payments(options, &town, &contacts);
+    let faults = faults::generate_faults(options, &town.layout, &payments, settings.duration_us);
+    let contacts =
+        if is_streamed { Contacts::Generated(options.clone()) } else { Contacts::Stored(contacts) };
+    let channels = town.channels;
     Scenario { settings, nodes, channels, contacts, payments, faults }
 }
 
@@ -111,7 +126,8 @@ fn build_settings(options: &GeneratorOptions) -> Settings {
     settings
 }
 
-fn build_nodes(layout: &Layout) -> Vec<Node> {
+fn build_nodes(town: &Town) -> Vec<Node> {
+    let layout = &town.layout;
     let kiosks = layout.kiosks.iter().enumerate().map(|(id, position)| {
         let role =
             if id < layout.vendor_count { ["Water point", "Market"][id % 2] } else { "Kiosk" };
@@ -124,5 +140,11 @@ fn build_nodes(layout: &Layout) -> Vec<Node> {
         position: Some(position),
         ..Node::new(kind)
     });
-    nodes.collect()
+    let mut nodes: Vec<_> = nodes.collect();
+    for vendor in town.vendors.iter().filter(|vendor| layout.get_phone_ids().contains(&vendor.node))
+    {
+        let role = if vendor.is_agency() { "Agency" } else { "Stall" };
+        nodes[vendor.node as usize].name = format!("{role} {}", vendor.node);
+    }
+    nodes
 }

@@ -181,3 +181,113 @@ fn smallest_towns_load_and_options_out_of_range_are_named() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+fn is_vendor(scenario: &Scenario, node: NodeId) -> bool {
+    let name = &scenario.nodes[node as usize].name;
+    ["Stall", "Market", "Water point"].iter().any(|role| name.starts_with(role))
+}
+
+fn compute_share<T>(items: impl IntoIterator<Item = T>, is_counted: impl Fn(T) -> bool) -> f64 {
+    let flags: Vec<_> = items.into_iter().map(is_counted).collect();
+    flags.iter().filter(|flag| **flag).count() as f64 / flags.len() as f64
+}
+
+/// Checks what all presets with a market promise, and that each counter payment has a link.
+fn assert_market(scenario: &Scenario) {
+    let purchases: Vec<_> =
+        scenario.payments.iter().filter(|p| p.method == Method::Invoice).collect();
+    let is_phone = |node: NodeId| scenario.nodes[node as usize].kind == NodeKind::Phone;
+    assert!(compute_share(&purchases, |p| is_phone(p.payee)) >= 0.75);
+    let neighbor_share = compute_share(&purchases, |p| !is_vendor(scenario, p.payee));
+    assert!((0.09..=0.11).contains(&neighbor_share), "{neighbor_share}");
+    let sum_cents = |get_end: fn(&Payment) -> NodeId| {
+        let payments = scenario.payments.iter().filter(|p| is_vendor(scenario, get_end(p)));
+        payments.map(|payment| payment.amount_cents).sum::<u64>()
+    };
+    assert!(5 * sum_cents(|p| p.payer) < sum_cents(|p| p.payee));
+    let sort_pair = |p: &Payment| (p.payer.min(p.payee), p.payer.max(p.payee));
+    let mut times_us: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for payment in purchases {
+        times_us.entry(sort_pair(payment)).or_default().insert(payment.time_us);
+    }
+    for contact in scenario.iter_contacts() {
+        let setup_us = if contact.start_us == 0 { 0 } else { scenario.settings.link.setup_us };
+        let link_us = contact.start_us + setup_us..contact.end_us;
+        if let Some(times_us) = times_us.get_mut(&(contact.node_a, contact.node_b)) {
+            times_us.retain(|time_us| !link_us.contains(time_us));
+        }
+    }
+    times_us.retain(|_, times_us| !times_us.is_empty());
+    assert_eq!(times_us, BTreeMap::new());
+}
+
+#[test]
+fn scattered_is_within_its_ranges() {
+    let scenario = generate_scenario(&create_options(Preset::Scattered, 3150, 1200.0)).unwrap();
+    assert_market(&scenario);
+    assert_eq!(scenario.payments.len(), 3333);
+    let contacts = scenario.measure_contacts();
+    assert!((8..=12).contains(&contacts.median_s), "{contacts:?}");
+    assert!(contacts.max_component_share <= 0.1, "{contacts:?}");
+    let bound = compute_partial_bound(&scenario, (0..scenario.payments.len()).step_by(8).collect());
+    let sample = bound.summarize(&scenario, |index, _| index % 8 == 0);
+    assert!((0.80..=0.95).contains(&sample.bound.by_deadline), "{sample:?}");
+}
+
+#[test]
+fn scattered_days_customers_return_and_vendors_change() {
+    const DAY_US: u64 = 86_400 * SECOND_US;
+    let options = create_options(Preset::ScatteredDays, 630, 4.0 * 86_400.0);
+    let scenario = generate_scenario(&options).unwrap();
+    assert_market(&scenario);
+    let mut pairs = BTreeSet::new();
+    let mut last_day_repeats = Vec::new();
+    let mut trading_periods_us: BTreeMap<_, (u64, u64)> = BTreeMap::new();
+    for payment in &scenario.payments {
+        assert!(payment.time_us % DAY_US < 15 * 3600 * SECOND_US);
+        let is_repeat = !pairs.insert((payment.payer, payment.payee));
+        if payment.method == Method::Invoice {
+            last_day_repeats.extend((payment.time_us >= 3 * DAY_US).then_some(is_repeat));
+            if is_vendor(&scenario, payment.payee) {
+                let period_us = trading_periods_us.entry(payment.payee);
+                period_us.or_insert((payment.time_us, 0)).1 = payment.time_us;
+            }
+        }
+    }
+    assert!(last_day_repeats.len().abs_diff(4 * 600) < 24);
+    let repeat_share = compute_share(last_day_repeats, |is_repeat| is_repeat);
+    assert!((0.62..=0.72).contains(&repeat_share), "{repeat_share}");
+    let periods_us = trading_periods_us.values();
+    assert!(periods_us.clone().any(|(first_us, _)| *first_us > DAY_US / 4));
+    assert!(periods_us.clone().any(|(_, last_us)| *last_us < 3 * DAY_US + DAY_US / 2));
+}
+
+#[test]
+fn patchy_is_half_connected_and_its_hubs_are_phones() {
+    let options =
+        GeneratorOptions { duration_s: Some(28_800.0), ..GeneratorOptions::new(Preset::Patchy, 1) };
+    let scenario = generate_scenario(&options).unwrap();
+    assert_market(&scenario);
+    let counter = compute_bound(&scenario).summarize(&scenario, |_, p| p.method == Method::Invoice);
+    assert!((0.45..=0.75).contains(&counter.bound.within_5_s), "{counter:?}");
+    let mut degrees: Vec<_> = scenario.nodes.iter().map(|node| (0, node.kind)).collect();
+    for node in scenario.channels.iter().flat_map(|channel| [channel.node_a, channel.node_b]) {
+        degrees[node as usize].0 += 1;
+    }
+    degrees.sort_by_key(|(degree, _)| std::cmp::Reverse(*degree));
+    assert!(compute_share(&degrees[..20], |(_, kind)| *kind == NodeKind::Phone) > 0.75);
+}
+
+#[test]
+fn each_agency_pays_distinct_strangers_within_two_minutes() {
+    let scenario = generate_scenario(&create_options(Preset::Disbursement, 1260, 1200.0)).unwrap();
+    assert_market(&scenario);
+    let mut payees: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for payment in &scenario.payments {
+        if scenario.nodes[payment.payer as usize].name.starts_with("Agency") {
+            assert!((600..720).contains(&(payment.time_us / SECOND_US)));
+            assert!(payees.entry(payment.payer).or_default().insert(payment.payee));
+        }
+    }
+    assert_eq!(payees.values().map(BTreeSet::len).collect::<Vec<_>>(), [200; 3]);
+}

@@ -2,10 +2,14 @@
 
 use meshpay_checker::LockFigures;
 use meshpay_history::Time;
+use meshpay_scenario::SECOND_US;
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_step_us, to_seconds};
 use super::{Analysis, Distribution};
+
+/// The time after a payment's deadline that `locks_ended_within_30_minutes` allows.
+const OVERDUE_LIMIT_US: u64 = 30 * 60 * SECOND_US;
 
 /// The shares of the judged locks that met each reading of the lock bound.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -57,6 +61,9 @@ pub struct LoadFigures {
     pub peak_locked_share: Option<f64>,
     /// The time from a lock's signature until both ends have resolved it.
     pub lock_duration_s: Distribution,
+    /// The share of the locks that both ends had resolved 30 minutes after their payment's
+    /// deadline. It leaves out the locks for which that time lies after the storm.
+    pub locks_ended_within_30_minutes: Option<f64>,
     /// The load over time.
     pub series: Vec<LoadPoint>,
 }
@@ -109,12 +116,18 @@ impl LoadFigures {
                 1,
             );
         }
+        let (mut due_count, mut ended_count) = (0.0, 0.0);
         for lock in &run.locks {
             let (start, end) = (lock.sign_time, lock.get_close_time());
             locks.add_interval(start, end, 1);
             funds.add_interval(start, end, lock.amount);
             if let Some(request) = run.find_request(lock) {
                 overdue.add_interval(start.max(request.deadline), end, 1);
+                let limit = request.deadline.add_us(OVERDUE_LIMIT_US);
+                if limit <= run.header.duration {
+                    due_count += 1.0;
+                    ended_count += f64::from(end <= limit);
+                }
             }
         }
         let [payments, locks, overdue, locked] =
@@ -143,6 +156,7 @@ impl LoadFigures {
                 .sum(),
             peak_locked_share: compute_ratio(find_peak(&locked), capacity_cents),
             lock_duration_s: durations.collect(),
+            locks_ended_within_30_minutes: compute_ratio(ended_count, due_count),
             series: series.collect(),
         }
     }

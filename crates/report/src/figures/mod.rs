@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use self::load::{LoadFigures, LoadPoint, LockBoundShares};
 pub use self::payments::{GroupFigures, PaymentFigures, RooflineFigures};
-pub use self::series::{BurstFigures, OnTime, OutageFigures, Period, SeriesFigures};
+pub use self::series::{BurstFigures, Day, OnTime, OutageFigures, Period, SeriesFigures};
 pub(crate) use self::state::StateSamples;
 pub use self::state::{StateFigures, StatePoint};
 pub use self::statistics::Distribution;
@@ -129,7 +129,7 @@ impl<'a> Analysis<'a> {
             duration_s: header.duration.to_seconds(),
             lock_bound: LockBoundShares::new(&verdict.locks, self.mesh_miss_count),
             verdict,
-            payments: PaymentFigures::new(self),
+            payments: PaymentFigures::new(self, &(0..u64::MAX)),
             burst: BurstFigures::find_burst(self),
             outage: OutageFigures::find_outage(self),
             load: LoadFigures::new(self),

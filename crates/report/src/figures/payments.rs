@@ -1,6 +1,7 @@
 //! On-time shares, times and causes, by payment method.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use meshpay_history::Time;
 use meshpay_scenario::{BOUND_LIMITS_US, Method, Payment, SECOND_US, Shares};
@@ -23,9 +24,13 @@ pub struct PaymentFigures {
 }
 
 impl PaymentFigures {
-    pub(super) fn new(analysis: &Analysis) -> Self {
+    /// Returns the figures of the payments that are offered in `period_us`.
+    pub(super) fn new(analysis: &Analysis, period_us: &Range<u64>) -> Self {
         let build = |method: Option<Method>| {
-            GroupFigures::new(analysis, |offer| method.is_none_or(|method| offer.method == method))
+            GroupFigures::new(analysis, |offer| {
+                period_us.contains(&offer.time_us)
+                    && method.is_none_or(|method| offer.method == method)
+            })
         };
         Self {
             all: build(None),

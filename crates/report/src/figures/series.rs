@@ -6,7 +6,7 @@ use meshpay_scenario::{Fault, Method, NodeKind, Payment, SECOND_US};
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_share, to_seconds};
-use super::{Analysis, GroupFigures};
+use super::{Analysis, GroupFigures, PaymentFigures};
 
 const MINUTE_US: u64 = 60 * SECOND_US;
 /// A series with more periods is left empty.
@@ -93,6 +93,16 @@ impl Period {
     }
 }
 
+/// The payments offered in one day.
+#[derive(Clone, Debug, Serialize)]
+pub struct Day {
+    /// The day, and its on-time shares.
+    #[serde(flatten)]
+    pub period: Period,
+    /// All figures of these payments.
+    pub payments: PaymentFigures,
+}
+
 /// On-time shares by the time of the offer. A series of more than 720 periods is empty.
 #[derive(Clone, Debug, Serialize)]
 pub struct SeriesFigures {
@@ -103,22 +113,27 @@ pub struct SeriesFigures {
     /// Per hour.
     pub hours: Vec<Period>,
     /// Per day.
-    pub days: Vec<Period>,
+    pub days: Vec<Day>,
 }
 
 impl SeriesFigures {
     pub(super) fn new(analysis: &Analysis) -> Self {
         let duration_us = analysis.scenario.settings.duration_us;
-        let [minutes, hours, days] = [MINUTE_US, 60 * MINUTE_US, 1440 * MINUTE_US].map(|step_us| {
+        let iter_periods = |step_us: u64| {
             let count =
                 Some(duration_us.div_ceil(step_us)).filter(|&count| count <= MAX_PERIOD_COUNT);
-            let build = |index: u64| {
-                Period::new(analysis, index * step_us..duration_us.min((index + 1) * step_us))
-            };
-            (0..count.unwrap_or(0)).map(build).collect()
+            (0..count.unwrap_or(0))
+                .map(move |index| index * step_us..duration_us.min((index + 1) * step_us))
+        };
+        let [minutes, hours] = [MINUTE_US, 60 * MINUTE_US].map(|step_us| {
+            iter_periods(step_us).map(|period| Period::new(analysis, period)).collect()
+        });
+        let days = iter_periods(1440 * MINUTE_US).map(|period| Day {
+            payments: PaymentFigures::new(analysis, &period),
+            period: Period::new(analysis, period),
         });
         let after_warm_up = Period::new(analysis, WARM_UP_US.min(duration_us)..duration_us);
-        Self { after_warm_up, minutes, hours, days }
+        Self { after_warm_up, minutes, hours, days: days.collect() }
     }
 }
 

@@ -44,6 +44,8 @@ pub struct TrafficFigures {
     pub overhead_bytes_per_node_hour: Option<f64>,
     /// `payment_bytes` over the payments saved in the storm.
     pub radio_bytes_per_saved_payment: Option<f64>,
+    /// All traffic, overhead included, over those payments.
+    pub total_bytes_per_saved_payment: Option<f64>,
     /// The payment messages that nodes created, each counted once, over the channel hops of those
     /// payments. Failed attempts and retransmissions count in the bytes.
     pub payment_bytes_per_channel_hop: Option<f64>,
@@ -87,8 +89,9 @@ impl TrafficFigures {
             ),
             radio_bytes_per_saved_payment: compute_ratio(
                 payment_bytes as f64,
-                saved.count() as f64,
+                saved.clone().count() as f64,
             ),
+            total_bytes_per_saved_payment: compute_ratio(total_bytes as f64, saved.count() as f64),
             payment_bytes_per_channel_hop: compute_ratio(
                 sum_nodes(|node| node.originated_payment_bytes) as f64,
                 hop_count as f64,

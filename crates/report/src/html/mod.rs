@@ -9,7 +9,7 @@ use meshpay_checker::{Finding, Verdict};
 
 use self::chart::{Axis, Chart, Line};
 use crate::figures::Analysis;
-use crate::summary::{TABLE_ROWS, format_percent};
+use crate::summary::{DAY_COLUMNS, DayRow, TABLE_ROWS, format_percent};
 use crate::{GroupFigures, OnTime, Period, Report};
 
 const CONTENT_SECURITY_POLICY: &str =
@@ -47,6 +47,9 @@ pub(crate) fn render_page(analysis: &Analysis, report: &Report) -> String {
                 }
                 div.grid.wide {
                     section { h2 { "Payments" } (render_table(report)) }
+                    @if let Some(rows) = report.list_day_rows() {
+                        section { h2 { "Per day" } (render_days(&rows)) }
+                    }
                     section { h2 { "Not on time, by cause" } (render_causes(report)) }
                     @if !report.verdict.promises.is_empty() {
                         section { h2 { "Promises" } (render_verdict(&report.verdict)) }
@@ -108,6 +111,15 @@ fn render_table(report: &Report) -> Markup {
             }
         }
         p.note { "A dash is undefined or infinite: a failed payment never gets its receipt." }
+    }
+}
+
+fn render_days(rows: &[DayRow]) -> Markup {
+    html! {
+        table.numbers {
+            tr { @for (title, _) in DAY_COLUMNS { th { (title) } } }
+            @for row in rows { tr { @for cell in row { td { (cell) } } } }
+        }
     }
 }
 
@@ -211,10 +223,11 @@ fn build_charts(analysis: &Analysis, report: &Report) -> Vec<Chart> {
 
 fn build_on_time_lines(report: &Report, get_method: fn(&Period) -> OnTime) -> Vec<Line> {
     let series = &report.series;
+    let days: Vec<_> = series.days.iter().map(|day| day.period).collect();
     let periods = [&series.minutes, &series.hours]
         .into_iter()
         .find(|periods| (1..=MAX_CHART_PERIOD_COUNT).contains(&periods.len()))
-        .unwrap_or(&series.days);
+        .unwrap_or(&days);
     let periods =
         periods.iter().map(|period| ((period.start_s + period.end_s) / 2.0, get_method(period)));
     let periods = periods.filter(|(_, shares)| shares.offered_count > 0);

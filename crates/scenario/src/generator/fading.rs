@@ -2,9 +2,15 @@
 
 use crate::{NodeId, SECOND_US};
 
-pub(super) const PHONE_RANGE_M: f64 = 25.0;
-pub(super) const PHONE_KIOSK_RANGE_M: f64 = 60.0;
-pub(super) const KIOSK_RANGE_M: f64 = 150.0;
+/// The nominal radio ranges.
+#[derive(Clone, Copy)]
+pub(super) struct RadioRanges {
+    /// Between two phones.
+    pub phone_m: f64,
+    pub phone_kiosk_m: f64,
+    /// Between two kiosks; `None` if they never have a link.
+    pub kiosk_m: Option<f64>,
+}
 
 /// A pair with a phone draws a new range this often.
 const COHERENCE_US: u64 = 30 * SECOND_US;
@@ -21,7 +27,7 @@ const MAX_OUTAGE_US: u64 = 20 * SECOND_US;
 pub(super) struct Fading {
     pub seed: u64,
     pub kiosk_count: NodeId,
-    pub has_kiosk_links: bool,
+    pub ranges: RadioRanges,
 }
 
 impl Fading {
@@ -37,9 +43,10 @@ impl Fading {
                 MIN_OUTAGE_US + u64::from(draw as u32) % (MAX_OUTAGE_US - MIN_OUTAGE_US);
             let is_out =
                 (start_us..start_us + length_us).contains(&(shifted_us % OUTAGE_PERIOD_US));
-            return self.has_kiosk_links && distance_m <= KIOSK_RANGE_M && !is_out;
+            return self.ranges.kiosk_m.is_some_and(|range_m| distance_m <= range_m) && !is_out;
         }
-        let range_m = if low < self.kiosk_count { PHONE_KIOSK_RANGE_M } else { PHONE_RANGE_M };
+        let RadioRanges { phone_m, phone_kiosk_m, .. } = self.ranges;
+        let range_m = if low < self.kiosk_count { phone_kiosk_m } else { phone_m };
         let draw = f64::from(mix_bits(pair_hash ^ (shifted_us / COHERENCE_US)) as u32);
         let strength = (draw / f64::from(u32::MAX) - BLOCKED_SHARE) / SHORTENED_SHARE;
         let ratio = MIN_RANGE_RATIO + (1.0 - MIN_RANGE_RATIO) * strength.min(1.0);

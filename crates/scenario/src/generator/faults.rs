@@ -7,13 +7,18 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::layout::Layout;
-use super::options::{FaultClass, GeneratorOptions, HOUR_S, Stream};
+use super::movement::NIGHT_S;
+use super::options::{DAY_S, FaultClass, GeneratorOptions, HOUR_S, Stream};
 use super::payments::draw_time_us;
+use super::preset::DailyCycle;
 use crate::{Fault, FaultKind, NodeId, Payment, SECOND_US};
 
 /// The share of phones and small kiosks that are flat at any time. Large vendors have generators.
 const FLAT_SHARE: f64 = 0.03;
 const FLAT_DURATION_US: Range<u64> = 1200 * SECOND_US..14_400 * SECOND_US;
+/// With [`DailyCycle::EvenDay`], the probability that a phone is flat in a night. It goes flat in
+/// the night's first two hours, and returns within an hour of the night's end.
+const NIGHTLY_FLAT_SHARE: f64 = 0.8;
 const REBOOT_DURATION_US: Range<u64> = 10 * SECOND_US..60 * SECOND_US;
 const PAUSE_DURATION_US: Range<u64> = SECOND_US..30 * SECOND_US;
 const DISK_AGE_US: Range<u64> = SECOND_US..600 * SECOND_US;
@@ -34,6 +39,9 @@ pub(super) fn generate_faults(
     for ids in [layout.vendor_count as NodeId..layout.get_phone_ids().start, layout.get_phone_ids()]
     {
         faults.extend(draw_flat_batteries(ids, duration_us, rng));
+    }
+    if options.preset.get_parameters().daily_cycle == DailyCycle::EvenDay {
+        faults.extend(draw_nightly_flat_batteries(layout.get_phone_ids(), duration_us, rng));
     }
     let rng = &mut options.create_rng(Stream::Faults);
     let hour_count = duration_us as f64 / SECOND_US as f64 / HOUR_S;
@@ -69,6 +77,27 @@ fn draw_flat_batteries(ids: Range<NodeId>, duration_us: u64, rng: &mut impl Rng)
             let node = rng.random_range(ids.clone());
             faults.push(Fault { time_us, node, kind: FaultKind::Reboot, duration_us });
             time_us += duration_us;
+        }
+    }
+    faults
+}
+
+fn draw_nightly_flat_batteries(
+    ids: Range<NodeId>,
+    duration_us: u64,
+    rng: &mut impl Rng,
+) -> Vec<Fault> {
+    let mut faults = Vec::new();
+    for day_us in (0..duration_us).step_by(DAY_S as usize * SECOND_US as usize) {
+        for node in ids.clone() {
+            let [time_us, end_us] = [NIGHT_S.start, NIGHT_S.end - HOUR_S].map(|start_s| {
+                let start_us = day_us + start_s as u64 * SECOND_US;
+                draw_time_us(start_us..start_us + 2 * HOUR_S as u64 * SECOND_US, rng)
+            });
+            if rng.random_bool(NIGHTLY_FLAT_SHARE) && time_us < duration_us {
+                let duration_us = end_us - time_us;
+                faults.push(Fault { time_us, node, kind: FaultKind::Reboot, duration_us });
+            }
         }
     }
     faults

@@ -6,7 +6,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
-use super::options::{GeneratorOptions, Preset, Stream};
+use super::options::{GeneratorOptions, Stream};
+use super::preset::Preset;
 use crate::economy::NODES_PER_KIOSK;
 use crate::{NodeId, Position};
 
@@ -85,6 +86,10 @@ impl Layout {
 
     pub fn get_phone_ids(&self) -> Range<NodeId> {
         self.kiosks.len() as NodeId..self.get_node_count() as NodeId
+    }
+
+    pub fn get_resident(&self, phone: NodeId) -> &Resident {
+        &self.residents[phone as usize - self.kiosks.len()]
     }
 
     /// Returns the `count` kiosks of `ids` that are nearest to `position`, nearest first.

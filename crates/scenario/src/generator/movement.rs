@@ -1,4 +1,4 @@
-//! The residents' walks between homes, workplaces and kiosks.
+//! The residents' walks between homes, workplaces and vendors.
 
 use std::ops::Range;
 
@@ -7,16 +7,17 @@ use rand_distr::Exp1;
 
 use super::habits::Habits;
 use super::layout::{BLOCK_M, Layout, Resident, scatter_position};
-use super::options::{DAY_S, GeneratorOptions, HOUR_S, Preset, Stream};
+use super::market::{Customer, Site, Vendor};
+use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
+use super::preset::{DailyCycle, PresetParameters};
+use crate::graph::{ChannelGraph, PathFinder};
 use crate::{NodeId, Position, SECOND_US, Waypoint};
 
 /// Movement starts this long before time 0, so that the town is in a steady state by then.
 const WARM_UP_US: u64 = 7200 * SECOND_US;
 const SPEED_M_PER_S: Range<f64> = 1.0..1.6;
-/// The probabilities that the next stop is a kiosk, and otherwise that it is the workplace.
-const PURCHASE_SHARE: f64 = 0.5;
+/// The probability that a stop other than a vendor is the workplace.
 const WORK_SHARE: f64 = 0.35;
-const MEAN_STAY_S: f64 = 900.0;
 /// Outside the peak hour of `ten-days`, stays last this many times longer.
 const OFF_PEAK_STAY_FACTOR: f64 = 6.0;
 const QUEUE_S: Range<f64> = 5.0..60.0;
@@ -24,23 +25,27 @@ const COUNTER_S: Range<f64> = 25.0..50.0;
 const BROWSE_S: Range<f64> = 30.0..240.0;
 const MARKET_SPREAD_M: f64 = 25.0;
 const COUNTER_SPREAD_M: f64 = 2.0;
-/// The most customers at one counter; below a kiosk's limit on phone links.
-const MAX_CUSTOMER_COUNT: usize = 12;
+/// The most customers at a kiosk's counter and at a stall; below their limits on links.
+const MAX_KIOSK_CUSTOMER_COUNT: usize = 12;
+const MAX_STALL_CUSTOMER_COUNT: usize = 4;
 
-/// The daily peak hour and the night of `ten-days`, in seconds after 07:00, which is time 0.
+/// The daily peak hour and the night, in seconds after 07:00, which is time 0.
 pub(super) const PEAK_S: Range<f64> = HOUR_S..2.0 * HOUR_S;
 pub(super) const NIGHT_S: Range<f64> = 15.0 * HOUR_S..DAY_S;
+/// When payments are offered with [`DailyCycle::EvenDay`]. Everybody is awake by its start.
+pub(super) const TRADING_S: Range<f64> = HOUR_S..NIGHT_S.start;
 
-/// A resident stands at a kiosk's counter, and the two have a link.
+/// A resident stands at a vendor's counter, and the two have a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Visit {
     pub start_us: u64,
     pub end_us: u64,
     pub phone: NodeId,
-    pub kiosk: NodeId,
+    pub vendor: NodeId,
 }
 
 /// Everybody's itinerary.
+#[derive(Clone)]
 pub(super) struct Movement {
     /// Per resident, from time 0.
     pub waypoints: Vec<Vec<Waypoint>>,
@@ -49,37 +54,68 @@ pub(super) struct Movement {
 }
 
 impl Movement {
-    pub fn generate(options: &GeneratorOptions, layout: &Layout, habits: &[Habits]) -> Self {
+    /// Residents buy from `vendors`, or from the kiosks of their `habits` if there are none.
+    pub fn generate(
+        options: &GeneratorOptions,
+        layout: &Layout,
+        habits: &[Habits],
+        vendors: &[Vendor],
+        graph: &ChannelGraph,
+    ) -> Self {
         let rng = &mut options.create_rng(Stream::Movement);
         let end_us = WARM_UP_US + (options.get_schedule_duration_s() * SECOND_US as f64) as u64;
-        let mut movement = Self { waypoints: Vec::new(), visits: Vec::new() };
-        for (phone, resident) in layout.get_phone_ids().zip(&layout.residents) {
-            let mut walker = Walker {
-                phone,
-                resident,
-                has_nights: options.preset == Preset::TenDays,
-                speed_m_per_s: rng.random_range(SPEED_M_PER_S),
-                current: Waypoint { time_us: 0, position: resident.home },
-                waypoints: Vec::new(),
-            };
+        let first_phone = layout.get_phone_ids().start;
+        let mut movement =
+            Self { waypoints: vec![Vec::new(); layout.residents.len()], visits: Vec::new() };
+        let mut attended_vendors = vendors.to_vec();
+        for vendor in attended_vendors.iter_mut().filter(|vendor| vendor.node >= first_phone) {
+            let mut walker = Walker::new(options, layout, vendor.node, rng);
+            vendor.sites = walker.attend_stall(vendor, end_us, rng);
+            movement.waypoints[(vendor.node - first_phone) as usize] = walker.waypoints;
+        }
+        let finder = &mut PathFinder::new(graph);
+        let itineraries = layout.get_phone_ids().zip(&mut movement.waypoints);
+        for (phone, waypoints) in itineraries.filter(|(_, waypoints)| waypoints.is_empty()) {
+            let mut walker = Walker::new(options, layout, phone, rng);
+            let mut customer = Customer::new(phone, walker.resident.home);
             while walker.current.time_us < end_us {
-                movement.visits.extend(walker.add_stop(layout, &habits[phone as usize], rng));
+                if walker.sleep_at_night(rng) {
+                    continue;
+                }
+                let is_shopping = rng.random_bool(walker.parameters.purchase_share);
+                if is_shopping && !vendors.is_empty() {
+                    let time_us = walker.get_time_us();
+                    if let Some((vendor, site)) =
+                        customer.draw_vendor(&attended_vendors, time_us, finder, rng)
+                    {
+                        let visit = walker.visit_counter(vendor.node, site.position, rng);
+                        let is_attended = |visit: &Visit| visit.end_us <= site.period_us.end;
+                        movement.visits.extend(visit.filter(is_attended));
+                        continue;
+                    }
+                } else if is_shopping && let Some(kiosk) = habits[phone as usize].draw_kiosk(rng) {
+                    movement.visits.extend(walker.visit_kiosk(layout, kiosk, rng));
+                    continue;
+                }
+                walker.stay_at_home_or_work(rng);
             }
-            movement.waypoints.push(walker.waypoints);
+            *waypoints = walker.waypoints;
         }
         movement.visits.sort_unstable();
-        limit_customers(&mut movement.visits, layout.kiosks.len());
+        limit_customers(&mut movement.visits, layout);
         movement
     }
 }
 
 /// Removes the visits that find the counter full.
-fn limit_customers(visits: &mut Vec<Visit>, kiosk_count: usize) {
-    let mut end_times_us = vec![Vec::new(); kiosk_count];
+fn limit_customers(visits: &mut Vec<Visit>, layout: &Layout) {
+    let mut end_times_us = vec![Vec::new(); layout.get_node_count()];
     visits.retain(|visit| {
-        let end_times_us = &mut end_times_us[visit.kiosk as usize];
+        let end_times_us = &mut end_times_us[visit.vendor as usize];
         end_times_us.retain(|end_us| *end_us > visit.start_us);
-        let has_room = end_times_us.len() < MAX_CUSTOMER_COUNT;
+        let is_stall = layout.get_phone_ids().contains(&visit.vendor);
+        let max_count = if is_stall { MAX_STALL_CUSTOMER_COUNT } else { MAX_KIOSK_CUSTOMER_COUNT };
+        let has_room = end_times_us.len() < max_count;
         end_times_us.extend(has_room.then_some(visit.end_us));
         has_room
     });
@@ -89,7 +125,7 @@ fn limit_customers(visits: &mut Vec<Visit>, kiosk_count: usize) {
 struct Walker<'a> {
     phone: NodeId,
     resident: &'a Resident,
-    has_nights: bool,
+    parameters: PresetParameters,
     speed_m_per_s: f64,
     /// The end of the itinerary, timed from the start of the warm-up.
     current: Waypoint,
@@ -97,26 +133,79 @@ struct Walker<'a> {
     waypoints: Vec<Waypoint>,
 }
 
-impl Walker<'_> {
-    fn add_stop(&mut self, layout: &Layout, habits: &Habits, rng: &mut impl Rng) -> Option<Visit> {
-        let time_s = self.current.time_us.saturating_sub(WARM_UP_US) as f64 / SECOND_US as f64;
-        let day_time_s = time_s % DAY_S;
-        if self.has_nights && NIGHT_S.contains(&day_time_s) {
+impl<'a> Walker<'a> {
+    fn new(
+        options: &GeneratorOptions,
+        layout: &'a Layout,
+        phone: NodeId,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let resident = layout.get_resident(phone);
+        Self {
+            phone,
+            resident,
+            parameters: options.preset.get_parameters(),
+            speed_m_per_s: rng.random_range(SPEED_M_PER_S),
+            current: Waypoint { time_us: 0, position: resident.home },
+            waypoints: Vec::new(),
+        }
+    }
+
+    /// Returns the end of the itinerary in scenario time, which is 0 during the warm-up.
+    fn get_time_us(&self) -> u64 {
+        self.current.time_us.saturating_sub(WARM_UP_US)
+    }
+
+    fn get_day_time_s(&self) -> f64 {
+        self.get_time_us() as f64 / SECOND_US as f64 % DAY_S
+    }
+
+    /// Goes home until the morning and returns true, if it is night.
+    fn sleep_at_night(&mut self, rng: &mut impl Rng) -> bool {
+        let day_time_s = self.get_day_time_s();
+        let is_night =
+            self.parameters.daily_cycle != DailyCycle::Constant && NIGHT_S.contains(&day_time_s);
+        if is_night {
             self.walk_to(self.resident.home, rng);
             self.stay_for((NIGHT_S.end - day_time_s - rng.random_range(0.0..HOUR_S)).max(HOUR_S));
-            return None;
         }
-        if rng.random_bool(PURCHASE_SHARE)
-            && let Some(kiosk) = habits.draw_kiosk(rng)
-        {
-            return self.visit_kiosk(layout, kiosk, rng);
-        }
+        is_night
+    }
+
+    fn stay_at_home_or_work(&mut self, rng: &mut impl Rng) {
+        let is_off_peak = self.parameters.daily_cycle == DailyCycle::MorningPeak
+            && (PEAK_S.end..NIGHT_S.start).contains(&self.get_day_time_s());
+        let factor = if is_off_peak { OFF_PEAK_STAY_FACTOR } else { 1.0 };
         let is_working = rng.random_bool(WORK_SHARE);
         self.walk_to(if is_working { self.resident.workplace } else { self.resident.home }, rng);
-        let is_off_peak = self.has_nights && (PEAK_S.end..NIGHT_S.start).contains(&day_time_s);
-        let factor = if is_off_peak { OFF_PEAK_STAY_FACTOR } else { 1.0 };
-        self.stay_for(rng.sample::<f64, _>(Exp1) * MEAN_STAY_S * factor);
-        None
+        self.stay_for(rng.sample::<f64, _>(Exp1) * self.parameters.mean_stay_s * factor);
+    }
+
+    /// Builds the itinerary of a stall's owner until `end_us`, timed from the start of the
+    /// warm-up. Returns the periods in which the owner stands at the stall.
+    fn attend_stall(&mut self, vendor: &Vendor, end_us: u64, rng: &mut impl Rng) -> Vec<Site> {
+        let mut attended_sites = Vec::new();
+        while self.current.time_us < end_us {
+            if self.sleep_at_night(rng) {
+                continue;
+            }
+            let Some(site) = vendor.find_site(self.get_time_us()) else {
+                self.stay_at_home_or_work(rng);
+                continue;
+            };
+            let mut closing_us = site.period_us.end.min(end_us - WARM_UP_US);
+            if self.parameters.daily_cycle != DailyCycle::Constant {
+                let remaining_s = (NIGHT_S.start - self.get_day_time_s()).ceil();
+                closing_us = closing_us.min(self.get_time_us() + remaining_s as u64 * SECOND_US);
+            }
+            self.walk_to(site.position, rng);
+            let start_us = self.get_time_us();
+            let stay_us = (closing_us + WARM_UP_US).saturating_sub(self.current.time_us);
+            self.stay_for((stay_us as f64 / SECOND_US as f64).max(1.0));
+            let period_us = start_us..self.get_time_us();
+            attended_sites.push(Site { period_us, position: site.position });
+        }
+        attended_sites
     }
 
     fn visit_kiosk(&mut self, layout: &Layout, kiosk: NodeId, rng: &mut impl Rng) -> Option<Visit> {
@@ -125,12 +214,21 @@ impl Walker<'_> {
             self.walk_to(scatter_position(site, MARKET_SPREAD_M, rng), rng);
             self.stay_for(rng.random_range(BROWSE_S));
         }
+        self.visit_counter(kiosk, site, rng)
+    }
+
+    fn visit_counter(
+        &mut self,
+        vendor: NodeId,
+        site: Position,
+        rng: &mut impl Rng,
+    ) -> Option<Visit> {
         self.walk_to(scatter_position(site, COUNTER_SPREAD_M, rng), rng);
         self.stay_for(rng.random_range(QUEUE_S));
-        let start_us = self.current.time_us.saturating_sub(WARM_UP_US);
+        let start_us = self.get_time_us();
         self.stay_for(rng.random_range(COUNTER_S));
-        let end_us = self.current.time_us.saturating_sub(WARM_UP_US);
-        (end_us > 0).then_some(Visit { start_us, end_us, phone: self.phone, kiosk })
+        let end_us = self.get_time_us();
+        (end_us > 0).then_some(Visit { start_us, end_us, phone: self.phone, vendor })
     }
 
     /// Walks to the nearest east-west street, along it, over one avenue, and on to `target`.

@@ -1,10 +1,13 @@
-//! The presets and the options that modify them.
+//! The options that modify a preset.
 
 use clap::{Args, ValueEnum};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::movement::TRADING_S;
+use super::preset::{DailyCycle, Preset, REFERENCE_NODE_COUNT};
+use crate::economy::{COUNTER_SHARE, NODES_PER_KIOSK};
 use crate::{Error, MAX_NODE_COUNT};
 
 /// Changes whenever the same options give different contacts.
@@ -13,33 +16,15 @@ pub(crate) const GENERATOR_VERSION: u32 = 1;
 pub(super) const HOUR_S: f64 = 3600.0;
 pub(super) const DAY_S: f64 = 24.0 * HOUR_S;
 
-/// The node count of Port Halder. Other sizes keep its densities and rates.
-const REFERENCE_NODE_COUNT: usize = 6300;
 const REFERENCE_PAYMENTS_PER_HOUR: f64 = 20_000.0;
+/// Counter payments per resident and day, with [`DailyCycle::EvenDay`].
+const DAILY_PURCHASE_COUNT: f64 = 4.0;
 
 const MIN_NODE_COUNT: usize = 20;
 const MAX_DURATION_S: f64 = 100.0 * DAY_S;
 /// Limits the memory of the itineraries; `ten-days` at full size has 1.5 million node-hours.
 const MAX_NODE_HOUR_COUNT: f64 = 5e6;
 const MAX_EVENT_COUNT: f64 = 5e7;
-
-/// A family of generated scenarios.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Preset {
-    /// 300 nodes for 20 minutes
-    Village,
-    /// 6,300 nodes for one peak hour
-    PortHalder,
-    /// Separate districts, between which only walkers carry messages
-    Islands,
-    /// Port Halder with a burst of 5,000 payments between strangers at half time
-    AidTruck,
-    /// Port Halder with slow set-up, small frames and 5% loss
-    HarshRadio,
-    /// Port Halder over ten days and nights; contacts are generated while the scenario runs
-    TenDays,
-}
 
 /// A fault kind without its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -69,7 +54,7 @@ pub struct GeneratorOptions {
     /// Phones and kiosks together; area and payment rate scale with it
     #[arg(long, alias = "nodes")]
     pub node_count: Option<usize>,
-    /// How long payments are offered; contacts continue for another 60 s (islands: 1 hour)
+    /// How long payments are offered; contacts continue for another 60 s (islands, scattered: 1 hour)
     #[arg(long)]
     pub duration_s: Option<f64>,
     /// Offered payments per hour in the whole town (ten-days: in the peak hour)
@@ -107,6 +92,7 @@ pub(super) enum Stream {
     Batteries,
     Faults,
     TownSeeds,
+    Market,
 }
 
 impl GeneratorOptions {
@@ -128,28 +114,22 @@ impl GeneratorOptions {
 
     /// Returns the number of phones and kiosks.
     pub fn get_node_count(&self) -> usize {
-        let is_village = self.preset == Preset::Village;
-        self.node_count.unwrap_or(if is_village { 300 } else { REFERENCE_NODE_COUNT })
+        self.node_count.unwrap_or(self.preset.get_parameters().node_count)
     }
 
     /// Returns how long payments are offered.
     pub fn get_payment_duration_s(&self) -> f64 {
-        self.duration_s.unwrap_or(match self.preset {
-            Preset::Village => 1200.0,
-            Preset::PortHalder | Preset::AidTruck | Preset::HarshRadio => HOUR_S,
-            Preset::Islands => 3.0 * HOUR_S,
-            Preset::TenDays => 10.0 * DAY_S,
-        })
+        self.duration_s.unwrap_or(self.preset.get_parameters().payment_duration_s)
     }
 
-    /// Returns when the burst of `aid-truck` starts and the busiest kiosks reboot.
+    /// Returns when the burst of `aid-truck` or `disbursement` starts and the busiest kiosks reboot.
     pub fn get_half_time_s(&self) -> f64 {
         self.get_payment_duration_s() / 2.0
     }
 
     /// Returns the length of the contact schedule, which lets the last payments finish.
     pub(super) fn get_schedule_duration_s(&self) -> f64 {
-        self.get_payment_duration_s() + if self.preset == Preset::Islands { HOUR_S } else { 60.0 }
+        self.get_payment_duration_s() + self.preset.get_parameters().tail_s
     }
 
     /// Returns the town's size relative to Port Halder.
@@ -158,17 +138,19 @@ impl GeneratorOptions {
     }
 
     pub(super) fn get_payments_per_hour(&self) -> f64 {
-        self.payments_per_hour.unwrap_or(REFERENCE_PAYMENTS_PER_HOUR * self.get_size_ratio())
+        self.payments_per_hour.unwrap_or_else(|| {
+            if self.preset.get_parameters().daily_cycle != DailyCycle::EvenDay {
+                return REFERENCE_PAYMENTS_PER_HOUR * self.get_size_ratio();
+            }
+            let phone_count = self.get_node_count() - self.get_node_count() / NODES_PER_KIOSK;
+            let hour_count = (TRADING_S.end - TRADING_S.start) / HOUR_S;
+            DAILY_PURCHASE_COUNT * phone_count as f64 / COUNTER_SHARE / hour_count
+        })
     }
 
     /// Returns the balances relative to Port Halder's. The longer presets start with more.
     pub(super) fn get_funding_factor(&self) -> f64 {
-        self.funding_scale
-            * match self.preset {
-                Preset::Islands => 1.5,
-                Preset::TenDays => 4.0,
-                _ => 1.0,
-            }
+        self.funding_scale * self.preset.get_parameters().funding_factor
     }
 
     pub(super) fn create_rng(&self, stream: Stream) -> ChaCha8Rng {

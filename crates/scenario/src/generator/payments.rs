@@ -8,19 +8,20 @@ use rand::{Rng, RngExt};
 
 use super::Town;
 use super::habits::is_payable;
-use super::movement::{NIGHT_S, PEAK_S, Visit};
-use super::options::{DAY_S, GeneratorOptions, HOUR_S, Preset, Stream};
+use super::movement::{NIGHT_S, PEAK_S, TRADING_S, Visit};
+use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
+use super::preset::{DailyCycle, Preset};
 use super::radio::ROUND_US;
 use crate::economy::{COUNTER_SHARE, COUNTER_TIMEOUT_US, REMOTE_TIMEOUT_S, draw_amount_cents};
 use crate::graph::PathFinder;
-use crate::{Method, NodeId, Payment, SECOND_US};
+use crate::{Contact, Method, NodeId, Payment, SECOND_US};
 
 /// The time from a customer's arrival at a counter to the first possible payment: two scan rounds
 /// and the slowest set-up of any preset. So the link is up.
 const LINK_DELAY_US: u64 = 2 * ROUND_US + 5 * SECOND_US;
 /// Customers pay at least this long before they leave the counter.
 const DEPARTURE_MARGIN_US: u64 = 5 * SECOND_US;
-const ISLANDS_TIMEOUT_S: RangeInclusive<u64> = 1200..=3600;
+const LONG_TIMEOUT_S: RangeInclusive<u64> = 1200..=3600;
 /// Payments of `ten-days` in one day, relative to those of its peak hour.
 const DAY_TO_PEAK_RATIO: f64 = 1.5;
 /// How far wages and supplier payments move up in the ranking by amount, which spans 1.
@@ -28,18 +29,25 @@ const RETURN_RANK_BONUS: f64 = 0.5;
 const REFERENCE_BURST_PAYMENT_COUNT: f64 = 5000.0;
 const BURST_DURATION_US: u64 = 10 * SECOND_US;
 const BURST_TIMEOUT_US: u64 = 600 * SECOND_US;
+const REFERENCE_DISBURSEMENT_COUNT: f64 = 1000.0;
+const DISBURSEMENT_DURATION_US: u64 = 120 * SECOND_US;
+/// In a market, the share of the counter payments that go to a neighbor: a resident whose home is
+/// within `NEIGHBOR_DISTANCE_M`, during a contact of at least `MIN_MEETING_US`.
+const NEIGHBOR_SHARE: f64 = 0.1;
+const NEIGHBOR_DISTANCE_M: f64 = 150.0;
+const MIN_MEETING_US: u64 = 25 * SECOND_US;
 /// Random draws per payment, after which a town is taken to have no more suitable pairs.
 const MAX_DRAWS_PER_PAYMENT: usize = 100;
 
 #[derive(Clone, Copy)]
 enum RemotePurpose {
-    /// From a resident to its large vendor.
+    /// From a resident to its vendor.
     Order,
     /// From a resident to its relative.
     Transfer,
-    /// From a kiosk to one of its customers.
+    /// From a vendor to one of its customers.
     Wage,
-    /// From a kiosk to its supplier.
+    /// From a vendor to its supplier.
     Supply,
 }
 
@@ -50,8 +58,20 @@ const REMOTE_SHARES: [(RemotePurpose, f64); 4] = [
     (RemotePurpose::Supply, 0.12),
 ];
 
-/// Returns the payments in time order.
-pub(super) fn generate_payments(options: &GeneratorOptions, town: &Town) -> Vec<Payment> {
+const MARKET_REMOTE_SHARES: [(RemotePurpose, f64); 4] = [
+    (RemotePurpose::Order, 0.3),
+    (RemotePurpose::Transfer, 0.6),
+    (RemotePurpose::Wage, 0.07),
+    (RemotePurpose::Supply, 0.03),
+];
+
+/// Returns the payments in time order. Only a market needs `contacts`, in order of start.
+pub(super) fn generate_payments(
+    options: &GeneratorOptions,
+    town: &Town,
+    contacts: &[Contact],
+) -> Vec<Payment> {
+    let parameters = options.preset.get_parameters();
     let rng = &mut options.create_rng(Stream::Payments);
     let duration_s = options.get_payment_duration_s();
     let mut payments = Vec::new();
@@ -62,33 +82,71 @@ pub(super) fn generate_payments(options: &GeneratorOptions, town: &Town) -> Vec<
         let counter_count = (count * COUNTER_SHARE).round() as usize;
         let [start_us, end_us] = [start_s, end_s].map(|time_s| (time_s * SECOND_US as f64) as u64);
         let period_us = start_us..end_us.max(start_us + 1);
-        payments.extend(draw_purchases(&town.movement.visits, &period_us, counter_count, rng));
+        let mut purchase_count = counter_count;
+        if parameters.has_market {
+            let count = (counter_count as f64 * NEIGHBOR_SHARE + rng.random::<f64>()) as usize;
+            let meetings = draw_neighbor_meetings(town, contacts, &period_us, count, rng);
+            payments.extend(draw_purchases(&meetings, &period_us, meetings.len(), rng));
+            purchase_count -= meetings.len();
+        }
+        payments.extend(draw_purchases(&town.movement.visits, &period_us, purchase_count, rng));
         let draws = (0..count as usize * MAX_DRAWS_PER_PAYMENT)
             .filter_map(|_| draw_remote_payment(town, period_us.clone(), rng));
         payments.extend(draws.take(count as usize - counter_count));
     }
     assign_amounts(&mut payments, town.layout.get_phone_ids(), rng);
-    if options.preset == Preset::Islands {
+    if parameters.has_long_timeouts {
         for payment in &mut payments {
-            payment.timeout_us = rng.random_range(ISLANDS_TIMEOUT_S) * SECOND_US;
+            payment.timeout_us = rng.random_range(LONG_TIMEOUT_S) * SECOND_US;
         }
     }
     if options.preset == Preset::AidTruck {
         payments.extend(draw_burst(options, town, &payments));
     }
+    payments.extend(draw_disbursements(options, town));
     payments.sort_by_key(|payment| payment.time_us);
     payments
 }
 
 fn get_hourly_rate(options: &GeneratorOptions, time_s: f64) -> f64 {
     let (peak_rate, day_time_s) = (options.get_payments_per_hour(), time_s % DAY_S);
-    if options.preset != Preset::TenDays || PEAK_S.contains(&day_time_s) {
-        peak_rate
-    } else if NIGHT_S.contains(&day_time_s) {
-        0.0
-    } else {
-        peak_rate * (DAY_TO_PEAK_RATIO - 1.0) / (NIGHT_S.start / HOUR_S - 1.0)
+    match options.preset.get_parameters().daily_cycle {
+        DailyCycle::Constant => peak_rate,
+        DailyCycle::EvenDay if TRADING_S.contains(&day_time_s) => peak_rate,
+        DailyCycle::MorningPeak if PEAK_S.contains(&day_time_s) => peak_rate,
+        DailyCycle::MorningPeak if !NIGHT_S.contains(&day_time_s) => {
+            peak_rate * (DAY_TO_PEAK_RATIO - 1.0) / (NIGHT_S.start / HOUR_S - 1.0)
+        }
+        DailyCycle::EvenDay | DailyCycle::MorningPeak => 0.0,
     }
+}
+
+/// Draws up to `count` contacts between neighbors that start in `period_us`, in order of start.
+fn draw_neighbor_meetings(
+    town: &Town,
+    contacts: &[Contact],
+    period_us: &Range<u64>,
+    count: usize,
+    rng: &mut impl Rng,
+) -> Vec<Visit> {
+    let [first, end] = [period_us.start, period_us.end]
+        .map(|time_us| contacts.partition_point(|contact| contact.start_us < time_us));
+    let finder = &mut PathFinder::new(&town.graph);
+    let is_resident = |node| town.layout.get_phone_ids().contains(&node) && !town.is_vendor(node);
+    let draws = (0..count * MAX_DRAWS_PER_PAYMENT).filter_map(|_| {
+        let &Contact { start_us, end_us, node_a, node_b } = contacts[first..end].choose(rng)?;
+        let [phone, vendor] = if rng.random() { [node_a, node_b] } else { [node_b, node_a] };
+        let get_home = |node| town.layout.get_resident(node).home;
+        let is_suitable = end_us.min(period_us.end) - start_us >= MIN_MEETING_US
+            && is_resident(phone)
+            && is_resident(vendor)
+            && get_home(phone).get_distance_m(get_home(vendor)) <= NEIGHBOR_DISTANCE_M
+            && is_payable(finder, [phone, vendor]);
+        is_suitable.then_some(Visit { start_us, end_us, phone, vendor })
+    });
+    let mut meetings: Vec<_> = draws.take(count).collect();
+    meetings.sort_unstable();
+    meetings
 }
 
 /// Draws `count` counter payments in `period_us`. A visit gets a second payment only after every
@@ -113,7 +171,7 @@ fn draw_purchases(
     let purchases = windows.iter().cycle().take(count).map(|(visit, window_us)| Payment {
         time_us: draw_time_us(window_us.clone(), rng),
         payer: visit.phone,
-        payee: visit.kiosk,
+        payee: visit.vendor,
         amount_cents: 0,
         timeout_us: COUNTER_TIMEOUT_US,
         method: Method::Invoice,
@@ -126,11 +184,12 @@ pub(super) fn draw_time_us(window_us: Range<u64>, rng: &mut impl Rng) -> u64 {
     rng.random_range(window_us) / 1000 * 1000
 }
 
-fn draw_remote_payment(town: &Town, period_us: Range<u64>, rng: &mut impl Rng) -> Option<Payment> {
+/// Draws the payer and payee of a remote payment where the vendors are kiosks.
+fn draw_remote_pair(town: &Town, rng: &mut impl Rng) -> Option<(NodeId, NodeId)> {
     let phone = rng.random_range(town.layout.get_phone_ids());
     let habits = &town.habits[phone as usize];
     let (purpose, _) = REMOTE_SHARES.choose_weighted(rng, |(_, share)| *share).ok()?;
-    let (payer, payee) = match purpose {
+    Some(match purpose {
         RemotePurpose::Order => (phone, habits.vendor?),
         RemotePurpose::Transfer => (phone, habits.partner?),
         RemotePurpose::Wage => (habits.draw_kiosk(rng)?, phone),
@@ -138,6 +197,31 @@ fn draw_remote_payment(town: &Town, period_us: Range<u64>, rng: &mut impl Rng) -
             let kiosk = habits.draw_kiosk(rng)?;
             (kiosk, town.habits[kiosk as usize].partner?)
         }
+    })
+}
+
+/// Draws the payer and payee of a remote payment in a market, from the visits before `end_us`.
+fn draw_market_remote_pair(
+    town: &Town,
+    end_us: u64,
+    rng: &mut impl Rng,
+) -> Option<(NodeId, NodeId)> {
+    let visits = &town.movement.visits;
+    let visit = visits[..visits.partition_point(|visit| visit.start_us < end_us)].choose(rng)?;
+    let (purpose, _) = MARKET_REMOTE_SHARES.choose_weighted(rng, |(_, share)| *share).ok()?;
+    Some(match purpose {
+        RemotePurpose::Order => (visit.phone, visit.vendor),
+        RemotePurpose::Transfer => (visit.phone, town.habits[visit.phone as usize].partner?),
+        RemotePurpose::Wage => (visit.vendor, visit.phone),
+        RemotePurpose::Supply => (visit.vendor, town.habits[visit.vendor as usize].partner?),
+    })
+}
+
+fn draw_remote_payment(town: &Town, period_us: Range<u64>, rng: &mut impl Rng) -> Option<Payment> {
+    let (payer, payee) = if town.vendors.is_empty() {
+        draw_remote_pair(town, rng)?
+    } else {
+        draw_market_remote_pair(town, period_us.end, rng)?
     };
     Some(Payment {
         time_us: draw_time_us(period_us, rng),
@@ -183,4 +267,27 @@ fn draw_burst(options: &GeneratorOptions, town: &Town, payments: &[Payment]) -> 
         })
     });
     draws.take(count).collect()
+}
+
+/// Draws each agency's payments to distinct residents. Agencies appear in no other payment as payers.
+fn draw_disbursements(options: &GeneratorOptions, town: &Town) -> Vec<Payment> {
+    let rng = &mut options.create_rng(Stream::Burst);
+    let finder = &mut PathFinder::new(&town.graph);
+    let count = (REFERENCE_DISBURSEMENT_COUNT * options.get_size_ratio()).round() as usize;
+    let start_us = (options.get_half_time_s() * SECOND_US as f64) as u64;
+    let mut payments = Vec::new();
+    for agency in town.vendors.iter().filter(|vendor| vendor.is_agency()) {
+        let mut phones: Vec<_> = town.layout.get_phone_ids().collect();
+        phones.shuffle(rng);
+        let payees = phones.into_iter().filter(|phone| is_payable(finder, [agency.node, *phone]));
+        payments.extend(payees.take(count).map(|payee| Payment {
+            time_us: draw_time_us(start_us..start_us + DISBURSEMENT_DURATION_US, rng),
+            payer: agency.node,
+            payee,
+            amount_cents: draw_amount_cents(rng),
+            timeout_us: BURST_TIMEOUT_US,
+            method: Method::Address,
+        }));
+    }
+    payments
 }

@@ -8,16 +8,18 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::fading::{Fading, KIOSK_RANGE_M, PHONE_KIOSK_RANGE_M, PHONE_RANGE_M};
+use super::fading::Fading;
 use super::grid::Grid;
 use super::layout::Layout;
 use super::links::LinkTable;
 use super::movement::Movement;
-use super::options::{GeneratorOptions, Preset, Stream};
+use super::options::{GeneratorOptions, Stream};
 use crate::{Contact, NodeId, Position, SECOND_US};
 
 /// The time between two scans of one node.
 pub(super) const ROUND_US: u64 = 2 * SECOND_US;
+/// Smaller grid cells cost more to clear in each round than they save in scans.
+const MIN_CELL_M: f64 = 25.0;
 
 /// An iterator over the town's contacts in order of start. It holds only those that started after
 /// the oldest open one.
@@ -33,7 +35,7 @@ pub(super) struct ContactStream {
     waypoint_indices: Vec<usize>,
     /// The number of visits that have started.
     visit_count: usize,
-    /// Per node, the kiosk of its latest visit, and when that visit ends.
+    /// Per node, the vendor of its latest visit, and when that visit ends.
     counters: Vec<(NodeId, u64)>,
     kiosk_grid: Grid,
     phone_grid: Grid,
@@ -56,14 +58,14 @@ impl ContactStream {
             x_m: corner.x_m.max(kiosk.x_m),
             y_m: corner.y_m.max(kiosk.y_m),
         });
-        let mut kiosk_grid = Grid::new(corner, 2.0 * PHONE_KIOSK_RANGE_M);
+        let ranges = options.preset.get_parameters().ranges;
+        let mut kiosk_grid = Grid::new(corner, 2.0 * ranges.phone_kiosk_m);
         kiosk_grid.fill_cells(0, &layout.kiosks);
         let mut positions = layout.kiosks.clone();
         positions.resize(node_count, Position::default());
-        let has_kiosk_links = options.preset != Preset::Islands;
         Self {
             movement,
-            fading: Fading { seed: rng.random(), kiosk_count, has_kiosk_links },
+            fading: Fading { seed: rng.random(), kiosk_count, ranges },
             rng,
             time_us: 0,
             end_us,
@@ -73,7 +75,7 @@ impl ContactStream {
             visit_count: 0,
             counters: vec![(0, 0); node_count],
             kiosk_grid,
-            phone_grid: Grid::new(corner, PHONE_RANGE_M),
+            phone_grid: Grid::new(corner, ranges.phone_m.max(MIN_CELL_M)),
             table: LinkTable::new(node_count, kiosk_count),
             candidates: Vec::new(),
         }
@@ -109,7 +111,7 @@ impl ContactStream {
         self.phone_grid.fill_cells(kiosk_count, phone_positions);
         let visits = self.movement.visits[self.visit_count..].iter();
         for visit in visits.take_while(|visit| visit.start_us <= time_us) {
-            self.counters[visit.phone as usize] = (visit.kiosk, visit.end_us);
+            self.counters[visit.phone as usize] = (visit.vendor, visit.end_us);
             self.visit_count += 1;
         }
     }
@@ -121,20 +123,21 @@ impl ContactStream {
                 self.table.close_link(node, link, time_us);
             }
         }
-        let (kiosk, end_us) = self.counters[node as usize];
-        if time_us < end_us && !self.table.has_link(node, kiosk) {
-            self.connect_customer(node, kiosk, time_us);
+        let (vendor, end_us) = self.counters[node as usize];
+        if time_us < end_us && !self.table.has_link(node, vendor) {
+            self.connect_customer(node, vendor, time_us);
         }
-        let kiosk_count = self.fading.kiosk_count;
+        let Fading { kiosk_count, ranges, .. } = self.fading;
         let is_kiosk = node < kiosk_count;
         let position = self.positions[node as usize];
         if self.table.has_room(node, 0) {
-            let radius_m = if is_kiosk { KIOSK_RANGE_M } else { PHONE_KIOSK_RANGE_M };
+            let radius_m =
+                if is_kiosk { ranges.kiosk_m.unwrap_or(0.0) } else { ranges.phone_kiosk_m };
             self.kiosk_grid.collect_nodes(position, radius_m, &mut self.candidates);
             self.connect_candidates(node, time_us);
         }
         if !is_kiosk && self.table.has_room(node, kiosk_count) {
-            self.phone_grid.collect_nodes(position, PHONE_RANGE_M, &mut self.candidates);
+            self.phone_grid.collect_nodes(position, ranges.phone_m, &mut self.candidates);
             self.connect_candidates(node, time_us);
         }
     }
@@ -158,8 +161,8 @@ impl ContactStream {
     }
 
     /// Opens the link at a counter. An end that is at its limit drops its oldest other link.
-    fn connect_customer(&mut self, phone: NodeId, kiosk: NodeId, time_us: u64) {
-        for (node, peer) in [(phone, kiosk), (kiosk, phone)] {
+    fn connect_customer(&mut self, phone: NodeId, vendor: NodeId, time_us: u64) {
+        for (node, peer) in [(phone, vendor), (vendor, phone)] {
             if self.table.has_room(node, peer) {
                 continue;
             }
@@ -170,12 +173,14 @@ impl ContactStream {
             let Some(&link) = evicted else { return };
             self.table.close_link(node, link, time_us);
         }
-        self.table.open_link(phone, kiosk, time_us);
+        self.table.open_link(phone, vendor, time_us);
     }
 
     fn is_at_counter(&self, node: NodeId, peer: NodeId, time_us: u64) -> bool {
-        let (kiosk, end_us) = self.counters[node.max(peer) as usize];
-        kiosk == node.min(peer) && time_us < end_us
+        [(node, peer), (peer, node)].into_iter().any(|(customer, other)| {
+            let (vendor, end_us) = self.counters[customer as usize];
+            vendor == other && time_us < end_us
+        })
     }
 
     fn is_in_range(&self, node: NodeId, peer: NodeId, time_us: u64) -> bool {
