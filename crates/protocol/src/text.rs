@@ -38,6 +38,9 @@ pub enum TextError {
     /// The checksum matches but the content does not decode.
     #[error(transparent)]
     Content(#[from] DecodeError),
+    /// The content decodes, but this release would write it differently.
+    #[error("the text is not in its canonical form")]
+    NotCanonical,
     /// A field is outside its range.
     #[error("the {0} is invalid")]
     InvalidField(&'static str),
@@ -83,16 +86,20 @@ fn format_text<T: Serialize>(
     prefix: &str,
     value: &T,
 ) -> std::fmt::Result {
+    formatter.write_str(&encode_text(prefix, value).ok_or(std::fmt::Error)?)
+}
+
+/// Returns `None` if `value` exceeds the length that Bech32m can protect.
+fn encode_text<T: Serialize>(prefix: &str, value: &T) -> Option<String> {
     let data = encode_versioned(TEXT_VERSION, value);
-    bech32::encode_to_fmt::<Bech32m, _>(formatter, Hrp::parse_unchecked(prefix), &data)
-        .map_err(|_| std::fmt::Error)
+    bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), &data).ok()
 }
 
 fn has_prefix(text: &str, prefix: &str) -> bool {
     text.trim().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
 }
 
-fn parse_text<T: DeserializeOwned>(
+fn parse_text<T: Serialize + DeserializeOwned>(
     text: &str,
     prefix: &str,
     expected: &'static str,
@@ -109,7 +116,12 @@ fn parse_text<T: DeserializeOwned>(
     if checked.hrp() != Hrp::parse_unchecked(prefix) {
         return Err(TextError::WrongPrefix(expected));
     }
-    Ok(decode_versioned(TEXT_VERSION, &checked.byte_iter().collect::<Vec<u8>>())?)
+    let value = decode_versioned(TEXT_VERSION, &checked.byte_iter().collect::<Vec<u8>>())?;
+    // Bech32 ignores padding bits and postcard accepts overlong varints. Without this comparison,
+    // one receipt could be presented as several.
+    let is_canonical =
+        encode_text(prefix, &value).is_some_and(|own| own.eq_ignore_ascii_case(text));
+    if is_canonical { Ok(value) } else { Err(TextError::NotCanonical) }
 }
 
 fn require(is_valid: bool, field: &'static str) -> Result<(), TextError> {
@@ -183,5 +195,63 @@ impl std::str::FromStr for Receipt {
     /// Parses the receipt; [`Receipt::verify`] checks its signature.
     fn from_str(text: &str) -> Result<Self, TextError> {
         parse_text(text, RECEIPT_PREFIX, "a receipt, which starts with mpr1")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bech32::{ByteIterExt, Fe32, Fe32IterExt};
+
+    use super::*;
+    use crate::{Identity, PaymentId, SecretHash, Terms};
+
+    const AMOUNT: u8 = 0x7b;
+
+    fn create_receipt() -> Receipt {
+        let [payer, payee] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]));
+        let terms = Terms {
+            payer: payer.key(),
+            payee: payee.key(),
+            payment_id: PaymentId([3; 16]),
+            invoice_id: None,
+            hash: SecretHash([4; 20]),
+            amount: Amount(AMOUNT.into()),
+            deadline: Timestamp(1_800_000_000),
+        };
+        Receipt::sign(&payee, terms)
+    }
+
+    fn parse_groups(groups: Vec<Fe32>) -> Result<Receipt, TextError> {
+        let prefix = Hrp::parse_unchecked(RECEIPT_PREFIX);
+        groups.into_iter().with_checksum::<Bech32m>(&prefix).chars().collect::<String>().parse()
+    }
+
+    #[test]
+    fn receipt_parses_in_either_case_and_when_wrapped() {
+        let (receipt, text) = (create_receipt(), create_receipt().to_string());
+        for variant in [text.to_uppercase(), format!("{}\n{}", &text[..70], &text[70..]), text] {
+            assert_eq!(variant.parse(), Ok(receipt.clone()));
+        }
+    }
+
+    #[test]
+    fn receipt_with_nonzero_padding_is_rejected() {
+        let bytes = encode_versioned(TEXT_VERSION, &create_receipt());
+        assert_ne!(bytes.len() % 5, 0, "the last group has padding bits");
+        let mut groups: Vec<Fe32> = bytes.into_iter().bytes_to_fes().collect();
+        assert_eq!(parse_groups(groups.clone()), Ok(create_receipt()));
+        *groups.last_mut().unwrap() += Fe32::P;
+        assert_eq!(parse_groups(groups), Err(TextError::NotCanonical));
+    }
+
+    #[test]
+    fn receipt_with_an_overlong_varint_is_rejected() {
+        let mut bytes = encode_versioned(TEXT_VERSION, &create_receipt());
+        // The version, two keys, the payment id, the absent invoice id and the hash come first.
+        let index = 1 + 2 * 32 + 16 + 1 + 20;
+        assert_eq!(bytes[index], AMOUNT);
+        bytes.splice(index..=index, [AMOUNT | 0x80, 0]);
+        let groups = bytes.into_iter().bytes_to_fes().collect();
+        assert_eq!(parse_groups(groups), Err(TextError::NotCanonical));
     }
 }
