@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind, Timestamp};
+pub use meshpay_protocol::clock::{ClockError, ClockReference};
 use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::TextError;
 use meshpay_protocol::{
@@ -112,6 +113,9 @@ pub struct NodeInfo {
     /// The ledger account's balance at `ledger_time`.
     pub account_balance: Amount,
     pub ledger_time: Timestamp,
+    /// Present while the wall clock disagrees with the ledger's or the channel peers'. Payments do
+    /// not depend on it; the times in the history do.
+    pub clock_error: Option<ClockError>,
     pub statistics: Statistics,
 }
 

@@ -79,6 +79,7 @@ mod tests {
 
     fn make_challenge(token: u8) -> Outgoing {
         let message = Message::Handshake(Handshake {
+            clock: None,
             channel: ChannelId([0; 8]),
             token: Some(IssuedToken { epoch: 0, token: Token([token; 8]) }),
             echo: None,

@@ -262,7 +262,8 @@ mod tests {
 
     fn create_update(version: u8) -> Message {
         let (signature, version) = (Some(Signature([version; 64])), version.into());
-        let update = Update { version, last_list: None, pending_list: None, signature };
+        let update =
+            Update { version, last_list: None, pending_list: None, signature, timing: None };
         Message::Update { echo: ECHO, update }
     }
 

@@ -94,7 +94,7 @@ impl Node {
         for (request, opening) in errands {
             let result = match (&view, &opening) {
                 (Err(cause), _) => Err(ApiError::LedgerUnreachable(cause.clone())),
-                (Ok(_), None) => Ok(Response::Info(Box::new(self.get_info(now.monotonic)))),
+                (Ok(_), None) => Ok(Response::Info(Box::new(self.get_info(now)))),
                 (Ok(view), Some(opening)) => self.describe_opening(view, opening, action_index),
             };
             action_index += u32::from(opening.is_some());

@@ -65,7 +65,7 @@ impl Node {
         request: Request,
     ) -> Outcome {
         Ok(Some(match request {
-            Request::GetInfo => Response::Info(Box::new(self.get_info(now.monotonic))),
+            Request::GetInfo => Response::Info(Box::new(self.get_info(now))),
             Request::CreateInvoice { amount, memo, lifetime } => {
                 check_amount(amount)?;
                 check_memo(&memo)?;
@@ -208,9 +208,9 @@ impl Node {
         self.pathfinder.router.get_hints(now, max_byte_count, amount.map(|amount| amount.0), &radio)
     }
 
-    pub(crate) fn get_info(&self, now: Instant) -> NodeInfo {
+    pub(crate) fn get_info(&self, now: Now) -> NodeInfo {
         let mut contact = self.make_contact();
-        contact.hints = self.get_hints(now, get_hint_capacity(&contact), None);
+        contact.hints = self.get_hints(now.monotonic, get_hint_capacity(&contact), None);
         let is_closed = |phase| matches!(phase, ChannelPhase::Closed { .. });
         let channels: Vec<_> =
             self.engine.iter_channels().filter(|channel| !is_closed(channel.phase)).collect();
@@ -228,6 +228,7 @@ impl Node {
             max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),
             account_balance,
             ledger_time,
+            clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),
         }
     }

@@ -15,9 +15,9 @@ use crate::keys::{Cipher, Identity, NodeKey};
 use crate::message::{Token, Update};
 use crate::state::BootNonce;
 
-const ENVELOPE_VERSION: u8 = 1;
-/// The first byte of a compact envelope, version 1.
-pub const COMPACT_KIND: u8 = 0x41;
+const ENVELOPE_VERSION: u8 = 2;
+/// The first byte of a compact envelope, version 2.
+pub const COMPACT_KIND: u8 = 0x42;
 
 #[derive(Serialize, Deserialize)]
 struct Header {

@@ -3,6 +3,7 @@
 
 mod amount;
 mod channel;
+pub mod clock;
 pub mod codec;
 mod engine;
 pub mod envelope;

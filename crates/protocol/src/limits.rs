@@ -43,7 +43,10 @@ pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 
 /// The longest timeout of a payment and lifetime of an invoice.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(DAY_S);
-/// How far after its own clock a relay admits a deadline (L5).
+/// By how much two nodes' estimates of the ledger's time may differ (L5): 7 days each, and one for
+/// the ledger itself.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(15 * DAY_S);
+/// How far ahead a node admits a deadline, before [`CLOCK_TOLERANCE`] (L5).
 pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
 /// How far after its own clock a relay admits the expiry of a funding lock (V1).
 pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);

@@ -149,9 +149,9 @@ pub enum ReleaseCause {
     TooManyLocks,
     /// The fee is below this policy of the relay.
     Fee(FeePolicy),
-    /// By the refusing node's clock, the deadline has passed or is too near.
+    /// The payer's time ran out before the lock reached the refusing node.
     Expired,
-    /// By the refusing node's clock, the deadline is too far ahead.
+    /// The deadline is weeks before or after the refusing node's time (L5).
     DeadlineTooFar,
     /// The relay restarted before it forwarded the lock.
     Restarted,

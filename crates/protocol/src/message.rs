@@ -3,11 +3,12 @@
 use meshpay_base::{Address, define_bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::Certificate;
-use crate::lock::ChannelId;
-use crate::state::{OperationList, SignedState};
+use crate::lock::{ChannelId, Lock};
+use crate::state::{Operation, OperationList, SignedState};
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret, SecretHash};
 
 define_bytes! {
@@ -52,9 +53,20 @@ pub struct Update {
     pub pending_list: Option<OperationList>,
     /// Of the committed state and `pending_list`; absent only at version 0 without a list.
     pub signature: Option<Signature>,
+    /// Present if the lists add a lock. The signature does not cover it.
+    pub timing: Option<LockTiming>,
 }
 
 impl Update {
+    /// The locks that the lists add, in the order of [`LockTiming::times_left`].
+    pub fn iter_added_locks(&self) -> impl Iterator<Item = &Lock> {
+        let operations = self.last_list.iter().chain(&self.pending_list).flatten();
+        operations.filter_map(|operation| match operation {
+            Operation::Add(lock) => Some(&**lock),
+            _ => None,
+        })
+    }
+
     /// Whether the sender retransmits until the receiver has signed the result of its lists.
     pub fn expects_reply(&self) -> bool {
         self.pending_list.is_some() || self.last_list.as_ref().is_some_and(|list| !list.is_empty())
@@ -79,6 +91,8 @@ pub struct Handshake {
     pub snapshot: Option<Box<Snapshot>>,
     /// Whether the sender has not resumed.
     pub needs_snapshot: bool,
+    /// Present with `snapshot`.
+    pub clock: Option<ClockReading>,
 }
 
 /// Everything that the sender holds of a channel (S3).

@@ -36,7 +36,7 @@ pub(super) enum Fault {
     Reboot,
     /// A commit of any node takes arbitrarily long, so that inputs share the next one.
     Stall,
-    /// The wall clock of any node steps a year forward or back, or is corrected.
+    /// The wall clock of any node steps a week or a year forward or back, or is corrected.
     Clock,
     /// One of these nodes is wiped, or restored from its backup.
     DiskLoss(&'static [NodeIndex]),
@@ -162,9 +162,8 @@ impl Search {
             }
             Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
             Fault::Clock => {
-                let year_s = 365 * DAY.as_secs() as i64;
-                let list_steps =
-                    |node| [-year_s, 0, year_s].map(|offset_s| Step::SetClock(node, offset_s));
+                let offsets_s = [-365, -7, 0, 7, 365].map(|days| days * DAY.as_secs() as i64);
+                let list_steps = |node| offsets_s.map(|offset_s| Step::SetClock(node, offset_s));
                 steps.extend(honest_nodes.flat_map(list_steps));
             }
             Fault::DiskLoss(nodes) => {

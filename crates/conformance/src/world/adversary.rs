@@ -199,7 +199,7 @@ impl World {
                 pending_list.as_ref(),
             );
             let signature = Some(self.get_identity(node).sign(&digest));
-            Update { version: state.version, last_list, pending_list, signature }
+            Update { version: state.version, last_list, pending_list, signature, timing: None }
         };
         let next_list = Some(list.clone()).filter(|list| !list.is_empty());
         let message = match forgery {
@@ -245,7 +245,7 @@ impl World {
     fn build_handshake(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Handshake {
         let token = Some(IssuedToken { epoch: 0, token: Token([0; 8]) });
         let channel = self.get_channel(peer, node).id;
-        Handshake { channel, token, echo, snapshot: None, needs_snapshot: true }
+        Handshake { channel, token, echo, snapshot: None, needs_snapshot: true, clock: None }
     }
 
     fn build_packet(&self, sender: NodeIndex, receiver: NodeIndex, message: Message) -> Packet {

@@ -17,6 +17,12 @@ impl World {
         &self.ledger
     }
 
+    /// Sets the ledger's clock `lead` ahead of the true time. The ledger never goes back.
+    pub fn advance_ledger_time(&mut self, lead: std::time::Duration) {
+        let time = self.get_time() + lead;
+        self.ledger.edit(|ledger| ledger.advance_time(time));
+    }
+
     /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.
     pub fn close_channel(&mut self, node: NodeIndex, peer: NodeIndex, force: bool) {
         let channel = self.get_channel(node, peer).id;

@@ -3,10 +3,10 @@
 
 use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
-use meshpay_protocol::{ChannelPhase, ChannelView};
+use meshpay_protocol::{ChannelPhase, ChannelView, ReleaseCause};
 
 use super::payments::ObservedPayment;
-use super::{DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, VISIT_INTERVAL, World};
+use super::{DAY, DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, VISIT_INTERVAL, World};
 
 /// Visit intervals after which every dispute has ended and every claim has expired.
 const HEALING_INTERVAL_COUNT: usize = 6;
@@ -22,6 +22,8 @@ pub enum Violation {
     SavedButUnpaid(PaymentIndex),
     /// A committed payment failed, although all are honest and its payer kept its disk.
     CommittedButUnpaid(PaymentIndex),
+    /// An honest node refused an honest payer's lock for its date, within a week of a ledger visit.
+    RefusedByClock(PaymentIndex),
     /// A payment is pending after its deadline.
     PastDeadline(PaymentIndex),
     /// A payment between honest nodes is not final after healing.
@@ -177,6 +179,9 @@ impl World {
             let is_paid = sale_count > 0 || payment.shown.contains(&Status::Saved);
             let is_failed = payment.shown.contains(&Status::Failed);
             require(!(is_paid && is_failed), Violation::FailedButPaid(index))?;
+            let is_refused_by_clock = payment.causes.contains(&ReleaseCause::DeadlineTooFar);
+            let is_excused = self.elapsed > 7 * DAY || !self.are_all_honest();
+            require(!is_refused_by_clock || is_excused, Violation::RefusedByClock(index))?;
             let invoice = payment.order.invoice_id;
             let sales = self.observations.sales.values();
             let invoice_sales =

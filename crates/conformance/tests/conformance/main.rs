@@ -1,6 +1,7 @@
 //! The regression cases X1 to X43, dishonest peers, the model checks and the fuzz targets.
 
 mod channel;
+mod clock;
 mod dishonest;
 mod exhaustion;
 mod fuzz;

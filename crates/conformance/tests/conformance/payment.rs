@@ -248,14 +248,15 @@ fn lock_that_arrives_after_its_abort_is_released() {
     let mut world = create_started();
     world.deliver_matching(|packet| !packet.involves(PAYEE));
     let lock = world.take_packet(RELAY_2, Kind::Update);
-    // Only the payer's clock reaches the deadline, so the payee accepts the lock.
-    world.set_clock_offset(PAYEE, -100);
-    world.advance_time(TIMEOUT);
+    // In the fork the lock arrives in time, so the payee accepts it.
     let mut fork = world.clone();
     fork.deliver(&lock);
+    fork.advance_time(TIMEOUT);
     fork.deliver_one(PAYEE, Kind::Accept);
     world.deliver(&fork.take_packet(PAYER, Kind::Abort));
     world.deliver(&lock);
+    world.advance_time(TIMEOUT);
+    assert!(world.get_packets().iter().any(|packet| packet.get_kind() == Kind::Accept));
     world.deliver_all();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
 }

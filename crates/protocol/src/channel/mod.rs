@@ -18,7 +18,7 @@ use crate::limits::MAX_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, ReleaseReason};
 use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation, OperationList, Party, Side, SideState};
-use crate::terms::{Condition, Proof};
+use crate::terms::{Condition, Proof, SecretHash};
 
 /// Whether this end wants the channel closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub(crate) enum Resolution {
 pub(crate) struct QueuedLock {
     pub lock: Arc<Lock>,
     pub expires_at: Instant,
+    /// When the payer stops waiting.
+    pub deadline: Instant,
 }
 
 /// What this end owes its peer at the next flush.
@@ -75,6 +77,8 @@ pub(crate) struct Channel {
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
+    /// The [`QueuedLock::deadline`] of each lock that this boot signed and may still transmit.
+    pub signed_deadlines: BTreeMap<SecretHash, Instant>,
     /// By index of the incoming lock. An entry applies only to a lock with the same condition.
     pub resolutions: BTreeMap<u64, (Condition, Resolution)>,
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
@@ -101,6 +105,7 @@ impl Channel {
             transmission: Transmission::None,
             pending_since: None,
             queued_locks: Vec::new(),
+            signed_deadlines: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
         }
@@ -300,7 +305,10 @@ impl Channel {
             }
             has_slot
         });
-        addable.map(|queued| queued.lock).collect()
+        let addable: Vec<_> = addable.collect();
+        let deadlines = addable.iter().map(|queued| (queued.lock.condition.hash, queued.deadline));
+        self.signed_deadlines.extend(deadlines);
+        addable.into_iter().map(|queued| queued.lock).collect()
     }
 
     /// Removes the queued locks that have expired or that the channel can no longer add.
@@ -348,6 +356,7 @@ impl Channel {
                 echo: tokens.map(|(_, echo)| echo),
                 snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot())),
                 needs_snapshot: !self.is_resumed,
+                clock: None,
             }),
         })
     }

@@ -137,6 +137,7 @@ impl Replica {
             last_list: self.record.last_list.clone(),
             pending_list: self.record.pending_list.clone(),
             signature: self.record.signature,
+            timing: None,
         }
     }
 

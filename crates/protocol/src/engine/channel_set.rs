@@ -4,6 +4,7 @@
 mod exchange;
 mod flush;
 mod locks;
+mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -13,6 +14,7 @@ pub(super) use exchange::ChannelChange;
 pub(super) use locks::Absence;
 use meshpay_base::Address;
 use meshpay_history::StateCause;
+pub(super) use timing::{LockDeadlines, MessageTimes, find_deadline};
 
 use super::outbox::Key;
 use super::{Context, Defect, Effect, Services};

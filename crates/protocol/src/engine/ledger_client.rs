@@ -85,7 +85,7 @@ impl LedgerClient {
         }
         let is_first_view = scope.channels.mark_complete();
         self.key = Some(signed.signer);
-        scope.services.ledger_time = scope.services.ledger_time.max(view.time);
+        scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
         self.account_balance = view.balance;
         let mut changed = Vec::new();
         for listing in &view.channels {
@@ -103,7 +103,7 @@ impl LedgerClient {
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
         scope.services.outbox.put_channel_list(ChannelList {
             ledger_key: self.key,
-            ledger_time: scope.services.ledger_time,
+            ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
             channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
         });
@@ -230,7 +230,7 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
 /// Closes each channel with a lock that nears its claim expiry, by the ledger's time (L4). A
 /// lock that this node is releasing puts none of its money at stake.
 fn close_expiring_channels(scope: &mut Scope<'_>) {
-    let horizon = scope.services.ledger_time + OFF_LEDGER_MARGIN;
+    let horizon = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
     let is_expiring = |channel: &&Channel| {
         let incoming = channel.iter_locks(channel.peer_side()).filter(|known| {
             let is_released =

@@ -19,7 +19,7 @@ mod services;
 mod trace;
 mod views;
 
-use channel_set::ChannelSet;
+use channel_set::{ChannelSet, MessageTimes};
 pub use config::{Defect, EngineConfig, Experiments};
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
@@ -31,6 +31,7 @@ pub(crate) use payee::IncomingRecord;
 use roles::Roles;
 use services::{Scope, Services};
 
+use crate::clock::Clock;
 use crate::keys::{Identity, NodeKey};
 use crate::ledger::ChannelList;
 use crate::message::Message;
@@ -62,7 +63,8 @@ impl Engine {
         let newest = Self::list_history(context.store, None, 1)?;
         let next_sequence = newest.first().map_or(0, |entry| entry.sequence + 1);
         let own_key = identity.key();
-        let mut services = Services::new(config, identity, seed, list.ledger_time, next_sequence);
+        let clock = Clock::new(context.now.monotonic, list.ledger_time);
+        let mut services = Services::new(config, identity, seed, clock, next_sequence);
         let (mut channels, mut roles) = (ChannelSet::default(), Roles::default());
         let scope = &mut Scope::new(context, &mut services, &mut channels);
         match scope.load::<NodeKey>(Key::Owner)? {
@@ -82,11 +84,11 @@ impl Engine {
         context: Context<'_>,
         sender: NodeKey,
         nonce: BootNonce,
-        message: Message,
+        mut message: Message,
     ) -> Result<(), StoreError> {
         let Self { services, channels, roles, ledger_client } = self;
         let scope = &mut Scope::new(context, services, channels);
-        let mut change = None;
+        let (mut change, times) = (None, MessageTimes::take(&mut message));
         match message {
             Message::Update { echo, update } => {
                 change = scope.channels.handle_update(scope.services, sender, nonce, echo, &update);
@@ -119,7 +121,12 @@ impl Engine {
                 roles.payer.handle_refusal(scope, (sender, payment_id), hash, &signature);
             }
         }
-        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change))
+        let deadlines = times.map(|times| {
+            let (clock, now) = (&mut scope.services.clock, context.now.monotonic);
+            scope.channels.read_times(clock, now, (sender, nonce), times)
+        });
+        let deadlines = deadlines.unwrap_or_default();
+        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &deadlines))
     }
 
     /// Fails the payments whose deadline has come. Queued locks expire in
@@ -161,7 +168,7 @@ impl Engine {
         let (scope, roles) = &mut self.enter_scope(context);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
-        scope.channels.flush(scope.services, context.now.monotonic);
+        scope.channels.flush(scope.services, context.now);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {
             scope.services.outbox.release_before_commit();

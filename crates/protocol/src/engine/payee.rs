@@ -7,7 +7,7 @@ mod recovery;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use meshpay_base::{Address, Rate, TokenBucket};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 
 use super::outbox::Key;
@@ -108,12 +108,13 @@ impl Payee {
     }
 
     /// Accepts, releases or goes on settling the last-hop `lock` at `reference` (P4, S4).
+    /// `deadline` is when its payer stops waiting, and absent for a recovered lock.
     pub fn track_lock(
         &mut self,
         scope: &mut Scope<'_>,
         reference: LockReference,
         lock: &Arc<Lock>,
-        is_recovered: bool,
+        deadline: Option<Instant>,
     ) -> Result<(), StoreError> {
         let Some((terms, payer_locator)) = lock.open_terms(&scope.services.identity) else {
             scope.channels.release_lock(reference, lock, ReleaseCause::InvalidTerms);
@@ -127,7 +128,7 @@ impl Payee {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
             Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
-            None => self.validate_lock(scope, lock, &terms, is_recovered)?,
+            None => self.validate_lock(scope, lock, &terms, deadline)?,
         };
         match &phase {
             Phase::Accepted { .. } => {}
@@ -144,7 +145,7 @@ impl Payee {
         if self.send_accept(scope.services, reference) {
             scope.services.trace_accept(key, &hash);
         }
-        if is_paid && !is_recovered {
+        if is_paid && deadline.is_some() {
             // A payer that lost its disk may be paying again.
             self.request_outcome(scope, key, Some(hash))?;
         }
@@ -156,15 +157,17 @@ impl Payee {
         scope: &mut Scope<'_>,
         lock: &Lock,
         terms: &Terms,
-        is_recovered: bool,
+        deadline: Option<Instant>,
     ) -> Result<Phase, StoreError> {
         if let Some(cause) = self.check_stored_invoice(scope, terms)? {
             return Ok(Phase::Releasing(cause));
         }
-        if is_recovered && !self.has_open_invoice(scope, terms) {
+        if deadline.is_none() && !self.has_open_invoice(scope, terms) {
             return Ok(Phase::Accepted { is_recovered: terms.invoice_id.is_some() });
         }
-        let result = scope.check_deadline(lock).and_then(|()| self.reserve_invoice(scope, terms));
+        let result = scope
+            .check_deadline(lock, deadline.unwrap_or(Instant(u64::MAX)))
+            .and_then(|()| self.reserve_invoice(scope, terms));
         Ok(result.map_or_else(Phase::Releasing, |()| Phase::Accepted { is_recovered: false }))
     }
 
@@ -218,7 +221,7 @@ impl Payee {
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
         // A settlement gives the receipt away, so there must be time to enforce it. A release is
         // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5).
-        if lock.get_claim_expiry() <= scope.services.ledger_time + OFF_LEDGER_MARGIN {
+        if lock.get_claim_expiry() <= scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN {
             return Ok(());
         }
         if self.check_stored_invoice(scope, &terms)?.is_none() && load_record(scope, key)?.is_none()

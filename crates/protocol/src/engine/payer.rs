@@ -6,7 +6,7 @@ mod outcome;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Timestamp};
 
 use super::outbox::{Key, Outbox, scan_records};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
@@ -41,19 +41,17 @@ struct ActivePayment {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Attempt {
-    id: PaymentId,
+    terms: Terms,
     secret: Secret,
     path: Path,
 }
 
-impl Payment {
-    fn make_terms(&self, payer: NodeKey, hash: SecretHash) -> Terms {
-        let Order { id: payment_id, payee, invoice_id, amount, .. } = self.order;
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline: self.deadline }
-    }
-}
-
 impl Order {
+    fn make_terms(&self, payer: NodeKey, hash: SecretHash, deadline: Timestamp) -> Terms {
+        let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
+        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
+    }
+
     fn is_for(
         &self,
         payee: NodeKey,
@@ -94,13 +92,7 @@ impl Payer {
             return Err(Refusal::LimitReached { subject: "unfinished payments", limit }.into());
         }
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
-        let status = match () {
-            () if is_repeat => PaymentStatus::Recovering,
-            () if deadline <= scope.services.ledger_time => {
-                PaymentStatus::Failed(FailureReason::Clock)
-            }
-            () => PaymentStatus::Pending,
-        };
+        let status = if is_repeat { PaymentStatus::Recovering } else { PaymentStatus::Pending };
         let is_pending = status == PaymentStatus::Pending;
         let payment = Payment { order, created_at, deadline, status: status.clone() };
         self.insert_payment(payment, scope.now.monotonic + timeout);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Instant};
 
 use super::channel_set::{Absence, ChannelSet};
 use super::{Scope, Services, Topic};
@@ -25,9 +25,10 @@ impl Relay {
         reference: LockReference,
         incoming: &Lock,
         hop: Hop,
+        deadline: Instant,
     ) {
         let amount = incoming.amount.saturating_sub(hop.fee);
-        let result = scope.check_deadline(incoming).and_then(|()| {
+        let result = scope.check_deadline(incoming, deadline).and_then(|()| {
             if has_loop(scope, reference.channel, &incoming.route) {
                 return Err(ReleaseCause::InvalidTerms);
             }
@@ -36,7 +37,7 @@ impl Relay {
             }
             let route = incoming.route[1..].to_vec();
             let outgoing = Lock { amount, route, reference: Some(reference), ..incoming.clone() };
-            scope.offer_lock(hop.node, Arc::new(outgoing))
+            scope.offer_lock(hop.node, Arc::new(outgoing), deadline)
         });
         if let Err(cause) = result {
             scope.channels.release_lock(reference, incoming, cause);

@@ -1,6 +1,6 @@
 //! Passes what happens on a channel to the role that it concerns: payer, payee or relay.
 
-use super::channel_set::ChannelChange;
+use super::channel_set::{ChannelChange, LockDeadlines, find_deadline};
 use super::payee::Payee;
 use super::payer::Payer;
 use super::relay::Relay;
@@ -23,13 +23,14 @@ impl Roles {
         &mut self,
         scope: &mut Scope<'_>,
         change: ChannelChange,
+        deadlines: &LockDeadlines,
     ) -> Result<(), StoreError> {
         let ChannelChange { id, events, is_adopted, is_recovery, has_new_fence } = change;
         if is_adopted {
             self.payee.forget_locks(scope, id)?;
         }
         for event in events {
-            self.handle_lock_event(scope, id, event, is_recovery)?;
+            self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
         }
         if is_recovery {
             let channel = &scope.channels[id];
@@ -49,6 +50,7 @@ impl Roles {
         channel: ChannelId,
         event: LockEvent,
         is_recovery: bool,
+        deadlines: &LockDeadlines,
     ) -> Result<(), StoreError> {
         scope.services.trace_lock_event(&scope.channels[channel], &event);
         let LockEvent { is_outgoing, index, lock, step } = event;
@@ -61,10 +63,13 @@ impl Roles {
                 None => self.payer.save_settled_payment(scope, &lock, &proof)?,
             },
             (true, LockStep::Released(reason)) => self.handle_release(scope, &lock, reason),
-            (false, LockStep::Added) if !is_recovery => match lock.route.first() {
-                Some(hop) => self.relay.forward_lock(scope, reference, &lock, *hop),
-                None => self.payee.track_lock(scope, reference, &lock, false)?,
-            },
+            (false, LockStep::Added) if !is_recovery => {
+                let deadline = find_deadline(deadlines, &scope.services.clock, scope.now, &lock);
+                match lock.route.first() {
+                    Some(hop) => self.relay.forward_lock(scope, reference, &lock, *hop, deadline),
+                    None => self.payee.track_lock(scope, reference, &lock, Some(deadline))?,
+                }
+            }
             (false, LockStep::Settled(_)) => {
                 if let Some(fee) = lock.route.first().map(|hop| hop.fee).filter(|fee| fee.0 > 0) {
                     scope.append_history(Activity::FeeEarned { fee });

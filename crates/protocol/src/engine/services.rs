@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, Now, Timestamp};
+use meshpay_base::{Address, Instant, Now};
 use serde::de::DeserializeOwned;
 
 use super::channel_set::ChannelSet;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
+use crate::clock::Clock;
 use crate::codec::{Digest, hash};
 use crate::keys::{Identity, NodeKey};
 use crate::limits::MAX_DEADLINE_DISTANCE;
@@ -23,8 +24,7 @@ pub(super) struct Services {
     pub identity: Identity,
     pub boot_nonce: BootNonce,
     pub outbox: Outbox,
-    /// The last time that the ledger signed.
-    pub ledger_time: Timestamp,
+    pub clock: Clock,
     seed: Digest,
     random_count: u64,
     next_history_sequence: u64,
@@ -36,7 +36,7 @@ impl Services {
         config: EngineConfig,
         identity: Identity,
         seed: [u8; 32],
-        ledger_time: Timestamp,
+        clock: Clock,
         next_history_sequence: u64,
     ) -> Self {
         Self {
@@ -44,7 +44,7 @@ impl Services {
             identity,
             boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
             outbox: Outbox::default(),
-            ledger_time,
+            clock,
             seed: Digest(seed),
             random_count: 0,
             next_history_sequence,
@@ -131,19 +131,20 @@ impl<'a> Scope<'a> {
         self.services.append_history(self.now, activity);
     }
 
-    /// Queues `lock` for the next list on the channel with `peer`.
-    pub fn offer_lock(&mut self, peer: Address, lock: Arc<Lock>) -> Result<(), ReleaseCause> {
-        self.channels.offer_lock(self.to_context(), self.services.config.kind, peer, lock)
+    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until `deadline`.
+    pub fn offer_lock(
+        &mut self,
+        peer: Address,
+        lock: Arc<Lock>,
+        deadline: Instant,
+    ) -> Result<(), ReleaseCause> {
+        self.channels.offer_lock(self.to_context(), self.services.config.kind, peer, lock, deadline)
     }
 
-    /// Bounds the deadline of a new lock on both sides (P3, L5).
-    pub fn check_deadline(&self, lock: &Lock) -> Result<(), ReleaseCause> {
-        if lock.deadline <= self.now.wall.max(self.services.ledger_time) {
-            Err(ReleaseCause::Expired)
-        } else if lock.deadline > self.now.wall + MAX_DEADLINE_DISTANCE {
-            Err(ReleaseCause::DeadlineTooFar)
-        } else {
-            Ok(())
-        }
+    /// Checks the date in a new `lock`, and that its payer, which waits until `deadline`, still
+    /// does (P3, L5).
+    pub fn check_deadline(&self, lock: &Lock, deadline: Instant) -> Result<(), ReleaseCause> {
+        self.services.clock.check_deadline(self.now, lock.deadline, MAX_DEADLINE_DISTANCE)?;
+        if self.now.monotonic < deadline { Ok(()) } else { Err(ReleaseCause::Expired) }
     }
 }

@@ -1,10 +1,11 @@
 //! What the engine shows of its channels. None of it is necessarily durable yet.
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::{Address, Now, Timestamp};
 
 use super::Engine;
 use crate::amount::Amount;
 use crate::channel::Channel;
+use crate::clock::ClockError;
 use crate::codec::encode;
 use crate::envelope::PeerSession;
 use crate::keys::NodeKey;
@@ -48,7 +49,12 @@ impl Engine {
 
     /// The last time that the ledger signed, and the account's balance then.
     pub fn get_account(&self) -> (Timestamp, Amount) {
-        (self.services.ledger_time, self.ledger_client.account_balance())
+        (self.services.clock.get_signed_time(), self.ledger_client.account_balance())
+    }
+
+    /// How the wall clock in `now` disagrees with the ledger's or the channel peers', if it does.
+    pub fn find_clock_error(&self, now: Now) -> Option<ClockError> {
+        self.services.clock.find_error(now)
     }
 
     /// The size of the largest stored channel.

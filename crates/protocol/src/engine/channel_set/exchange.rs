@@ -123,6 +123,7 @@ impl ChannelSet {
             echo: received.map(|received| received.token),
             snapshot: None,
             needs_snapshot: !channel.is_resumed,
+            clock: None,
         };
         services.send_to(channel.peer().key, &[], Message::Handshake(challenge), None);
     }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Now};
 use meshpay_history::StateCause;
 
 use super::ChannelSet;
+use super::timing::write_times;
 use crate::channel::{Channel, Transmission};
 use crate::engine::outbox::Key;
 use crate::engine::{Defect, Effect, Outgoing, Services, Topic};
@@ -27,13 +28,13 @@ impl ChannelSet {
     }
 
     /// Signs each touched channel once.
-    pub fn flush(&mut self, services: &mut Services, now: Instant) {
+    pub fn flush(&mut self, services: &mut Services, now: Now) {
         if std::mem::take(&mut self.has_ledger_work) {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
         for id in std::mem::take(&mut self.touched) {
-            self.propose_list(services, now, id);
-            self.flush_channel(services, id);
+            self.propose_list(services, now.monotonic, id);
+            self.flush_channel(services, now, id);
             if self[id].queued_locks.is_empty() {
                 self.touched.remove(&id);
             }
@@ -90,13 +91,16 @@ impl ChannelSet {
         })
     }
 
-    fn flush_channel(&mut self, services: &mut Services, id: ChannelId) {
+    fn flush_channel(&mut self, services: &mut Services, now: Now, id: ChannelId) {
         let channel = self.touch(id);
         let is_dirty = std::mem::take(&mut channel.is_dirty);
         if is_dirty {
             channel.replica.sign(&services.identity);
         }
-        let message = channel.take_message();
+        let mut message = channel.take_message();
+        if let Some(message) = &mut message {
+            write_times(channel, &services.clock, now, message);
+        }
         let (peer, key) = (channel.peer_address, channel.peer().key);
         let topic = channel.expects_reply().then_some(Topic::Channel(id));
         if is_dirty {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, NodeKind};
+use meshpay_base::{Address, Instant, NodeKind};
 
 use super::ChannelSet;
 use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
@@ -22,19 +22,20 @@ pub(crate) enum Absence {
 }
 
 impl ChannelSet {
-    /// Queues `lock` for the next list on the channel with `peer`.
+    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until `deadline`.
     pub fn offer_lock(
         &mut self,
         context: Context<'_>,
         kind: NodeKind,
         peer: Address,
         lock: Arc<Lock>,
+        deadline: Instant,
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
         check_capacity(channel, kind, &lock)?;
         let now = context.now;
-        let time_left = lock.deadline - now.wall;
+        let time_left = deadline - now.monotonic;
         let wait = context.admission.admit(&LockOffer {
             peer,
             payee: lock.route.last().map_or(peer, |hop| hop.node),
@@ -46,7 +47,7 @@ impl ChannelSet {
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
         })?;
         let expires_at = now.monotonic + wait.min(time_left);
-        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at });
+        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at, deadline });
         Ok(())
     }
 

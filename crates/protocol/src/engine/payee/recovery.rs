@@ -22,7 +22,7 @@ impl Payee {
         for (index, lock, proof) in locks {
             let reference = LockReference { channel: id, index };
             match (self.locks.get_mut(&reference), proof) {
-                (None, _) => self.track_lock(scope, reference, &lock, true)?,
+                (None, _) => self.track_lock(scope, reference, &lock, None)?,
                 // The ledger paid it, by a proof that an earlier boot filed.
                 (Some(tracked), Some(proof)) => tracked.phase = Phase::Settling(proof),
                 (Some(_), None) => {}

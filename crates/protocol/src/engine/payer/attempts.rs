@@ -21,9 +21,12 @@ impl Payer {
         if active.payment.status != PaymentStatus::Pending {
             return;
         }
-        let (payment, attempt_count) = (active.payment.clone(), active.attempts.len());
+        let (deadline, attempt_count) = (active.deadline, active.attempts.len());
         let secret = Secret(scope.services.draw_random());
-        let terms = payment.make_terms(scope.services.identity.key(), secret.to_hash());
+        // The estimate of the time may have improved since the payment started.
+        let date = scope.services.clock.get_time(scope.now) + (deadline - scope.now.monotonic);
+        let payer = scope.services.identity.key();
+        let terms = active.payment.order.make_terms(payer, secret.to_hash(), date);
         let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
         let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum() };
         scope.services.trace_attempt(id, &terms.hash, &path);
@@ -31,7 +34,7 @@ impl Payer {
         {
             _ if attempt_count >= MAX_PARALLEL_ATTEMPT_COUNT => Err(ReleaseCause::TooManyLocks),
             Some(lock) if route.len() <= MAX_HOP_COUNT => {
-                scope.offer_lock(first.node, Arc::new(lock))
+                scope.offer_lock(first.node, Arc::new(lock), deadline)
             }
             _ => Err(ReleaseCause::UnknownPeer),
         };
@@ -41,7 +44,7 @@ impl Payer {
         if let Some(active) = self.active.get_mut(&id) {
             active.attempts.insert(terms.hash);
         }
-        self.attempts.insert(terms.hash, Attempt { id, secret, path });
+        self.attempts.insert(terms.hash, Attempt { terms, secret, path });
     }
 
     /// Commits the attempt if it still can, and otherwise aborts it (P5).
@@ -60,7 +63,7 @@ impl Payer {
                 return;
             }
             if active.attempts.contains(&hash) {
-                let terms = active.payment.make_terms(scope.services.identity.key(), hash);
+                let terms = self.attempts[&hash].terms.clone();
                 if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
                     scope.services.reject_message();
                     return;
@@ -78,7 +81,8 @@ impl Payer {
     }
 
     fn commit_attempt(&mut self, scope: &mut Scope<'_>, terms: Terms) {
-        let Attempt { id, secret, path } = self.attempts[&terms.hash].clone();
+        let Attempt { secret, path, .. } = self.attempts[&terms.hash].clone();
+        let id = terms.payment_id;
         scope.services.trace_commit(id, &terms.hash);
         self.set_status(scope, id, PaymentStatus::Committed { secret, path });
         if scope.services.config.has_defect(Defect::SaveWithoutReceipt) {
@@ -114,7 +118,8 @@ impl Payer {
         remaining_hop_count: usize,
         cause: ReleaseCause,
     ) {
-        let Some(Attempt { id, path, .. }) = self.attempts.remove(&hash) else { return };
+        let Some(Attempt { terms, path, .. }) = self.attempts.remove(&hash) else { return };
+        let id = terms.payment_id;
         if let Some(active) = self.active.get_mut(&id) {
             active.attempts.remove(&hash);
         }

@@ -14,16 +14,13 @@ impl Payer {
         let terms = &receipt.terms;
         let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
         let payment = &active.payment;
-        let is_expected = match &payment.status {
-            PaymentStatus::Committed { secret, .. } => {
-                *terms == payment.make_terms(terms.payer, secret.to_hash())
-            }
+        let is_possible = match &payment.status {
+            PaymentStatus::Committed { secret, .. } => terms.hash == secret.to_hash(),
             // Only an attempt from before a disk loss can be paid.
-            _ => {
-                !active.attempts.contains(&terms.hash)
-                    && payment.order.is_for(terms.payee, terms.invoice_id, terms.amount)
-            }
+            _ => !active.attempts.contains(&terms.hash),
         };
+        let is_expected =
+            is_possible && payment.order.is_for(terms.payee, terms.invoice_id, terms.amount);
         if is_expected && receipt.verify() {
             self.save_payment(scope, receipt);
         } else {

@@ -1,0 +1,315 @@
+//! What a node knows of the time, without trusting that any two wall clocks agree (L5).
+//!
+//! Two things need a time. A lock's claim expiry is a date on the ledger's clock, and needs a
+//! precision of days: [`Clock::get_time`]. A payment's deadline needs a precision of seconds, and
+//! travels as the time that is left: [`LockTiming`].
+
+mod transit;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, Now, Timestamp};
+use serde::{Deserialize, Serialize};
+use transit::TransitEstimator;
+
+use crate::limits::{CLOCK_TOLERANCE, MAX_TIMEOUT, OFF_LEDGER_MARGIN};
+use crate::lock::ReleaseCause;
+use crate::state::BootNonce;
+
+/// The smallest difference between two clocks that a node reports.
+const MIN_REPORTED_ERROR: Duration = Duration::from_secs(30);
+/// The longest time that a peer's reading is assumed to have been under way.
+const MAX_READING_DELAY: Duration = Duration::from_secs(3600);
+/// The channel peers whose readings a node keeps.
+const MAX_READING_COUNT: usize = 15;
+
+/// A duration in tenths of a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticks(pub u32);
+
+impl Ticks {
+    const MILLISECONDS: u64 = 100;
+
+    /// Rounds `duration` up, so that no hop shortens a deadline.
+    fn new(duration: Duration) -> Self {
+        let count = duration.as_micros().div_ceil(u128::from(Self::MILLISECONDS) * 1000);
+        Self(u32::try_from(count).unwrap_or(u32::MAX))
+    }
+
+    fn to_duration(self) -> Duration {
+        Duration::from_millis(u64::from(self.0) * Self::MILLISECONDS)
+    }
+}
+
+/// The sender's clocks in a resume. It is advice, and moves no money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Since the sender's boot.
+    pub uptime: Ticks,
+    /// The sender's estimate of the ledger's time; absent if it has no plausible one.
+    pub time: Option<Timestamp>,
+}
+
+/// How long the payers of an update's new locks still wait (P3). It is advice, and moves no money.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LockTiming {
+    /// Since the sender's boot. The receiver derives the time in transit from it.
+    pub uptime: Ticks,
+    /// For each lock that the update's lists add, in their order.
+    pub times_left: Vec<Ticks>,
+}
+
+/// A difference between this node's wall clock and another. Either may be the wrong one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockError {
+    /// This node's wall clock minus the reference.
+    pub offset_s: i64,
+    pub reference: ClockReference,
+}
+
+/// What a wall clock is compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockReference {
+    /// The last time that the ledger signed, and the time that has passed since.
+    Ledger,
+    /// The median of the channel peers' times.
+    Peers,
+}
+
+/// A time that was valid at an instant of this boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Anchor {
+    time: Timestamp,
+    at: Instant,
+}
+
+impl Anchor {
+    fn extrapolate(&self, now: Instant) -> Timestamp {
+        self.time + Duration::from_secs((now - self.at).as_secs())
+    }
+}
+
+/// The clocks of one boot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Clock {
+    booted_at: Instant,
+    /// The last time that the ledger signed; zero if this node has never reached it.
+    signed_time: Timestamp,
+    /// When `signed_time` arrived; absent if that was before this boot.
+    signed_at: Option<Instant>,
+    peer_times: BTreeMap<Address, Anchor>,
+    transits: BTreeMap<Address, TransitEstimator>,
+}
+
+impl Clock {
+    pub fn new(now: Instant, signed_time: Timestamp) -> Self {
+        let (peer_times, transits) = Default::default();
+        Self { booted_at: now, signed_time, signed_at: None, peer_times, transits }
+    }
+
+    /// The last time that the ledger signed. Only this time may close a channel or end a claim.
+    pub fn get_signed_time(&self) -> Timestamp {
+        self.signed_time
+    }
+
+    /// Notes the `time` in the ledger's answer to a visit of this boot.
+    pub fn set_signed_time(&mut self, now: Instant, time: Timestamp) {
+        if time > self.signed_time || self.signed_at.is_none() {
+            (self.signed_time, self.signed_at) = (self.signed_time.max(time), Some(now));
+        }
+    }
+
+    /// The estimate of the ledger's time. It is never before the last time that the ledger signed.
+    pub fn get_time(&self, now: Now) -> Timestamp {
+        self.find_plausible_time(now).unwrap_or(now.wall.max(self.get_min_time(now.monotonic)))
+    }
+
+    /// The time that the ledger's clock has reached at least.
+    fn get_min_time(&self, now: Instant) -> Timestamp {
+        Anchor { time: self.signed_time, at: self.signed_at.unwrap_or(self.booted_at) }
+            .extrapolate(now)
+    }
+
+    /// The ledger's time if it answered in this boot, else the wall clock if a node that visits the
+    /// ledger as often as it must could have that time, else the peers' time.
+    fn find_plausible_time(&self, now: Now) -> Option<Timestamp> {
+        let min_time = self.get_min_time(now.monotonic);
+        let max_time = min_time + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE;
+        let find_peer_time =
+            || self.find_median_peer(now.monotonic).map(|peer| peer.extrapolate(now.monotonic));
+        if self.signed_at.is_some() {
+            Some(min_time)
+        } else if self.signed_time == Timestamp(0) {
+            find_peer_time()
+        } else if (min_time..=max_time).contains(&now.wall) {
+            Some(now.wall)
+        } else {
+            find_peer_time().map(|time| time.clamp(min_time, max_time))
+        }
+    }
+
+    fn find_median_peer(&self, now: Instant) -> Option<Anchor> {
+        let mut peers = Vec::from_iter(self.peer_times.values().copied());
+        peers.sort_by_key(|peer| peer.extrapolate(now));
+        peers.get(peers.len() / 2).copied()
+    }
+
+    /// Checks that a new lock's `deadline` lies between now and `max_distance` from now, give or
+    /// take [`CLOCK_TOLERANCE`] (L5).
+    pub fn check_deadline(
+        &self,
+        now: Now,
+        deadline: Timestamp,
+        max_distance: Duration,
+    ) -> Result<(), ReleaseCause> {
+        let time = self.get_time(now);
+        let is_near =
+            time - deadline < CLOCK_TOLERANCE && deadline - time <= max_distance + CLOCK_TOLERANCE;
+        if is_near { Ok(()) } else { Err(ReleaseCause::DeadlineTooFar) }
+    }
+
+    /// The instant of `deadline` by [`get_time`](Self::get_time). It is as wrong as the clocks
+    /// disagree, so it serves only where no [`LockTiming`] is known.
+    pub fn estimate_instant(&self, now: Now, deadline: Timestamp) -> Instant {
+        now.monotonic + (deadline - self.get_time(now)).min(MAX_TIMEOUT)
+    }
+
+    /// What this node tells a peer in a resume.
+    pub fn make_reading(&self, now: Now) -> ClockReading {
+        ClockReading { uptime: self.get_uptime(now.monotonic), time: self.find_plausible_time(now) }
+    }
+
+    /// Notes the `reading` of the boot `nonce` of `peer`.
+    pub fn handle_reading(
+        &mut self,
+        now: Instant,
+        (peer, nonce): (Address, BootNonce),
+        reading: ClockReading,
+    ) {
+        let delay = self.estimate_delay(now, (peer, nonce), reading.uptime);
+        let has_room =
+            self.peer_times.len() < MAX_READING_COUNT || self.peer_times.contains_key(&peer);
+        if let Some(time) = reading.time.filter(|_| has_room) {
+            self.peer_times.insert(peer, Anchor { time: time + delay, at: now });
+        }
+    }
+
+    /// The timing of an update that adds locks with `deadlines`; `None` if it adds none.
+    pub fn make_timing(
+        &self,
+        now: Instant,
+        deadlines: impl Iterator<Item = Instant>,
+    ) -> Option<LockTiming> {
+        let times_left = Vec::from_iter(deadlines.map(|deadline| Ticks::new(deadline - now)));
+        (!times_left.is_empty()).then(|| LockTiming { uptime: self.get_uptime(now), times_left })
+    }
+
+    /// The deadlines in the `timing` from the boot `nonce` of `peer`, on this node's clock.
+    pub fn handle_timing(
+        &mut self,
+        now: Instant,
+        (peer, nonce): (Address, BootNonce),
+        timing: &LockTiming,
+    ) -> Vec<Instant> {
+        let delay = self.estimate_delay(now, (peer, nonce), timing.uptime);
+        let convert =
+            |left: &Ticks| now + left.to_duration().min(MAX_TIMEOUT).saturating_sub(delay);
+        timing.times_left.iter().map(convert).collect()
+    }
+
+    fn get_uptime(&self, now: Instant) -> Ticks {
+        Ticks::new(now - self.booted_at)
+    }
+
+    fn estimate_delay(
+        &mut self,
+        now: Instant,
+        (peer, nonce): (Address, BootNonce),
+        uptime: Ticks,
+    ) -> Duration {
+        let first = TransitEstimator::new(nonce, now, uptime.to_duration());
+        self.transits.entry(peer).or_insert(first).estimate_delay(nonce, now, uptime.to_duration())
+    }
+
+    /// How the wall clock disagrees with the ledger's or, without news of that, with the peers'.
+    pub fn find_error(&self, now: Now) -> Option<ClockError> {
+        let report = |time: Timestamp, reference| {
+            let offset_s = now.wall.0.cast_signed().wrapping_sub(time.0.cast_signed());
+            ClockError { offset_s, reference }
+        };
+        let min_time = self.get_min_time(now.monotonic);
+        if min_time - now.wall > MIN_REPORTED_ERROR
+            || self.signed_at.is_some() && now.wall - min_time > MIN_REPORTED_ERROR
+        {
+            return Some(report(min_time, ClockReference::Ledger));
+        }
+        let peer = self.find_median_peer(now.monotonic).filter(|_| self.signed_at.is_none())?;
+        // A reading answers a message of this boot, so it is no older than the boot.
+        let max_delay = (peer.at - self.booted_at).min(MAX_READING_DELAY);
+        let time = peer.extrapolate(now.monotonic);
+        (time - now.wall > MIN_REPORTED_ERROR || now.wall - time > MIN_REPORTED_ERROR + max_delay)
+            .then(|| report(time, ClockReference::Peers))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIGNED: Timestamp = Timestamp(1_800_000_000);
+    const DAY_S: u64 = 86_400;
+
+    fn create_now(uptime_s: u64, wall_s: u64) -> Now {
+        Now { monotonic: Instant(0) + Duration::from_secs(uptime_s), wall: Timestamp(wall_s) }
+    }
+
+    fn create_clock(peer_times_s: &[u64]) -> Clock {
+        let mut clock = Clock::new(Instant(0), SIGNED);
+        for (index, time_s) in peer_times_s.iter().enumerate() {
+            let reading = ClockReading { uptime: Ticks(0), time: Some(Timestamp(*time_s)) };
+            let peer = (Address([index as u8; 6]), BootNonce([0; 8]));
+            clock.handle_reading(Instant(0), peer, reading);
+        }
+        clock
+    }
+
+    #[test]
+    fn ledger_time_of_this_boot_overrides_the_wall_clock() {
+        let mut clock = create_clock(&[]);
+        clock.set_signed_time(Instant(0), Timestamp(SIGNED.0 + 7200));
+        let now = create_now(10, SIGNED.0 + 10);
+        assert_eq!(clock.get_time(now), Timestamp(SIGNED.0 + 7210));
+        let expected = ClockError { offset_s: -7200, reference: ClockReference::Ledger };
+        assert_eq!(clock.find_error(now), Some(expected));
+        assert_eq!(clock.find_error(create_now(10, SIGNED.0 + 7230)), None);
+    }
+
+    #[test]
+    fn implausible_wall_clock_yields_to_the_median_of_the_peers() {
+        let true_s = SIGNED.0 + 20 * DAY_S;
+        let clock = create_clock(&[u64::MAX, true_s, 0]);
+        for wall_s in [5, true_s + 365 * DAY_S] {
+            assert_eq!(clock.get_time(create_now(5, wall_s)), Timestamp(true_s + 5));
+        }
+        assert_eq!(create_clock(&[]).get_time(create_now(5, 5)), Timestamp(SIGNED.0 + 5));
+    }
+
+    #[test]
+    fn peers_cannot_move_the_time_out_of_the_plausible_range() {
+        let get_time = |peer_s| create_clock(&[peer_s]).get_time(create_now(0, 0));
+        assert_eq!(get_time(0), SIGNED);
+        assert_eq!(get_time(u64::MAX), SIGNED + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE);
+    }
+
+    #[test]
+    fn disagreement_with_the_peers_is_reported() {
+        let true_s = SIGNED.0 + DAY_S;
+        let clock = create_clock(&[true_s]);
+        for offset_s in [-45, 45] {
+            let error = clock.find_error(create_now(0, true_s.saturating_add_signed(offset_s)));
+            assert_eq!(error, Some(ClockError { offset_s, reference: ClockReference::Peers }));
+        }
+        assert_eq!(clock.find_error(create_now(0, true_s + 20)), None);
+    }
+}

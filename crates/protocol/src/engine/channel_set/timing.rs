@@ -1,0 +1,97 @@
+//! Carries clock readings and the time left to each lock across a channel (P3, L5).
+
+use std::collections::BTreeMap;
+
+use meshpay_base::{Instant, Now};
+
+use super::ChannelSet;
+use crate::channel::Channel;
+use crate::clock::{Clock, ClockReading, LockTiming};
+use crate::keys::NodeKey;
+use crate::lock::Lock;
+use crate::message::{Handshake, Message};
+use crate::state::BootNonce;
+use crate::terms::SecretHash;
+
+/// When the payers of some locks stop waiting, on this node's monotonic clock.
+pub(crate) type LockDeadlines = BTreeMap<SecretHash, Instant>;
+
+/// The deadline of `lock` in `deadlines`. An earlier boot or a dishonest peer leaves none there.
+pub(crate) fn find_deadline(
+    deadlines: &LockDeadlines,
+    clock: &Clock,
+    now: Now,
+    lock: &Lock,
+) -> Instant {
+    let known = deadlines.get(&lock.condition.hash).copied();
+    known.unwrap_or_else(|| clock.estimate_instant(now, lock.deadline))
+}
+
+/// Adds the times to a `message` that `channel` sends `now`.
+pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, message: &mut Message) {
+    let update = match message {
+        Message::Update { update, .. } => update,
+        Message::Handshake(Handshake { snapshot: Some(snapshot), clock: reading, .. }) => {
+            *reading = Some(clock.make_reading(now));
+            &mut snapshot.update
+        }
+        _ => return,
+    };
+    let known = &channel.signed_deadlines;
+    let deadlines = update.iter_added_locks().map(|lock| find_deadline(known, clock, now, lock));
+    let timing = clock.make_timing(now.monotonic, deadlines);
+    let hashes = update.iter_added_locks().map(|lock| lock.condition.hash);
+    channel.signed_deadlines = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
+    update.timing = timing;
+}
+
+impl ChannelSet {
+    /// Gives `clock` the times in a `message` from the boot `nonce` of `sender`, if that is the
+    /// current boot of a channel peer. Returns the deadlines of the locks that the message adds.
+    pub fn read_times(
+        &self,
+        clock: &mut Clock,
+        now: Instant,
+        (sender, nonce): (NodeKey, BootNonce),
+        times: MessageTimes,
+    ) -> LockDeadlines {
+        let channel = self.get_newest(sender.to_address());
+        let is_current = channel.is_some_and(|channel| {
+            channel.peer().key == sender
+                && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
+        });
+        if !is_current {
+            return LockDeadlines::new();
+        }
+        let peer = (sender.to_address(), nonce);
+        if let Some(reading) = times.reading {
+            clock.handle_reading(now, peer, reading);
+        }
+        let deadlines = times.timing.map(|timing| clock.handle_timing(now, peer, &timing));
+        times.hashes.into_iter().zip(deadlines.unwrap_or_default()).collect()
+    }
+}
+
+/// The times in one message.
+pub(crate) struct MessageTimes {
+    reading: Option<ClockReading>,
+    timing: Option<LockTiming>,
+    /// Of the locks that `timing` describes.
+    hashes: Vec<SecretHash>,
+}
+
+impl MessageTimes {
+    /// Removes the times from `message`. Returns `None` if it has none.
+    pub fn take(message: &mut Message) -> Option<Self> {
+        let (update, reading) = match message {
+            Message::Update { update, .. } => (update, None),
+            Message::Handshake(Handshake { snapshot: Some(snapshot), clock, .. }) => {
+                (&mut snapshot.update, clock.take())
+            }
+            _ => return None,
+        };
+        let timing = update.timing.take();
+        let hashes = update.iter_added_locks().map(|lock| lock.condition.hash).collect();
+        (reading.is_some() || timing.is_some()).then_some(Self { reading, timing, hashes })
+    }
+}
