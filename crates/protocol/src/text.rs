@@ -17,6 +17,7 @@ use crate::terms::{InvoiceId, Receipt};
 pub const MAX_TEXT_LENGTH: usize = 400;
 
 const TEXT_VERSION: u8 = 1;
+const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
 const RECEIPT_PREFIX: &str = "mpr";
@@ -95,8 +96,20 @@ fn encode_text<T: Serialize>(prefix: &str, value: &T) -> Option<String> {
     bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), &data).ok()
 }
 
+fn strip_prefix<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
+    let (start, rest) = text.split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix).then_some(rest)
+}
+
+/// Removes the whitespace of a wrapped text, and the URI scheme of a link.
+fn normalize_text(text: &str) -> String {
+    let text = text.split_whitespace().collect::<String>();
+    let link = strip_prefix(&text, URI_SCHEME).map(|rest| rest.trim_matches('/').to_owned());
+    link.unwrap_or(text)
+}
+
 fn has_prefix(text: &str, prefix: &str) -> bool {
-    text.trim().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
+    strip_prefix(&normalize_text(text), prefix).is_some()
 }
 
 fn parse_text<T: Serialize + DeserializeOwned>(
@@ -104,8 +117,7 @@ fn parse_text<T: Serialize + DeserializeOwned>(
     prefix: &str,
     expected: &'static str,
 ) -> Result<T, TextError> {
-    // A terminal or a messenger may have wrapped the text.
-    let text = &text.split_whitespace().collect::<String>();
+    let text = &normalize_text(text);
     if text.len() > MAX_TEXT_LENGTH {
         return Err(TextError::TooLong(text.len()));
     }
@@ -227,9 +239,11 @@ mod tests {
     }
 
     #[test]
-    fn receipt_parses_in_either_case_and_when_wrapped() {
+    fn receipt_parses_in_either_case_when_wrapped_and_as_a_link() {
         let (receipt, text) = (create_receipt(), create_receipt().to_string());
-        for variant in [text.to_uppercase(), format!("{}\n{}", &text[..70], &text[70..]), text] {
+        let wrapped = format!("{}\n{}", &text[..70], &text[70..]);
+        let links = [format!("MESHPAY:{text}"), format!("meshpay://{text}/")];
+        for variant in [text.to_uppercase(), wrapped, text].into_iter().chain(links) {
             assert_eq!(variant.parse(), Ok(receipt.clone()));
         }
     }

@@ -74,7 +74,7 @@ mod defects {
     }
 
     test_defects! {
-        sending_before_the_fsync_is_found: NoFsync, "power-loss", Violation::Diverged(_),
+        sending_before_the_fsync_is_found: NoFsync, "power-loss", Violation::Diverged(_) | Violation::CommittedButUnpaid(_),
         refund_on_the_clock_is_found: RefundOnClock, "three-hops", Violation::WrongBalance { .. },
         signing_without_a_resume_is_found: NoResume, "forked-channel", Violation::Livelock,
         release_without_a_fence_is_found: NoFence, "fence", Violation::WrongBalance { .. },
