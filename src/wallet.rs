@@ -2,6 +2,7 @@
 //! node.
 
 mod amount;
+mod batch;
 mod channel;
 mod history;
 mod output;
@@ -92,6 +93,8 @@ pub enum Command {
     Invoice(Args<payment::InvoiceArgs>),
     /// Pay an invoice, an address or a saved payee
     Pay(Args<payment::PayArgs>),
+    /// Pay every recipient of a spreadsheet, once
+    PayAll(Args<batch::BatchArgs>),
     /// Save addresses under names
     Payee(Args<payee::PayeeArgs>),
     /// Show the node, a payment or an invoice
@@ -132,6 +135,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Address(args) => run_command(args, overview::show_address),
         Command::Invoice(args) => run_command(args, payment::create_invoice),
         Command::Pay(args) => run_command(args, payment::pay_target),
+        Command::PayAll(args) => run_command(args, batch::pay_batch),
         Command::Payee(args) => run_command(args, payee::manage_payees),
         Command::Status(args) => run_command(args, payment::show_status),
         Command::Balance(args) => run_command(args, overview::show_balance),

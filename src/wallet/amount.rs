@@ -17,6 +17,15 @@ pub fn parse_amount(text: &str) -> Result<u64, String> {
     parse_cents(digits, "expected decimals, as in 2.50, or cents, as in 250c")
 }
 
+/// Parses a spreadsheet's cell into cents. A bare number is in whole units, because spreadsheets
+/// drop the decimals of `25.00`, and a currency symbol is ignored.
+pub fn parse_spreadsheet_amount(text: &str) -> Result<u64, String> {
+    let text =
+        text.trim_matches(|it: char| it.general_category() == GeneralCategory::CurrencySymbol);
+    let digits = convert_units_to_cents(&normalize_number(text));
+    parse_cents(digits, "expected a number with at most two decimals, such as 1250 or 12.50")
+}
+
 fn parse_cents(digits: Option<String>, expectation: &str) -> Result<u64, String> {
     let digits = digits.filter(|it| is_digits(it) && !it.is_empty()).ok_or(expectation)?;
     let cents = digits.parse().ok().filter(|&cents| cents <= Amount::MAX.0);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::bail;
+use meshpay_daemon::Client;
 use meshpay_daemon::model::{
     Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Wait,
     format_amount, get_variant_name,
@@ -94,6 +95,33 @@ fn describe_invoice(invoice: &Invoice, payees: &Payees) -> Vec<String> {
     lines
 }
 
+/// The limits of one payment.
+#[derive(clap::Args)]
+pub struct PaymentLimits {
+    /// The most to pay relays on top [default: 5% of the amount, at least 0.50]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    max_fee: Option<u64>,
+    /// Seconds until the deadline
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = create_seconds_parser())]
+    timeout: u64,
+}
+
+impl PaymentLimits {
+    pub(super) fn create_request(&self, id: PaymentId, target: String) -> PayRequest {
+        PayRequest {
+            max_fee_cents: self.max_fee,
+            timeout_ms: Some(self.timeout * 1000),
+            wait: Some(Wait::Final),
+            ..PayRequest::new(id, target)
+        }
+    }
+
+    pub(super) fn create_client(&self, context: &Context) -> anyhow::Result<Client> {
+        let timeout = Duration::from_secs(self.timeout) + PAY_RESPONSE_TIMEOUT;
+        Ok(context.create_client(Duration::ZERO)?.with_timeout(timeout))
+    }
+}
+
 #[derive(clap::Args)]
 pub struct PayArgs {
     /// An invoice (mpi1...), an address (mpa1...) or the name of a saved payee
@@ -101,12 +129,8 @@ pub struct PayArgs {
     /// The amount, such as 2.50 or 250c. Required for an address; must match an invoice
     #[arg(value_parser = parse_amount)]
     amount: Option<u64>,
-    /// The most to pay relays on top [default: 5% of the amount, at least 0.50]
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
-    max_fee: Option<u64>,
-    /// Seconds until the deadline
-    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = create_seconds_parser())]
-    timeout: u64,
+    #[command(flatten)]
+    limits: PaymentLimits,
     /// A note for your own history [default: the invoice's memo]
     #[arg(long)]
     memo: Option<String>,
@@ -123,18 +147,13 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
     let payees = Payees::load(context)?;
     let request = PayRequest {
         amount_cents: args.amount,
-        max_fee_cents: args.max_fee,
-        timeout_ms: Some(args.timeout * 1000),
         memo: args.memo,
         is_repeat: args.repeat,
-        wait: Some(Wait::Final),
-        ..PayRequest::new(id, payees.resolve_target(args.target))
+        ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
-    let timeout = request.get_timeout() + PAY_RESPONSE_TIMEOUT;
-    let client = context.create_client(Duration::ZERO)?.with_timeout(timeout);
-    match client.pay_with_repeats(request).await {
+    match args.limits.create_client(context)?.pay_with_repeats(request).await {
         Ok(payment) => Ok(report_payment(context, &payment, &payees)),
         Err(error) if error.is_ambiguous() => Err(anyhow::Error::new(error).context(format!(
             "the payment may have been made: run the same command with `--id {id} --repeat` to \

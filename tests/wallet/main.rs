@@ -3,6 +3,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod agency;
 mod api;
 mod browser;
 mod commands;

@@ -35,3 +35,8 @@ export function parseAmount(text) {
 export function formatTime(timeS) {
   return new Date(timeS * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 }
+
+/** @param {number} timeS Seconds since the Unix epoch. */
+export function formatClockTime(timeS) {
+  return new Date(timeS * 1000).toLocaleTimeString();
+}

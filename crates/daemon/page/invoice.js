@@ -76,7 +76,7 @@ function createInvoiceCard(invoice, details) {
     createText(invoice.memo),
     ...details,
     receipt && createRow("From", createBadge(receipt.payer_key, receipt.payer)),
-    !invoice.text && createRow("Requested", formatTime(invoice.created_at)),
+    !invoice.text && createRow("Time", formatTime(invoice.created_at)),
     createText(explanation),
     invoice.text && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
     invoice.text && createCopyableText(invoice.text),

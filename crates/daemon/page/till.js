@@ -11,7 +11,7 @@ import {
   createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, parseAmount } from "./format.js";
+import { formatAmount, formatClockTime, parseAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
 import { findStoredInvoiceId, followInvoice } from "./invoice.js";
 import { showScreen } from "./screen.js";
@@ -75,16 +75,23 @@ async function loadTill(signal) {
 /** @type {View} */
 function showInvoiceForm(root, signal) {
   const createSlot = () => createElement("div", {});
-  const [warningSlot, addressSlot] = [createSlot(), createSlot()];
+  const [warningSlot, addressSlot, newestSlot] = [createSlot(), createSlot(), createSlot()];
   const takingsSlot = createElement("div", { role: "status" });
   setChildren(root, createInvoiceForm(signal), warningSlot, addressSlot, takingsSlot);
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
   const showData = ({ address, short_address, warnings, takings, entries }) => {
     setChildren(warningSlot, ...createWarningCards(warnings));
+    // Beside the code, so that the vendor sees a payment while a customer scans it.
+    const [newest] = entries;
+    const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";
+    setChildren(
+      newestSlot,
+      createRow(label, newest ? `+${formatAmount(newest.amount_cents)}` : null),
+    );
     // Drawn once, so that the code stays open while payments arrive.
     if (!addressSlot.hasChildNodes()) {
       const disclosure = createCodeDisclosure(`Your address (${short_address})`, address, signal);
-      addressSlot.append(createCard("", disclosure));
+      addressSlot.append(createCard("received", newestSlot, disclosure));
     }
     const count = `${takings.count} ${takings.count === 1 ? "payment" : "payments"}`;
     const total = createCard("takings", createRow(count, formatAmount(takings.amount_cents)));

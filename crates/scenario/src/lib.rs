@@ -38,4 +38,5 @@ pub use model::{
 };
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};
 pub use statistics::{ContactStatistics, PaymentStatistics};
+pub use table::{Row, read_table};
 pub use time::{Interval, MAX_TIME_US, SECOND_US, convert_seconds, format_seconds};

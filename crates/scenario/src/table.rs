@@ -16,7 +16,7 @@ const MAX_HEADER_ROW_COUNT: usize = 100;
 
 /// Calls `handle_row` for each non-blank row of the CSV file at `path`. The header must have the
 /// `required` columns; absent `optional` columns read as empty.
-pub(crate) fn read_table(
+pub fn read_table(
     path: &Path,
     required: &[&str],
     optional: &[&str],
@@ -217,15 +217,20 @@ fn is_blank(text: &str) -> bool {
     text.trim().is_empty()
 }
 
-/// One data row of a [`Table`].
-pub(crate) struct Row<'a> {
+/// One data row of a CSV file.
+pub struct Row<'a> {
     record: &'a StringRecord,
     columns: &'a [(&'a str, usize)],
     notation: Notation,
 }
 
 impl Row<'_> {
-    pub fn get_cell<'a>(&'a self, name: &'a str) -> Cell<'a> {
+    /// Returns the trimmed text of the column `name`.
+    pub fn get_text<'a>(&'a self, name: &'a str) -> &'a str {
+        self.get_cell(name).text
+    }
+
+    pub(crate) fn get_cell<'a>(&'a self, name: &'a str) -> Cell<'a> {
         let column = self.columns.iter().find(|(column_name, _)| *column_name == name);
         let text = column.and_then(|(_, index)| self.record.get(*index)).unwrap_or("");
         Cell { name, text: text.trim(), notation: self.notation }

@@ -1,0 +1,148 @@
+//! `pay-all`: pays every recipient of a spreadsheet once.
+//!
+//! The command keeps no state. Each payment's id follows from the batch's name, the recipient's
+//! key and the number of failures before it, so the node's history says who has been paid.
+
+mod recipients;
+mod results;
+mod status;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use futures_util::{StreamExt, stream};
+use meshpay_daemon::model::{ErrorBody, ErrorCode, PayRequest, format_amount};
+use meshpay_daemon::{Client, ClientError};
+
+use self::recipients::{Recipient, read_recipients};
+use self::results::{ResultFile, Summary};
+use self::status::{BatchName, Status, find_statuses};
+use super::payment::PaymentLimits;
+use super::{Context, Outcome};
+
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct BatchArgs {
+    /// A CSV file with the columns address and amount, and optionally name
+    file: PathBuf,
+    /// Names this round of payments, such as "January water". One batch pays a recipient at most
+    /// once, however often it is run and whatever changes in the file
+    #[arg(long, value_name = "NAME")]
+    batch: BatchName,
+    /// Check the file and the funds and show what would be paid, without paying
+    #[arg(long)]
+    dry_run: bool,
+    /// The result file [default: FILE's name with .BATCH.result.csv]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Pay although the wallet cannot rule out that these recipients have been paid
+    #[arg(long)]
+    force: bool,
+    /// Payments at one time
+    #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+    #[command(flatten)]
+    limits: PaymentLimits,
+}
+
+pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
+    let recipients = read_recipients(&args.file)?;
+    let client = args.limits.create_client(context)?;
+    let info = client.get_info().await?;
+    let (mut statuses, doubt) = find_statuses(&client, &info, &args.batch, &recipients).await?;
+    let summary = Summary::count(&recipients, &statuses);
+    let (due_cents, balance_cents) = (summary.get_due_cents(), info.balance.balance_cents);
+    let doubt = doubt.filter(|_| !args.force && due_cents > 0);
+    let shortage = (due_cents > balance_cents).then(|| {
+        let [due, balance] = [due_cents, balance_cents].map(format_amount);
+        format!("the batch needs {due} and the relays' fees, and you have {balance}")
+    });
+    if args.dry_run {
+        results::print_plan(context, &recipients, &statuses, &summary)?;
+    }
+    if let Some(cause) = doubt.or(shortage) {
+        anyhow::bail!("nothing was paid: {cause}");
+    }
+    ensure!(
+        recipients.iter().all(|recipient| recipient.key != info.key),
+        "nothing was paid: {} lists this wallet's own address",
+        args.file.display()
+    );
+    if args.dry_run {
+        return Ok(Outcome::Success);
+    }
+    let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
+    let result_file =
+        ResultFile::create(args.out.clone().unwrap_or_else(default_path), &args.file)?;
+    tokio::select! {
+        () = pay_recipients(context, &client, &args, &recipients, &mut statuses) => {}
+        result = tokio::signal::ctrl_c() => result.context("cannot wait for Ctrl-C")?,
+    }
+    let summary = Summary::count(&recipients, &statuses);
+    // The exit code must tell the result even if the output is lost.
+    if let Err(error) = result_file
+        .write(&recipients, &statuses)
+        .and_then(|path| results::print_summary(context, &summary, &path))
+    {
+        context
+            .printer
+            .print_warnings(&[format!("{error:#}; run the command again for the results")]);
+    }
+    Ok(summary.get_outcome())
+}
+
+/// Gives each recipient that is not paid one more payment, or waits for the one that it has.
+async fn pay_recipients(
+    context: &Context,
+    client: &Client,
+    args: &BatchArgs,
+    recipients: &[Recipient],
+    statuses: &mut [Status],
+) {
+    let rows = recipients.iter().zip(statuses);
+    let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
+    let mut progress = results::Progress::start(context, rows.len());
+    let mut payments = stream::iter(rows)
+        .map(async |(recipient, status)| pay_recipient(client, args, recipient, status).await)
+        .buffer_unordered(args.parallel.into());
+    while payments.next().await.is_some() {
+        progress.advance();
+    }
+}
+
+/// Keeps `status` true at every await point, so that an interrupted run reports it.
+async fn pay_recipient(
+    client: &Client,
+    args: &BatchArgs,
+    recipient: &Recipient,
+    status: &mut Status,
+) {
+    let (id, is_repeat) = match *status {
+        Status::Paid { .. } => return,
+        Status::Running { id, .. } => (id, true),
+        Status::Due { next_id, .. } => (next_id, false),
+    };
+    if !is_repeat {
+        *status = Status::Running { id, amount_cents: recipient.amount_cents };
+    }
+    let request = PayRequest {
+        amount_cents: Some(status.get_amount_cents(recipient)),
+        memo: Some(args.batch.to_string()),
+        is_repeat,
+        ..args.limits.create_request(id, recipient.address.clone())
+    };
+    loop {
+        match client.pay_with_repeats(request.clone()).await {
+            Ok(payment) => *status = Status::from_payment(payment),
+            Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. })) => {
+                tokio::time::sleep(RATE_LIMIT_DELAY).await;
+                continue;
+            }
+            Err(error) if is_repeat || error.is_ambiguous() => {}
+            Err(error) => *status = Status::Due { next_id: id, failure: Some(error.to_string()) },
+        }
+        return;
+    }
+}

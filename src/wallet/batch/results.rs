@@ -1,0 +1,230 @@
+//! What a batch reports: its plan, its progress, its result file and its summary.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, ensure};
+use meshpay_daemon::model::format_amount;
+use meshpay_protocol::PaymentId;
+use serde::Serialize;
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use super::recipients::Recipient;
+use super::status::Status;
+use crate::wallet::output::{escape_cell, escape_text, format_field, format_table};
+use crate::wallet::{Context, Outcome};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Total {
+    count: usize,
+    amount_cents: u64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Summary {
+    paid: Total,
+    failed: Total,
+    /// Not final, or not known.
+    running: Total,
+    /// Not tried yet.
+    due: Total,
+    fee_cents: u64,
+    /// Recipients whose payment has another amount than the file has now.
+    changed_amount_count: usize,
+}
+
+impl Summary {
+    pub fn count(recipients: &[Recipient], statuses: &[Status]) -> Self {
+        let mut summary = Self::default();
+        for (recipient, status) in recipients.iter().zip(statuses) {
+            let amount_cents = status.get_amount_cents(recipient);
+            summary.changed_amount_count += usize::from(amount_cents != recipient.amount_cents);
+            let total = match status {
+                Status::Due { failure: None, .. } => &mut summary.due,
+                Status::Due { .. } => &mut summary.failed,
+                Status::Running { .. } => &mut summary.running,
+                Status::Paid { fee_cents, .. } => {
+                    summary.fee_cents += fee_cents.unwrap_or(0);
+                    &mut summary.paid
+                }
+            };
+            total.count += 1;
+            total.amount_cents += amount_cents;
+        }
+        summary
+    }
+
+    /// Returns what a run would try to pay, without fees.
+    pub fn get_due_cents(&self) -> u64 {
+        self.due.amount_cents + self.failed.amount_cents
+    }
+
+    pub fn get_outcome(&self) -> Outcome {
+        match (self.running.count, self.get_due_cents()) {
+            (0, 0) => Outcome::Success,
+            (0, _) => Outcome::Negative,
+            _ => Outcome::Undecided,
+        }
+    }
+
+    fn describe(&self) -> Vec<String> {
+        let totals = [
+            ("Paid", self.paid),
+            ("Failed", self.failed),
+            ("Running", self.running),
+            ("Due", self.due),
+        ];
+        let describe_total = |(label, Total { count, amount_cents })| {
+            let noun = if count == 1 { "recipient" } else { "recipients" };
+            (count > 0).then(|| {
+                format_field(label, format!("{} to {count} {noun}", format_amount(amount_cents)))
+            })
+        };
+        let mut lines: Vec<String> = totals.into_iter().filter_map(describe_total).collect();
+        lines.extend(
+            (self.fee_cents > 0).then(|| format_field("Fees", format_amount(self.fee_cents))),
+        );
+        lines.extend((self.changed_amount_count > 0).then(|| {
+            format!(
+                "warning: the file's amount has changed for {} of the recipients since their \
+                 payment. Pay any difference in another batch.",
+                self.changed_amount_count
+            )
+        }));
+        lines
+    }
+}
+
+/// One line of the result file. Its first three columns are those of the input.
+#[derive(Default, Serialize)]
+struct Row {
+    name: String,
+    address: String,
+    amount: String,
+    status: &'static str,
+    fee: Option<String>,
+    note: Option<String>,
+    payment_id: Option<PaymentId>,
+    receipt: Option<String>,
+}
+
+impl Row {
+    fn describe(recipient: &Recipient, status: &Status) -> Self {
+        let amount_cents = status.get_amount_cents(recipient);
+        let row = Self {
+            name: escape_cell(&recipient.name),
+            address: recipient.address.clone(),
+            amount: format_amount(amount_cents),
+            note: (amount_cents != recipient.amount_cents)
+                .then(|| format!("The file now says {}.", format_amount(recipient.amount_cents))),
+            ..Self::default()
+        };
+        match status {
+            Status::Due { failure: None, .. } => Self { status: "due", ..row },
+            Status::Due { failure, .. } => Self { status: "failed", note: failure.clone(), ..row },
+            Status::Running { id, .. } => Self { status: "running", payment_id: Some(*id), ..row },
+            Status::Paid { id, fee_cents, receipt, .. } => {
+                let (fee, receipt) = (fee_cents.map(format_amount), receipt.clone());
+                Self { status: "paid", payment_id: Some(*id), fee, receipt, ..row }
+            }
+        }
+    }
+}
+
+/// Replaces the file at its path only once the new content is complete.
+pub struct ResultFile {
+    path: PathBuf,
+    temporary_file: NamedTempFile,
+}
+
+impl ResultFile {
+    /// Fails before anything is paid if the result could not be written.
+    pub fn create(path: PathBuf, input_path: &Path) -> anyhow::Result<Self> {
+        let is_input = path.canonicalize().ok() == Some(input_path.canonicalize()?);
+        ensure!(
+            !is_input && !path.is_dir(),
+            "--out {} is the input or a directory",
+            path.display()
+        );
+        let directory =
+            std::path::absolute(&path)?.parent().map(Path::to_owned).unwrap_or_default();
+        let temporary_file = NamedTempFile::new_in(directory)
+            .with_context(|| format!("cannot create {}; choose another --out", path.display()))?;
+        Ok(Self { path, temporary_file })
+    }
+
+    /// Returns the path.
+    pub fn write(self, recipients: &[Recipient], statuses: &[Status]) -> anyhow::Result<PathBuf> {
+        let write = || {
+            let mut writer = csv::Writer::from_writer(self.temporary_file.as_file());
+            for (recipient, status) in recipients.iter().zip(statuses) {
+                writer.serialize(Row::describe(recipient, status))?;
+            }
+            writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+            anyhow::Ok(self.temporary_file.persist(&self.path)?)
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))?;
+        Ok(self.path)
+    }
+}
+
+pub fn print_plan(
+    context: &Context,
+    recipients: &[Recipient],
+    statuses: &[Status],
+    summary: &Summary,
+) -> anyhow::Result<()> {
+    let rows: Vec<Row> =
+        recipients.iter().zip(statuses).map(|(it, status)| Row::describe(it, status)).collect();
+    context.printer.print_result(&json!({ "recipients": rows, "summary": summary }), || {
+        let cells = recipients.iter().zip(&rows).map(|(recipient, row)| {
+            let (name, node) =
+                (escape_text(&recipient.name), recipient.key.to_address().to_string());
+            [node, row.amount.clone(), row.status.to_owned(), name]
+        });
+        let table = format_table(["NODE", "AMOUNT", "STATUS", "NAME"], &[1], cells);
+        let due = format_amount(summary.get_due_cents());
+        let conclusion = format!("Without --dry-run, this would pay {due} and the relays' fees.");
+        [vec![table, String::new()], summary.describe(), vec![conclusion]].concat()
+    })
+}
+
+pub fn print_summary(context: &Context, summary: &Summary, path: &Path) -> anyhow::Result<()> {
+    let path = path.display().to_string();
+    context.printer.print_result(&json!({ "summary": summary, "result_file": path }), || {
+        let mut lines = summary.describe();
+        lines.push(format_field("Results", &path));
+        if summary.get_outcome() != Outcome::Success {
+            lines.push("Run the same command again for the rest. It pays nobody twice.".into());
+        }
+        lines
+    })
+}
+
+/// Prints a line every few seconds while payments end.
+pub struct Progress<'a> {
+    context: &'a Context,
+    total_count: usize,
+    done_count: usize,
+    printed_at: Instant,
+}
+
+impl<'a> Progress<'a> {
+    pub fn start(context: &'a Context, total_count: usize) -> Self {
+        context.printer.print_note(&format!("Recipients left: {total_count}. Ctrl-C is safe."));
+        Self { context, total_count, done_count: 0, printed_at: Instant::now() }
+    }
+
+    pub fn advance(&mut self) {
+        self.done_count += 1;
+        if self.printed_at.elapsed() >= PROGRESS_INTERVAL {
+            self.context
+                .printer
+                .print_note(&format!("{} of {}", self.done_count, self.total_count));
+            self.printed_at = Instant::now();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The ids of a batch's payments, and what the node's records say of each recipient.
+
+use std::collections::HashMap;
+use std::str::FromStr;
+
+use meshpay_daemon::model::{
+    Failure, HistoryEntry, HistoryKind, HistoryQuery, Info, Payment, PaymentStatus,
+};
+use meshpay_daemon::{Client, ClientError};
+use meshpay_protocol::limits::MAX_MEMO_BYTES;
+use meshpay_protocol::{NodeKey, PaymentId};
+use sha2::{Digest, Sha256};
+
+use super::recipients::Recipient;
+
+/// How long an equal payment outside the batch suggests that the batch's name is mistyped.
+const RECENT_PAYMENT_S: u64 = 86_400;
+
+/// Letter case, spacing and punctuation do not distinguish two names.
+#[derive(Clone)]
+pub struct BatchName(String);
+
+impl FromStr for BatchName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let name = Self(text.trim().to_owned());
+        let is_valid = !name.to_slug().is_empty() && name.0.len() <= MAX_MEMO_BYTES;
+        is_valid
+            .then_some(name)
+            .ok_or("expected a letter or a digit, and no more than a memo holds".into())
+    }
+}
+
+impl std::fmt::Display for BatchName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl BatchName {
+    /// Returns the words of the name in lower case, joined by hyphens.
+    pub fn to_slug(&self) -> String {
+        let words = self
+            .0
+            .split(|it: char| it.is_whitespace() || it.is_ascii_punctuation() || it.is_control());
+        words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-").to_lowercase()
+    }
+
+    /// This derivation must never change: a batch that an earlier release began would pay again.
+    fn derive_id(&self, payee: NodeKey, failure_count: u64) -> PaymentId {
+        let digest =
+            Sha256::digest(format!("meshpay batch\n{payee}\n{failure_count}\n{}", self.to_slug()));
+        PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
+/// Where one recipient of a batch stands.
+pub enum Status {
+    /// No payment can still succeed. `next_id` is valid when the run starts.
+    Due {
+        next_id: PaymentId,
+        failure: Option<String>,
+    },
+    /// A payment may have started, and is not known to be final.
+    Running {
+        id: PaymentId,
+        amount_cents: u64,
+    },
+    Paid {
+        id: PaymentId,
+        amount_cents: u64,
+        fee_cents: Option<u64>,
+        receipt: Option<String>,
+    },
+}
+
+fn describe_failure(Failure { reason, message, .. }: &Failure) -> String {
+    format!("{message} ({reason})")
+}
+
+impl Status {
+    pub fn from_payment(payment: Payment) -> Self {
+        let Payment { id, amount_cents, fee_cents, receipt, failure, .. } = payment;
+        match payment.status {
+            PaymentStatus::Saved => Self::Paid { id, amount_cents, fee_cents, receipt },
+            PaymentStatus::Failed => {
+                Self::Due { next_id: id, failure: failure.as_ref().map(describe_failure) }
+            }
+            _ => Self::Running { id, amount_cents },
+        }
+    }
+
+    /// Returns the amount of the recipient's payment, which the file may no longer have.
+    pub fn get_amount_cents(&self, recipient: &Recipient) -> u64 {
+        match *self {
+            Self::Due { .. } => recipient.amount_cents,
+            Self::Running { amount_cents, .. } | Self::Paid { amount_cents, .. } => amount_cents,
+        }
+    }
+}
+
+/// Returns the final payments of this node to each of `recipients`.
+async fn collect_entries(
+    client: &Client,
+    recipients: &[Recipient],
+) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
+    let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
+    let mut before = None;
+    loop {
+        let page = client.list_history(before, HistoryQuery::MAX_LIMIT).await?;
+        for entry in page.entries {
+            if matches!(entry.kind, HistoryKind::Sent | HistoryKind::Failed)
+                && let Some(list) = entry.counterparty_key.and_then(|key| entries.get_mut(&key))
+            {
+                list.push(entry);
+            }
+        }
+        before = page.next_before;
+        if before.is_none() {
+            return Ok(entries);
+        }
+    }
+}
+
+fn find_status(
+    batch: &BatchName,
+    key: NodeKey,
+    entries: &[HistoryEntry],
+    active_payments: &HashMap<PaymentId, u64>,
+) -> Status {
+    let (mut failure, mut failure_count) = (None, 0);
+    loop {
+        let id = batch.derive_id(key, failure_count);
+        let text = Some(id.to_string());
+        match (entries.iter().find(|entry| entry.id == text), active_payments.get(&id)) {
+            (Some(HistoryEntry { failure: Some(cause), .. }), _) => {
+                (failure, failure_count) = (Some(describe_failure(cause)), failure_count + 1);
+            }
+            (Some(entry), _) => {
+                let HistoryEntry { amount_cents, fee_cents, receipt, .. } = entry.clone();
+                return Status::Paid { id, amount_cents, fee_cents, receipt };
+            }
+            (None, Some(&amount_cents)) => return Status::Running { id, amount_cents },
+            (None, None) => return Status::Due { next_id: id, failure },
+        }
+    }
+}
+
+/// Returns the status of each recipient, and why those that are due may have been paid after all.
+pub async fn find_statuses(
+    client: &Client,
+    info: &Info,
+    batch: &BatchName,
+    recipients: &[Recipient],
+) -> Result<(Vec<Status>, Option<String>), ClientError> {
+    // Read first, so that a payment that ends meanwhile is in the history.
+    let payments = client.list_active_payments().await?;
+    let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
+    let entries = collect_entries(client, recipients).await?;
+    let statuses: Vec<Status> = recipients
+        .iter()
+        .map(|it| find_status(batch, it.key, &entries[&it.key], &active_payments))
+        .collect();
+    let is_recent = |entry: &&HistoryEntry| {
+        entry.kind == HistoryKind::Sent && info.time.abs_diff(entry.time) < RECENT_PAYMENT_S
+    };
+    let saved = entries.values().flatten().filter(is_recent);
+    let other_memos: HashMap<_, _> = saved
+        .map(|it| ((it.counterparty_key, it.amount_cents), &it.memo))
+        .chain(payments.iter().map(|it| ((Some(it.payee_key), it.amount_cents), &it.memo)))
+        .collect();
+    let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
+    let memos: Vec<_> =
+        due.filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents))).collect();
+    let doubt = memos.first().map(|memo| {
+        format!(
+            "{} of the recipients got the same amount in the last 24 hours, outside this batch \
+             (memo {memo:?}). To continue an earlier batch, pass its name as --batch; to pay them \
+             again, add --force",
+            memos.len()
+        )
+    });
+    Ok((statuses, doubt))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payment_ids_are_those_of_the_first_release() {
+        for name in ["January water", " january-WATER! "] {
+            let id = name.parse::<BatchName>().unwrap().derive_id(NodeKey([7; 32]), 1);
+            assert_eq!(id.to_string(), "0f83bd86f3217068a6276913b9cb1d67");
+        }
+    }
+}

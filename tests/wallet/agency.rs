@@ -1,0 +1,138 @@
+//! An aid agency pays a spreadsheet of recipients.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::network::{DEPOSIT_CENTS, Network};
+use crate::process::{Exit, Process, assert_contains, wait_until};
+
+/// Node 1 is the agency, with a channel to each of its neighbors 0 and 2.
+struct Agency {
+    network: Network,
+    path: PathBuf,
+    addresses: [String; 2],
+}
+
+impl Agency {
+    fn start() -> Self {
+        let network = Network::start_line(3);
+        let addresses = [0, 2].map(|index| network.nodes[index].get_address());
+        Self { path: network.directory.path().join("list.csv"), network, addresses }
+    }
+
+    /// Writes `template`, in which `{0}` and `{2}` stand for those nodes' addresses.
+    fn write_list(&self, template: &str) {
+        let text = template.replace("{0}", &self.addresses[0]).replace("{2}", &self.addresses[1]);
+        fs::write(&self.path, text).unwrap();
+    }
+
+    fn create_command(&self, batch: &str, options: &[&str]) -> Command {
+        let arguments = ["pay-all", self.path.to_str().unwrap(), "--batch", batch];
+        self.network.nodes[1].create_command(&[&arguments, options].concat())
+    }
+
+    fn run(&self, batch: &str, options: &[&str]) -> Exit {
+        Exit::run(&mut self.create_command(batch, options))
+    }
+
+    fn read_column(&self, name: &str) -> Vec<String> {
+        let mut reader =
+            csv::Reader::from_path(self.path.with_extension("week-1.result.csv")).unwrap();
+        reader
+            .deserialize::<HashMap<String, String>>()
+            .map(|row| row.unwrap()[name].clone())
+            .collect()
+    }
+
+    #[track_caller]
+    fn expect_received(&self, expected_cents: [i64; 2]) {
+        let balances = self.network.get_idle_balances();
+        assert_eq!([balances[0], balances[2]].map(|it| it - DEPOSIT_CENTS), expected_cents);
+    }
+}
+
+const LIST: &str = "name,address,amount\n=Ana,{0},10\nBen,{2},12.5\n";
+
+#[test]
+fn rerun_retries_only_what_failed_whatever_changes_in_the_file() {
+    let mut agency = Agency::start();
+    agency.write_list(LIST);
+    assert_contains(&agency.run("Week 1", &["--dry-run"]).expect_code(0).stdout, "would pay 22.50");
+    agency.expect_received([0, 0]);
+    agency.network.nodes[2].kill();
+    agency.run("Week 1", &["--timeout", "3"]).expect_code(3);
+    assert_eq!(agency.read_column("status"), ["paid", "failed"]);
+    assert_eq!(agency.read_column("name"), ["'=Ana", "Ben"]);
+    agency.network.nodes[2].start();
+    agency.expect_received([1000, 0]);
+
+    agency.write_list(
+        "\u{feff}Week 1;;\r\n;;\r\nAmount;Name;Address\r\n12,50 €;Ben;{2}\r\n11;Ana;{0}\r\n",
+    );
+    fs::remove_file(agency.path.with_extension("week-1.result.csv")).unwrap();
+    for _ in 0..2 {
+        assert_contains(
+            &agency.run("week-1", &[]).expect_code(0).stdout,
+            "amount has changed for 1",
+        );
+        assert_eq!(agency.read_column("amount"), ["12.50", "10.00"]);
+        agency.expect_received([1000, 1250]);
+    }
+    let arguments =
+        ["receipt", "verify", &agency.read_column("receipt")[0], "--payee", &agency.addresses[1]];
+    agency.network.nodes[0].run(&arguments).expect_code(0);
+
+    agency.run("Weak 1", &[]).expect_error(1, "got the same amount in the last 24 hours");
+    agency.run("Week 2", &["--force"]).expect_code(0);
+    agency.expect_received([2100, 2500]);
+}
+
+#[test]
+fn interrupted_and_concurrent_runs_pay_once() {
+    let agency = Agency::start();
+    agency.write_list(LIST);
+    let nodes = &agency.network.nodes;
+    nodes[2].get_process().send_signal(Signal::STOP);
+    let mut run = Process::spawn(agency.create_command("Week 1", &["--timeout", "80"]));
+    wait_until("one payment is left", || {
+        nodes[0].get_balance() > DEPOSIT_CENTS
+            && nodes[1].run_json(&["status"])["node"]["statistics"]["active_payment_count"] == 1
+    });
+    run.send_signal(Signal::INT);
+    assert_eq!(run.wait_for_exit(), Some(4));
+    assert_eq!(agency.read_column("status")[1], "running");
+    let reruns =
+        [(); 3].map(|()| Process::spawn(agency.create_command("Week 1", &["--timeout", "80"])));
+    nodes[2].get_process().send_signal(Signal::CONT);
+    assert_eq!(reruns.map(|mut rerun| rerun.wait_for_exit()), [Some(0); 3]);
+    agency.expect_received([1000, 1250]);
+}
+
+#[test]
+fn invalid_list_names_the_cause_and_pays_nobody() {
+    let agency = Agency::start();
+    for (template, expected_message) in [
+        ("address,amount\n{0},1\n{2}x,1\n", "line 3: address is"),
+        ("address,amount\n{0},1\n{2},\"1,250\"\n", "line 3: amount is \"1,250\""),
+        ("address,amount\n{0},1\n{2},0\n", "more than 0"),
+        ("address,amount\n{0},1\n{2},1,50\n", "line 3: 3 cells"),
+        ("address,amount\n{0},1\n{0},2\n", "line 3: the address is the wallet of recipient 1"),
+        ("{2},1\naddress,amount\n{0},1\n", "move the header to the top"),
+        ("address,sum\n{0},1\n", "has no column amount"),
+        ("address,amount\n", "no row below the header"),
+        (
+            "address,amount\n{0},1\n{2},200\n",
+            "needs 201.00 and the relays' fees, and you have 200.00",
+        ),
+    ] {
+        agency.write_list(template);
+        agency.run("Week 1", &[]).expect_error(1, expected_message);
+    }
+    agency.write_list(LIST);
+    agency.run("Week 1", &["--out", agency.path.to_str().unwrap()]).expect_error(1, "is the input");
+    agency.expect_received([0, 0]);
+}
