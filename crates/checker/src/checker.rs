@@ -155,6 +155,14 @@ impl Checker {
                 run.payments.entry(index).or_default().attempts.push(attempt_index);
             }
         }
+        for lock in &run.locks {
+            for node in lock.get_nodes() {
+                let [sign_times, close_times] = &mut run.nodes[node as usize].lock_times;
+                sign_times.push(lock.sign_time);
+                close_times.push(lock.get_close_time());
+            }
+        }
+        run.nodes.iter_mut().for_each(|node| node.lock_times[1].sort_unstable());
         let verdict = rules::judge_run(run, &self.channel_names, self.findings, self.time);
         (verdict, self.run)
     }
@@ -196,7 +204,7 @@ impl Checker {
             payouts: None,
             ends: Default::default(),
             lock_indices: Vec::new(),
-            exclusion: None,
+            exclusions: Vec::new(),
         });
         Ok(())
     }

@@ -30,22 +30,61 @@ pub(crate) fn find_clear_window<I: IntoIterator<Item = Option<(Time, Time)>>>(
 }
 
 impl Run {
-    /// Returns the end of the first `exchange_us` from `start` on in which two running nodes have
-    /// a direct link, or [`Time::MAX`].
-    pub fn find_direct_exchange(&self, nodes: [NodeId; 2], mut start: Time) -> Time {
-        let exchange_us = self.header.exchange_us;
-        let contacts =
-            self.contacts.get(&sort_pair(nodes[0], nodes[1])).map_or(&[][..], Vec::as_slice);
-        while let Some((contact_start, contact_end)) = find_interval(contacts, start) {
-            start = find_clear_window(start.max(contact_start), exchange_us, |time| {
+    /// Returns the end of the first direct exchange of two nodes from `start` on, or
+    /// [`Time::MAX`].
+    pub fn find_direct_exchange(&self, nodes: [NodeId; 2], start: Time) -> Time {
+        self.find_exchange_window(nodes, start).map_or(Time::MAX, |(_, end)| end)
+    }
+
+    /// Returns the first interval from `start` on in which two running nodes have a direct link
+    /// for as long as an exchange may take.
+    pub(crate) fn find_exchange_window(
+        &self,
+        nodes: [NodeId; 2],
+        mut start: Time,
+    ) -> Option<(Time, Time)> {
+        let contacts = self.contacts.get(&sort_pair(nodes[0], nodes[1]))?;
+        loop {
+            let (contact_start, contact_end) = find_interval(contacts, start)?;
+            start = start.max(contact_start);
+            let duration_us = self.compute_exchange_us(nodes, start);
+            let clear_start = find_clear_window(start, duration_us, |time| {
                 nodes.map(|node| self.get_node(node)).into_iter().flat_map(move |node| {
                     node.find_stops(time).into_iter().chain([find_interval(&node.partitions, time)])
                 })
             });
-            if start.add_us(exchange_us) <= contact_end {
-                return start.add_us(exchange_us);
+            let end = start.add_us(duration_us);
+            if clear_start == start && end <= contact_end {
+                return Some((start, end));
             }
-            start = start.max(contact_end);
+            start = if clear_start == start { contact_end } else { clear_start };
+        }
+    }
+
+    /// Returns how long an exchange from `start` on may take. The messages of every lock that
+    /// either node holds meanwhile may share its link.
+    fn compute_exchange_us(&self, nodes: [NodeId; 2], start: Time) -> u64 {
+        let end = start.add_us(self.header.exchange_us);
+        let lock_count: usize =
+            nodes.iter().map(|&node| self.get_node(node).count_locks(start, end)).sum();
+        let queue_us = self.header.exchange_us_per_lock.saturating_mul(lock_count as u64);
+        self.header.exchange_us.saturating_add(queue_us)
+    }
+
+    /// Returns the end of the first `signing_us` from `start` on in which `node` runs and
+    /// could sign a list on its channel to `peer`, but signs none; or [`Time::MAX`].
+    pub(crate) fn find_missed_signing(&self, node: NodeId, peer: NodeId, mut start: Time) -> Time {
+        let Some(channel) = self.find_channel(node, peer) else { return Time::MAX };
+        let idle_intervals = &channel.ends[channel.get_side(node)].idle_intervals;
+        let duration_us = self.header.signing_us;
+        while let Some((idle_start, idle_end)) = find_interval(idle_intervals, start) {
+            start = find_clear_window(start.max(idle_start), duration_us, |time| {
+                self.get_node(node).find_stops(time)
+            });
+            if start.add_us(duration_us) <= idle_end {
+                return start.add_us(duration_us);
+            }
+            start = start.max(idle_end);
         }
         Time::MAX
     }

@@ -1,17 +1,18 @@
-//! Separates the findings that a fault outside the guarantee can explain.
+//! Separates the findings that a fault outside the guarantee can explain. Such a fault excuses only
+//! what was unresolved when it happened or came later, and a loss only up to what it put at risk.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use meshpay_history::{NodeId, Time};
+use meshpay_history::{NodeId, PaymentStatus, Time};
 
 use crate::verdict::Subject;
-use crate::{Channel, Finding, Lock, Rule, Run};
+use crate::{Attempt, Channel, Finding, Lock, Payment, Request, Rule, Run};
 
 /// The rules that hold whichever disks are lost.
-const UNCONDITIONAL_RULES: [Rule; 3] =
-    [Rule::ValidReceipt, Rule::ConstantTotal, Rule::AnswerByDeadline];
+const UNCONDITIONAL_RULES: [Rule; 4] =
+    [Rule::ValidReceipt, Rule::ConstantTotal, Rule::AnswerByDeadline, Rule::FinishedAfterDrain];
 
-/// The fault that put a channel outside the guarantee.
+/// A fault after which a channel may have returned to an older state.
 pub(crate) struct Exclusion {
     pub time: Time,
     pub description: String,
@@ -20,74 +21,111 @@ pub(crate) struct Exclusion {
 impl Channel {
     /// Returns the fault that had put the channel outside the guarantee by `time`.
     fn find_fault(&self, time: Time) -> Option<String> {
-        let exclusion = self.exclusion.as_ref().filter(|exclusion| exclusion.time <= time);
+        let exclusion = self.exclusions.first().filter(|exclusion| exclusion.time <= time);
         exclusion.map(|exclusion| exclusion.description.clone())
     }
 }
 
 /// Sets `payment_index` and `fault` of each finding.
 pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
-    // A node's balance is excused by its own channels, and by its payments that went wrong.
-    let mut node_faults = HashMap::<NodeId, String>::new();
+    // Per node, the payments with a finding that a fault of their payer and payee excuses.
+    let mut excused_payments = HashMap::<NodeId, BTreeMap<u32, String>>::new();
     for finding in findings.iter_mut() {
         (finding.payment_index, finding.fault) = match finding.subject {
-            Subject::Run | Subject::Node(_) => continue,
+            Subject::Run | Subject::Shortfall { .. } => continue,
             Subject::Channel(index) => (None, run.channels[index].find_fault(finding.time)),
-            Subject::Payment(index) => (Some(index), find_payment_fault(run, index)),
+            Subject::Payment(index) => {
+                let payment = &run.payments[&index];
+                let is_status = finding.rule == Rule::FinalStatus;
+                let time = if is_status { finding.time } else { get_last_change(run, payment) };
+                let party_fault = payment.request.and_then(|it| find_party_fault(run, &it, time));
+                if let (Some(request), Some(fault)) = (payment.request, &party_fault) {
+                    for node in [request.payer, request.payee] {
+                        excused_payments.entry(node).or_default().insert(index, fault.clone());
+                    }
+                }
+                // The payer's or the payee's disk keeps a final status, whatever a channel loses.
+                let is_reversal = is_status && payment.find_answer(PaymentStatus::Saved).is_some();
+                let mut attempts = run.iter_attempts(payment).filter(|_| !is_reversal);
+                let channel_fault = attempts.find_map(|it| find_attempt_fault(run, it, time));
+                (Some(index), party_fault.or(channel_fault))
+            }
             Subject::Lock(index) => {
                 let lock = &run.locks[index];
-                (run.find_attempt(lock).and_then(|a| a.payment_index), find_lock_fault(run, lock))
+                let payment_index = run.find_attempt(lock).and_then(|it| it.payment_index);
+                let mut locks = run.iter_locks(lock.hash);
+                (payment_index, locks.find_map(|lock| find_lock_fault(run, lock, Time::MAX)))
             }
         };
         finding.fault.take_if(|_| UNCONDITIONAL_RULES.contains(&finding.rule));
-        let request = finding.payment_index.and_then(|index| run.payments[&index].request);
-        if let (Some(request), Some(fault)) = (request, &finding.fault) {
-            for node in [request.payer, request.payee] {
-                node_faults.entry(node).or_insert_with(|| fault.clone());
-            }
-        }
     }
     for finding in findings {
-        if let Subject::Node(node) = finding.subject {
-            let mut channels = run.get_node(node).channel_indices.iter();
-            let channel_fault =
-                channels.find_map(|&index| run.channels[index].find_fault(Time::MAX));
-            finding.fault = channel_fault.or_else(|| node_faults.get(&node).cloned());
+        if let Subject::Shortfall { node, cents } = finding.subject {
+            let payments = excused_payments.remove(&node).unwrap_or_default();
+            finding.fault = find_shortfall_fault(run, node, cents, payments);
         }
     }
 }
 
-/// Returns the fault of a channel that has a lock with the hash of `lock`, or that such a lock
-/// names as its next hop, for whose resume it waits (S4). What payer and payee lose excuses no
-/// lock: each channel that keeps one copy keeps its locks.
-fn find_lock_fault(run: &Run, lock: &Lock) -> Option<String> {
-    let route = run.find_attempt(lock).map_or(&[][..], |attempt| &attempt.route);
-    let mut channels = run.iter_locks(lock.hash).flat_map(|lock| {
-        let next_node = route.iter().skip_while(|&&node| node != lock.receiver).nth(1);
-        let next_channel = next_node.and_then(|&node| run.find_channel(lock.receiver, node));
-        [&run.channels[lock.channel_index]].into_iter().chain(next_channel)
+/// Returns a fault of `node`, if its faults together put at least `shortfall_cents` at risk: a
+/// channel's total for each return to an older state, and the cost of each of `payments`.
+fn find_shortfall_fault(
+    run: &Run,
+    node: NodeId,
+    shortfall_cents: u128,
+    payments: BTreeMap<u32, String>,
+) -> Option<String> {
+    let channels = run.get_node(node).channel_indices.iter().map(|&index| &run.channels[index]);
+    let channel_risks = channels.flat_map(|channel| {
+        channel.exclusions.iter().map(|it| (channel.get_total(), it.description.clone()))
     });
-    channels.find_map(|channel| channel.find_fault(Time::MAX))
+    let payment_risks = payments.into_iter().map(|(index, fault)| {
+        let payment = &run.payments[&index];
+        let fee = run.iter_attempts(payment).map(|attempt| attempt.fee).max().unwrap_or(0);
+        let amount = payment.request.map_or(0, |request| request.amount);
+        (u128::from(amount) + u128::from(fee), fault)
+    });
+    let (risks, faults): (Vec<u128>, Vec<String>) = channel_risks.chain(payment_risks).unzip();
+    faults.into_iter().next().filter(|_| shortfall_cents <= risks.iter().sum())
 }
 
-fn find_payment_fault(run: &Run, index: u32) -> Option<String> {
-    let payment = &run.payments[&index];
-    let request = payment.request?;
+/// Returns when `payment` last changed: a new status, or the end of a lock. It is [`Time::MAX`] if
+/// the payment is not final.
+fn get_last_change(run: &Run, payment: &Payment) -> Time {
+    let statuses = [PaymentStatus::Saved, PaymentStatus::Failed];
+    let answer_times = statuses.iter().filter_map(|&it| Some(payment.find_answer(it)?.time));
+    let locks = run.iter_attempts(payment).flat_map(|attempt| run.iter_locks(attempt.hash));
+    let other_times = locks.map(Lock::get_close_time).chain(payment.paid.map(|(time, _)| time));
+    other_times.fold(answer_times.max().unwrap_or(Time::MAX), Time::max)
+}
+
+/// Returns a fault, up to `time`, that `lock` outlasted: of its own channel, or of the next one of
+/// its route, for whose resume it waits (S4). What payer and payee lose excuses no lock: each
+/// channel that keeps one copy keeps its locks.
+fn find_lock_fault(run: &Run, lock: &Lock, time: Time) -> Option<String> {
+    let route = run.find_attempt(lock).map_or(&[][..], |attempt| &attempt.route);
+    let next_node = route.iter().skip_while(|&&node| node != lock.receiver).nth(1);
+    let next_channel = next_node.and_then(|&node| run.find_channel(lock.receiver, node));
+    let mut channels = [&run.channels[lock.channel_index]].into_iter().chain(next_channel);
+    channels.find_map(|channel| channel.find_fault(time.min(lock.get_close_time())))
+}
+
+fn find_attempt_fault(run: &Run, attempt: &Attempt, time: Time) -> Option<String> {
+    run.iter_locks(attempt.hash).find_map(|lock| find_lock_fault(run, lock, time))
+}
+
+/// Returns the fault, from the request up to `time`, after which neither the payer nor an honest
+/// payee knew of the payment.
+fn find_party_fault(run: &Run, request: &Request, time: Time) -> Option<String> {
     let (payer, payee) = (request.payer, request.payee);
-    let find_loss = |node| run.get_node(node).find_disk_loss(request.time);
-    match (find_loss(payer), find_loss(payee)) {
-        (Some(payer_time), Some(payee_time)) => Some(format!(
+    let find_loss = |node| run.get_node(node).find_disk_loss(request.time).filter(|&it| it <= time);
+    let payer_time = find_loss(payer)?;
+    match find_loss(payee) {
+        Some(payee_time) => Some(format!(
             "payer {payer} and payee {payee} lost their disks at {payer_time} and {payee_time}"
         )),
-        (Some(time), None) if !run.is_honest(payee) => {
-            Some(format!("payer {payer} lost its disk at {time} and payee {payee} is dishonest"))
-        }
-        _ => run.iter_attempts(payment).find_map(|attempt| {
-            let senders = [payer].into_iter().chain(attempt.route.iter().copied());
-            let mut hops = senders.zip(&attempt.route);
-            hops.find_map(|(sender, &receiver)| {
-                run.find_channel(sender, receiver)?.find_fault(Time::MAX)
-            })
+        None => (!run.is_honest(payee)).then(|| {
+            format!("payer {payer} lost its disk at {payer_time} and payee {payee} is dishonest")
         }),
     }
 }

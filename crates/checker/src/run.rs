@@ -118,6 +118,8 @@ pub(crate) struct Node {
     /// When its wall clock was wrong; disjoint and sorted.
     pub skews: Vec<(Time, Time)>,
     pub disk_loss_times: Vec<Time>,
+    /// When each lock on its channels was signed, and when each closed; both sorted.
+    pub lock_times: [Vec<Time>; 2],
 }
 
 impl Node {
@@ -125,6 +127,13 @@ impl Node {
     pub fn find_disk_loss(&self, time: Time) -> Option<Time> {
         let index = self.disk_loss_times.partition_point(|&loss_time| loss_time < time);
         self.disk_loss_times.get(index).copied()
+    }
+
+    /// Counts the locks on the node's channels that were open at some time from `start` to `end`.
+    pub fn count_locks(&self, start: Time, end: Time) -> usize {
+        let [sign_times, close_times] = &self.lock_times;
+        let signed_count = sign_times.partition_point(|&time| time <= end);
+        signed_count.saturating_sub(close_times.partition_point(|&time| time <= start))
     }
 
     /// Returns the first outage and the first pause that end after `time`.
@@ -163,8 +172,8 @@ pub struct Channel {
     pub payouts: Option<[u64; 2]>,
     pub(crate) ends: [EndState; 2],
     pub(crate) lock_indices: Vec<usize>,
-    /// The fault that put the channel outside the guarantee.
-    pub(crate) exclusion: Option<Exclusion>,
+    /// The faults that put the channel outside the guarantee, in time order.
+    pub(crate) exclusions: Vec<Exclusion>,
 }
 
 impl Channel {

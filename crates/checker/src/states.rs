@@ -71,6 +71,8 @@ pub(crate) struct EndState {
     lead: Option<(Time, u64)>,
     /// When the end lost its disk, or loaded a version that it had not reported; sorted.
     gap_times: Vec<Time>,
+    /// When the end could have signed a list and had none pending; disjoint and sorted.
+    pub idle_intervals: Vec<(Time, Time)>,
 }
 
 impl EndState {
@@ -85,8 +87,17 @@ impl EndState {
         self.gap_times.get(index).is_some_and(|&time| time <= end)
     }
 
+    fn set_idle(&mut self, time: Time, is_idle: bool) {
+        match self.idle_intervals.last_mut().filter(|(_, end)| *end == Time::MAX) {
+            Some((_, end)) if !is_idle => *end = time,
+            None if is_idle => self.idle_intervals.push((time, Time::MAX)),
+            _ => {}
+        }
+    }
+
     fn push_state(&mut self, &Report { time, state, cause, .. }: &Report) {
         let version = state.version;
+        self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());
         if cause == StateCause::Loaded && version > self.versions.last().map_or(0, |it| it.version)
         {
             self.gap_times.push(time);
@@ -132,10 +143,10 @@ pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk
         };
         // The peer's newest state is a copy that survives this fault.
         let floor = peer_end.get_newest_state().map_or(0, |state| state.version);
-        let exclusion = exclusion.map(|description| Exclusion { time, description });
-        channel.exclusion = channel.exclusion.take().or(exclusion);
+        channel.exclusions.extend(exclusion.map(|description| Exclusion { time, description }));
         let end = &mut channel.ends[side];
         end.resume_floor = Some(floor);
+        end.set_idle(time, false);
         if is_disk_lost {
             end.unrecovered_loss_time.get_or_insert(time);
             end.gap_times.push(time);

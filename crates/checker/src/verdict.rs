@@ -79,7 +79,11 @@ impl Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Subject {
     Run,
-    Node(NodeId),
+    /// A node ends with `cents` less than it should.
+    Shortfall {
+        node: NodeId,
+        cents: u128,
+    },
     Channel(usize),
     Lock(usize),
     Payment(u32),

@@ -152,6 +152,17 @@ pub struct Header {
     pub reply_tolerance_us: u64,
     /// The shortest direct contact that counts as an exchange.
     pub exchange_us: u64,
+    /// What each lock that either node holds adds to `exchange_us`.
+    #[serde(default)]
+    pub exchange_us_per_lock: u64,
+    /// How long a running node may take to sign the resolution of a lock, which needs no contact.
+    #[serde(default = "get_default_signing_us")]
+    pub signing_us: u64,
+}
+
+/// The `signing_us` of a header that was written without it.
+fn get_default_signing_us() -> u64 {
+    12_000_000
 }
 
 /// What the payer's client can see of a payment.

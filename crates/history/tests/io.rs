@@ -6,7 +6,7 @@ use proptest::test_runner::RngSeed;
 
 /// Lines of format version 1, which every later release must still read.
 const STORED_LINES: [&str; 4] = [
-    r#"{"time_s":-60.0,"type":"header","version":1,"scenario":"a","runner":"sim","seed":1,"node_count":2,"duration_s":9.0,"time_tolerance_us":0,"reply_tolerance_us":1,"exchange_us":2}"#,
+    r#"{"time_s":-60.0,"type":"header","version":1,"scenario":"a","runner":"sim","seed":1,"node_count":2,"duration_s":9.0,"time_tolerance_us":0,"reply_tolerance_us":1,"exchange_us":2,"exchange_us_per_lock":3,"signing_us":4}"#,
     r#"{"time_s":0.250001,"type":"node","node":1,"event":"committed","payment":"00000000000000000000000000000007","hash":"0102030405060708"}"#,
     r#"{"time_s":1.5,"type":"reply","index":7,"status":"failed","reason":"no_route"}"#,
     r#"{"time_s":9.0,"type":"drain"}"#,

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use meshpay_history::{FORMAT_VERSION, Header, Time, Traffic};
-use meshpay_scenario::{SECOND_US, Scenario};
+use meshpay_scenario::{LinkSettings, SECOND_US, Scenario};
 
 /// The time that an exchange may take besides its messages: for queues and retransmission timers.
 const EXCHANGE_SLACK_US: u64 = 10 * SECOND_US;
 /// The most messages in one exchange, which is after a boot.
 const EXCHANGE_MESSAGE_COUNT: f64 = 6.0;
 const EXCHANGE_MESSAGE_BYTES: f64 = 1500.0;
+/// The messages of one lock in both directions, from its offer to its drop, with their headers.
+const LOCK_BYTES: f64 = 1000.0;
 /// A message is allowed so many tries that all are lost with at most this probability.
 const EXCHANGE_LOSS_PROBABILITY: f64 = 1e-9;
 /// A link backs off during a run of losses. The slack covers its first tries, and each further try
@@ -82,17 +84,28 @@ impl RunOptions {
             time_tolerance_us: self.time_tolerance_us,
             reply_tolerance_us,
             exchange_us: compute_exchange_us(scenario),
+            signing_us: EXCHANGE_SLACK_US.saturating_add(reply_tolerance_us),
+            exchange_us_per_lock: compute_lock_us(&settings.link),
         }
     }
 }
 
-/// Returns the shortest direct contact in which an exchange is sure to complete.
+/// Returns how long `link` takes to serialize `byte_count` bytes of payload.
+fn compute_airtime_us(link: &LinkSettings, byte_count: f64) -> f64 {
+    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
+    let frame_count = (byte_count / f64::from(link.mtu_bytes)).ceil();
+    8e6 * (byte_count + frame_count * f64::from(link.frame_overhead_bytes)) / rate_bps as f64
+}
+
+/// Returns the mean time for which the messages of one lock occupy `link`.
+fn compute_lock_us(link: &LinkSettings) -> u64 {
+    (compute_airtime_us(link, LOCK_BYTES) / (1.0 - link.loss_rate).powi(2)) as u64
+}
+
+/// Returns the shortest direct contact in which an exchange on an idle link is sure to complete.
 fn compute_exchange_us(scenario: &Scenario) -> u64 {
     let link = &scenario.settings.link;
-    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
-    let frame_count = (EXCHANGE_MESSAGE_BYTES / f64::from(link.mtu_bytes)).ceil();
-    let byte_count = EXCHANGE_MESSAGE_BYTES + frame_count * f64::from(link.frame_overhead_bytes);
-    let try_us = 8e6 * byte_count / rate_bps as f64 + 2.0 * link.latency_us as f64;
+    let try_us = compute_airtime_us(link, EXCHANGE_MESSAGE_BYTES) + 2.0 * link.latency_us as f64;
     // A try fails if the frame or its acknowledgement is lost.
     let failure_rate = 1.0 - (1.0 - link.loss_rate).powi(2);
     let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / failure_rate.ln()).abs().ceil().max(1.0);

@@ -174,8 +174,6 @@ pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Optio
     let is_excused = verdict.outside_guarantee_count > 0;
     if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
-    } else if is_excused {
-        None
     } else if !result.busy_nodes.is_empty() {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",

@@ -48,23 +48,19 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
 /// Checks that each direct exchange completes the version that was pending at its start.
 fn check_exchanges(run: &Run, channel: &Channel, findings: &mut Findings, context: Context) {
     let tolerance_us = run.header.time_tolerance_us;
-    let mut last_end = Time(i64::MIN);
+    let mut last_start = None;
     let mut changes: Vec<Time> =
         channel.ends.iter().flat_map(|end| &end.versions).map(|change| change.time).collect();
     changes.sort_unstable();
     // One window per change at most: without a change, a later exchange has nothing to complete.
     for change_time in changes {
-        if change_time < last_end.subtract_us(run.header.exchange_us) {
+        let earliest_time = change_time.add_us(tolerance_us);
+        if last_start.is_some_and(|start| earliest_time <= start) {
             continue;
         }
-        let end = run.find_direct_exchange(channel.nodes, change_time.add_us(tolerance_us));
-        if end > context.time {
-            return;
-        }
-        if std::mem::replace(&mut last_end, end) == end {
-            continue;
-        }
-        let start = end.subtract_us(run.header.exchange_us);
+        let window = run.find_exchange_window(channel.nodes, earliest_time);
+        let Some((start, end)) = window.filter(|&(_, end)| end <= context.time) else { return };
+        last_start = Some(start);
         let version = channel.get_signed_version(start);
         let is_met = channel.find_agreement_time(version, start) <= end.add_us(tolerance_us);
         findings.check_rule(

@@ -1,7 +1,8 @@
 //! The lock bound, in path order and in any order.
 //!
 //! The path-order bound is checked hop by hop: a lock is due one exchange after its receiver was
-//! able to resolve it. If every hop meets that, the whole path meets the bound.
+//! able to resolve it, and the receiver must sign that resolution without waiting for a contact. If
+//! every hop meets that, the whole path meets the bound.
 
 use meshpay_history::{NodeId, Time};
 
@@ -126,7 +127,8 @@ impl Hop<'_> {
         let mut start = request.deadline.max(arrival_time);
         loop {
             let ready_time = self.find_ready_time(counterpart, start);
-            let due_time = run.find_channel_exchange(lock.get_nodes(), ready_time);
+            let due_time = (run.find_channel_exchange(lock.get_nodes(), ready_time))
+                .min(self.find_missed_signing(ready_time));
             // A power loss voids the exchanges in progress, so the count starts again after it.
             let restart_time = [lock.offerer, lock.receiver, counterpart]
                 .into_iter()
@@ -139,6 +141,17 @@ impl Hop<'_> {
                 _ => return due_time,
             }
         }
+    }
+
+    /// Returns when the receiver, ready from `ready_time` on, had left the lock open in an idle
+    /// channel for too long; or [`Time::MAX`].
+    fn find_missed_signing(&self, ready_time: Time) -> Time {
+        let Self { run, lock, .. } = *self;
+        let time = run.find_missed_signing(lock.receiver, lock.offerer, ready_time);
+        if lock.ends[1].close_time.is_none_or(|close_time| time < close_time) {
+            return time;
+        }
+        Time::MAX
     }
 
     /// Returns when, from `start` on, the receiver has what it needs to resolve the lock.

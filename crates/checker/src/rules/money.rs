@@ -25,8 +25,9 @@ pub(super) fn check_node_balances(run: &Run, findings: &mut Findings, end_time: 
     for (node, change) in (0..).zip(changes).filter(|&(node, _)| run.is_honest(node)) {
         // A missing payout is a finding of its channel.
         let Some((opening, payout)) = sum_channels(run, node) else { continue };
-        let context = Context { subject: Subject::Node(node), time: end_time };
-        findings.check_rule(Rule::NodeBalance, context, payout >= opening + change, || {
+        let cents = (opening + change - payout).max(0).unsigned_abs();
+        let context = Context { subject: Subject::Shortfall { node, cents }, time: end_time };
+        findings.check_rule(Rule::NodeBalance, context, cents == 0, || {
             format!(
                 "node {node} was paid out {payout} cents; expected at least {}",
                 opening + change

@@ -126,16 +126,18 @@ impl Case<'_> {
     }
 
     /// Checks that the payer decided to pay before the client's deadline. A pause can delay the
-    /// record of that decision, unless the request waited in the pause for all of its timeout.
+    /// record of that decision, unless it began before the request or the payee's accept.
     fn check_commit_time(&self, findings: &mut Findings) {
         let Self { run, request, context, .. } = *self;
         let pause = find_interval(&run.get_node(request.payer).pauses, request.deadline);
-        let request_time = request.time.subtract_us(run.header.reply_tolerance_us);
-        let due_time = match pause {
-            Some((start, _)) if start < request_time => request.deadline,
-            _ => get_answer_due_time(run, request),
-        };
-        for time in self.iter_attempts().filter_map(|attempt| attempt.commit_time) {
+        for attempt in self.iter_attempts() {
+            let Some(time) = attempt.commit_time else { continue };
+            let earliest_time = attempt.accept_time.unwrap_or(request.time);
+            let earliest_time = earliest_time.subtract_us(run.header.reply_tolerance_us);
+            let due_time = match pause {
+                Some((start, _)) if start < earliest_time.min(request.deadline) => request.deadline,
+                _ => get_answer_due_time(run, request),
+            };
             findings.check_rule(Rule::AnswerByDeadline, context, time <= due_time, || {
                 let Request { payer, deadline, .. } = request;
                 format!("payer {payer} committed at {time}; the deadline was {deadline}")
@@ -144,20 +146,32 @@ impl Case<'_> {
     }
 
     fn check_status_order(&self, findings: &mut Findings) {
-        let Self { run, request, context, .. } = *self;
-        let is_failed = self.has_status(PaymentStatus::Failed);
-        findings.check_rule(
-            Rule::FinalStatus,
-            context,
-            !(is_failed && self.has_status(PaymentStatus::Saved)),
-            || "the payer answered both saved and failed".to_owned(),
-        );
-        if self.has_status(PaymentStatus::Committed) && self.is_honest() {
-            let is_disk_lost = run.get_node(request.payer).find_disk_loss(request.time).is_some();
-            findings.check_rule(Rule::FinalStatus, context, !is_failed || is_disk_lost, || {
-                "the payer answered both committed and failed, with its disk intact".to_owned()
+        let Self { payment, context, .. } = *self;
+        let failure_time = payment.find_answer(PaymentStatus::Failed).map(|answer| answer.time);
+        let mut check_status = |status, is_excused: fn(&Self, Time) -> bool, message: &str| {
+            let Some(answer) = payment.find_answer(status) else { return };
+            let time = failure_time.map_or(context.time, |time| time.max(answer.time));
+            let is_met = failure_time.is_none() || is_excused(self, time);
+            findings.check_rule(Rule::FinalStatus, Context { time, ..context }, is_met, || {
+                message.to_owned()
             });
-        }
+        };
+        check_status(
+            PaymentStatus::Saved,
+            |_, _| false,
+            "the payer answered both saved and failed",
+        );
+        check_status(
+            PaymentStatus::Committed,
+            Self::may_fail_after_commit,
+            "the payer answered both committed and failed, with its disk intact",
+        );
+    }
+
+    /// Returns whether something that lets a committed payment fail had happened by `time`.
+    fn may_fail_after_commit(&self, time: Time) -> bool {
+        let loss_time = self.run.get_node(self.request.payer).find_disk_loss(self.request.time);
+        !self.is_honest() || loss_time.is_some_and(|loss_time| loss_time <= time)
     }
 
     fn check_receipt(&self, answer: &Answer, findings: &mut Findings) {

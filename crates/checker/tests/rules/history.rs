@@ -74,6 +74,9 @@ impl History {
             time_tolerance_us: 0,
             reply_tolerance_us: 10_000,
             exchange_us: 10_000_000,
+            exchange_us_per_lock: 0,
+            // Only the test of this timeout lets a node sign before its exchange.
+            signing_us: to_time(DRAIN_S).to_us(),
         };
         let end =
             End { version: 0, balances: [BALANCE; 2], locked_cents: None, pending_list: None };
@@ -155,6 +158,18 @@ impl History {
     pub fn report_commit(&mut self) -> &mut Self {
         let event = NodeEvent::Committed { payment: PAYMENT, hash: HASH };
         self.push(Entry::Node { node: PAYER, event })
+    }
+
+    pub fn report_accept(&mut self) -> &mut Self {
+        let payer = get_identity(PAYER).address();
+        let event = NodeEvent::Accepted { payer, payment: PAYMENT, hash: HASH };
+        self.push(Entry::Node { node: PAYEE, event })
+    }
+
+    /// Makes the receiver of `hop` sign a list, which stays pending until its next version.
+    pub fn sign_list(&mut self, hop: u32) -> &mut Self {
+        self.get_end(hop, 1).pending_list = Some(1);
+        self.report_state(hop, 1, StateCause::Updated)
     }
 
     pub fn save_payment(&mut self) -> &mut Self {

@@ -161,3 +161,26 @@ fn open_lock_is_listed_apart_only_if_its_next_channel_lost_both_copies() {
         history.close_channels().assert_violations(expected);
     }
 }
+
+#[test]
+fn relay_must_sign_a_resolution_without_waiting_for_a_contact() {
+    for (sign_s, expected) in [(42.0, &[][..]), (42.1, &[LockBound])] {
+        let mut history = History::new_overdue();
+        history.header.signing_us = 10_000_000;
+        history.resolve_lock(1, Released).set_time(sign_s).sign_list(0);
+        history.set_time(900.0).resolve_lock(0, Released).close_channels();
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn exchange_takes_longer_for_each_lock_that_its_nodes_hold() {
+    for (contact_s, expected) in [(11.9, &[][..]), (12.0, &[LockBound])] {
+        let mut history = History::new_overdue();
+        history.header.exchange_us_per_lock = 1_000_000;
+        history.resolve_lock(1, Released);
+        history.set_time(100.0).push_contact(PAYER, RELAY, 100.0 + contact_s);
+        history.set_time(200.0).resolve_lock(0, Released).close_channels();
+        history.assert_violations(expected);
+    }
+}

@@ -1,5 +1,6 @@
 //! Receipts, statuses, deadlines and money.
 
+use meshpay_checker::Finding;
 use meshpay_checker::Rule::*;
 use meshpay_history::LockChange::{Released, Settled};
 use meshpay_history::PaymentStatus::{Committed, Failed, Recovering, Saved};
@@ -186,7 +187,13 @@ fn disk_loss_of_payer_and_payee_excuses_no_relay_loss_or_forged_receipt() {
     history.push_reply(Saved, Some(build_receipt(PAYER, AMOUNT))).set_time(1.0);
     history.restart_node(PAYER, FaultKind::EmptyDisk).restart_node(PAYEE, FaultKind::EmptyDisk);
     history.close_channels();
-    history.assert_violations(&[ValidReceipt, AtomicOutcome, RelayCovered, NodeBalance]);
+    history.assert_violations(&[
+        ValidReceipt,
+        SavedIsSettled,
+        AtomicOutcome,
+        RelayCovered,
+        NodeBalance,
+    ]);
 }
 
 #[test]
@@ -195,6 +202,68 @@ fn commit_after_the_deadline_needs_a_pause_that_began_after_the_request() {
         let mut history = History::new_locked(&[]);
         history.set_time(pause_start_s).push_fault(PAYER, FaultKind::Pause, 60.0 - pause_start_s);
         history.records.sort_by_key(|record| record.time);
+        history.set_time(60.0).report_commit().resolve_lock(1, Settled).save_payment();
+        history.resolve_lock(0, Settled).close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn later_disk_losses_excuse_no_earlier_reversal() {
+    for nodes in [[RELAY, PAYEE], [PAYER, PAYEE]] {
+        let mut history = History::new_saved();
+        history.set_time(1.7).push_reply(Failed, None).set_time(900.0);
+        for node in nodes {
+            history.restart_node(node, FaultKind::EmptyDisk);
+        }
+        let verdict = history.close_channels().check_records().unwrap();
+        let rules: Vec<_> = verdict.violations.iter().map(|finding| finding.rule).collect();
+        assert!(rules.contains(&FinalStatus) && rules.contains(&PaidAtMostOnce), "{verdict}");
+    }
+}
+
+#[test]
+fn lost_channel_excuses_only_a_lock_that_was_unresolved_then() {
+    for (is_resolved_first, expected) in [(true, &[AtomicOutcome, RelayCovered][..]), (false, &[])]
+    {
+        let mut history = History::new_locked(&[]);
+        history.resolve_lock(1, Settled).push_reply(Failed, None);
+        if is_resolved_first {
+            history.resolve_lock(0, Released);
+        }
+        history.set_time(5.0).restart_node(PAYER, FaultKind::StaleDisk);
+        history.restart_node(RELAY, FaultKind::StaleDisk);
+        if !is_resolved_first {
+            history.resolve_lock(0, Released);
+        }
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn lost_channel_excuses_a_shortfall_only_up_to_its_total() {
+    for (payee_cents, is_excused) in [(BALANCE + AMOUNT, true), (2 * BALANCE, false)] {
+        let mut history = History::new_saved();
+        for record in &mut history.records {
+            if let Entry::Channel { node_a: PAYER, balance_a, balance_b, .. } = &mut record.entry {
+                (*balance_a, *balance_b) = (0, AMOUNT);
+            }
+        }
+        history.restart_node(PAYER, FaultKind::EmptyDisk).restart_node(RELAY, FaultKind::EmptyDisk);
+        history.close_channels().push_payout(1, payee_cents);
+        history.push(Entry::Payout { node_a: 0, node_b: 1, payout_a: 0, payout_b: AMOUNT });
+        let verdict = history.check_records().unwrap();
+        let has_shortfall = |findings: &[Finding]| findings.iter().any(|it| it.rule == NodeBalance);
+        assert_eq!(has_shortfall(&verdict.outside_guarantee), is_excused, "{verdict}");
+        assert_eq!(has_shortfall(&verdict.violations), !is_excused, "{verdict}");
+    }
+}
+
+#[test]
+fn commit_after_a_pause_over_the_deadline_needs_an_accept_before_the_pause() {
+    for (accept_s, expected) in [(0.5, &[][..]), (2.0, &[AnswerByDeadline])] {
+        let mut history = History::new_locked(&[]);
+        history.set_time(1.0).push_fault(PAYER, FaultKind::Pause, 59.0);
+        history.set_time(accept_s).report_accept().records.sort_by_key(|record| record.time);
         history.set_time(60.0).report_commit().resolve_lock(1, Settled).save_payment();
         history.resolve_lock(0, Settled).close_channels().assert_violations(expected);
     }
