@@ -87,6 +87,17 @@ fn every_fault_kind_is_applied_and_breaks_no_promise() {
 }
 
 #[test]
+fn suspended_payer_loses_its_links_and_commits_nothing_after_its_deadline() {
+    // The payee accepts only while the payer sleeps, and the deadline passes meanwhile.
+    let payments = "2,0,4,100,5,address\n12,0,4,100,60,address\n";
+    let town = Town::create(14, payments, "1,4,pause,3,\n3,0,suspend,7,\n");
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "status"), ["failed", "saved"]);
+    let is_suspend = |entry: &Entry| matches!(entry, Entry::Fault { kind: FaultKind::Suspend, .. });
+    assert!(town.read_history().iter().any(is_suspend));
+}
+
+#[test]
 fn client_repeats_its_request_after_the_payer_restarts() {
     // The payee is frozen, so the payment is undecided when its payer dies.
     let town = Town::create(10, "2,0,4,100,60,address\n", "1,4,pause,7,\n6,0,reboot,1,\n");

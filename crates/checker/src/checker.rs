@@ -215,7 +215,7 @@ impl Checker {
         let node = self.get_node_mut(node_id)?;
         match kind {
             FaultKind::ClockSkew => append_interval(&mut node.skews, time, end),
-            FaultKind::Pause => append_interval(&mut node.pauses, time, end),
+            FaultKind::Pause | FaultKind::Suspend => append_interval(&mut node.pauses, time, end),
             FaultKind::Partition => append_interval(&mut node.partitions, time, end),
             FaultKind::Reboot | FaultKind::StaleDisk | FaultKind::EmptyDisk => {
                 append_interval(&mut node.outages, time, Time::MAX);

@@ -125,6 +125,13 @@ impl<'a> LinkModel<'a> {
         self.schedule_change(time_us, Change::Power { node, is_running });
     }
 
+    /// Turns the radio of `node` off from `start_us` to `end_us`, and for at least a microsecond.
+    /// Both ends of each of its links detect the loss.
+    pub fn suspend_node(&mut self, node: NodeId, start_us: i64, end_us: i64) {
+        self.schedule_change(start_us, Change::SuspendStart(node));
+        self.schedule_change(end_us.max(start_us + 1), Change::SuspendEnd(node));
+    }
+
     /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
     pub fn get_min_delay_us(&self) -> i64 {
         let airtime_us =

@@ -187,6 +187,8 @@ pub enum FaultKind {
     Reboot,
     /// The process is frozen.
     Pause,
+    /// The process is frozen, and its links end.
+    Suspend,
     /// A power loss, after which the data directory is an older copy.
     StaleDisk,
     /// A power loss, after which the data directory is empty.

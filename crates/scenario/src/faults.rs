@@ -30,6 +30,9 @@ pub enum FaultKind {
     Reboot,
     /// The process is frozen and keeps its links.
     Pause,
+    /// The process is frozen and its links end. Its monotonic clock stands still, while its
+    /// boot-time and wall clocks run.
+    Suspend,
     /// Power loss, and the data directory is replaced by an earlier copy.
     StaleDisk {
         /// The copy is from this long before the fault.
@@ -50,6 +53,7 @@ impl FaultKind {
         match self {
             Self::Reboot => "reboot",
             Self::Pause => "pause",
+            Self::Suspend => "suspend",
             Self::StaleDisk { .. } => "stale_disk",
             Self::EmptyDisk => "empty_disk",
             Self::ClockSkew { .. } => "clock_skew",
@@ -75,6 +79,8 @@ pub struct SkewChange {
 struct NodeTimeline {
     down: Vec<Interval>,
     paused: Vec<Interval>,
+    /// Down or suspended.
+    offline: Vec<Interval>,
     skew_changes: Vec<SkewChange>,
 }
 
@@ -93,6 +99,10 @@ impl FaultTimeline {
             let Interval { start_us, end_us } = fault.get_interval();
             match fault.kind {
                 FaultKind::Pause => node.paused.push(Interval { start_us, end_us }),
+                FaultKind::Suspend => {
+                    node.paused.push(Interval { start_us, end_us });
+                    node.offline.push(Interval { start_us, end_us: end_us.max(start_us + 1) });
+                }
                 FaultKind::ClockSkew { offset_us } => node.skew_changes.extend([
                     SkewChange { time_us: start_us, offset_us },
                     SkewChange { time_us: end_us, offset_us: offset_us.saturating_neg() },
@@ -105,6 +115,8 @@ impl FaultTimeline {
         for node in &mut nodes {
             merge_intervals(&mut node.down);
             merge_intervals(&mut node.paused);
+            node.offline.extend(&node.down);
+            merge_intervals(&mut node.offline);
             node.skew_changes = accumulate_skew(std::mem::take(&mut node.skew_changes));
         }
         Self { nodes }
@@ -131,7 +143,7 @@ impl FaultTimeline {
         find_interval(self.get_down_intervals(node), time_us).is_some()
     }
 
-    /// Returns whether a pause holds for `node` at `time_us`.
+    /// Returns whether a pause or a suspend holds for `node` at `time_us`.
     pub fn is_paused(&self, node: NodeId, time_us: u64) -> bool {
         find_interval(self.get_paused_intervals(node), time_us).is_some()
     }
@@ -143,8 +155,8 @@ impl FaultTimeline {
         passed.last().map_or(0, |change| change.offset_us)
     }
 
-    /// Iterates over the parts of `contact` in which both nodes have power and the link is set
-    /// up. Set-up takes `setup_us` from the start of each part, unless the part starts at 0.
+    /// Iterates over the parts of `contact` in which neither node is down or suspended and the
+    /// link is set up. Set-up takes `setup_us` from the start of each part, unless the part starts at 0.
     pub fn iter_link_intervals(
         &self,
         contact: Contact,
@@ -156,7 +168,7 @@ impl FaultTimeline {
                 let next_down = [contact.node_a, contact.node_b]
                     .into_iter()
                     .filter_map(|node| {
-                        let down = self.get_down_intervals(node);
+                        let down = &self.nodes[node as usize].offline;
                         down.get(down.partition_point(|interval| interval.end_us <= cursor_us))
                     })
                     .min();

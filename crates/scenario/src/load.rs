@@ -148,6 +148,7 @@ fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
     let kinds = [
         FaultKind::Reboot,
         FaultKind::Pause,
+        FaultKind::Suspend,
         FaultKind::StaleDisk { age_us: 0 },
         FaultKind::EmptyDisk,
         FaultKind::ClockSkew { offset_us: 0 },

@@ -158,7 +158,9 @@ fn format_fault(fault: &Fault) -> [String; 5] {
             let sign = if offset_us < 0 { "-" } else { "" };
             format!("{sign}{}", format_seconds(offset_us.unsigned_abs()))
         }
-        FaultKind::Reboot | FaultKind::Pause | FaultKind::EmptyDisk => String::new(),
+        FaultKind::Reboot | FaultKind::Pause | FaultKind::Suspend | FaultKind::EmptyDisk => {
+            String::new()
+        }
     };
     [
         format_seconds(fault.time_us),

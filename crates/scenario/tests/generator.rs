@@ -118,6 +118,18 @@ fn options_change_only_their_part() {
 }
 
 #[test]
+fn max_clock_error_skews_every_clock_for_the_whole_storm() {
+    let options =
+        GeneratorOptions { max_clock_error_s: 3600.0, ..create_options(Preset::Village, 50, 60.0) };
+    let scenario = generate_scenario(&options).unwrap();
+    let (timeline, end_us) = (scenario.build_fault_timeline(), scenario.settings.duration_us - 1);
+    let offsets_us: Vec<_> = (0..50).map(|node| timeline.get_skew_us(node, end_us)).collect();
+    assert!((0..50).all(|node| timeline.get_skew_us(node, 0) == offsets_us[node as usize]));
+    assert!(offsets_us.iter().all(|offset_us| (1..=3_600_000_000).contains(&offset_us.abs())));
+    assert!(offsets_us.iter().any(|offset_us| *offset_us < -1_800_000_000));
+}
+
+#[test]
 fn islands_have_no_kiosk_links_and_long_timeouts() {
     let scenario = generate_scenario(&create_options(Preset::Islands, 210, 300.0)).unwrap();
     assert!(

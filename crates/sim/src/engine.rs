@@ -13,7 +13,7 @@ mod shard;
 use std::collections::VecDeque;
 
 use meshpay_emulator::model::{Impairments, LinkEvent, LinkModel};
-use meshpay_scenario::{Fault, NodeId, SECOND_US, Scenario};
+use meshpay_scenario::{Fault, FaultKind, NodeId, SECOND_US, Scenario};
 
 pub use self::device::{Context, Device, Event, EventKind, Input, get_wall_time};
 use self::host::{Action, Host, Outputs};
@@ -102,7 +102,7 @@ impl<'a, D: Device> Engine<'a, D> {
         self.now_us
     }
 
-    /// Returns whether `node` has power now. A paused node does.
+    /// Returns whether `node` has power now. A paused or suspended node does.
     pub fn is_running(&self, node: NodeId) -> bool {
         self.is_running[node as usize]
     }
@@ -198,6 +198,11 @@ impl<'a, D: Device> Engine<'a, D> {
         for event in self.outputs.events.drain(..) {
             let is_running = match &event.kind {
                 EventKind::Fault(fault) if fault.kind.is_power_loss() => Some(false),
+                EventKind::Fault(fault) if fault.kind == FaultKind::Suspend => {
+                    let end_us = fault.get_interval().end_us.cast_signed();
+                    self.model.suspend_node(event.node, event.time_us, end_us);
+                    None
+                }
                 EventKind::Restart => Some(true),
                 _ => None,
             };

@@ -155,6 +155,7 @@ pub fn build_fault_entry(fault: &Fault) -> Entry {
     let (kind, value_us) = match fault.kind {
         FaultKind::Reboot => (Kind::Reboot, 0.0),
         FaultKind::Pause => (Kind::Pause, 0.0),
+        FaultKind::Suspend => (Kind::Suspend, 0.0),
         FaultKind::StaleDisk { age_us } => (Kind::StaleDisk, age_us as f64),
         FaultKind::EmptyDisk => (Kind::EmptyDisk, 0.0),
         FaultKind::ClockSkew { offset_us } => (Kind::ClockSkew, offset_us as f64),

@@ -19,6 +19,7 @@ enum Command {
     SetTimer(Duration),
     ScheduleClockRead(u64),
     ReadClock,
+    CountLinks,
     /// Sends frames of 500 bytes, one after the other.
     SendFrames(u32),
     Crash,
@@ -51,6 +52,9 @@ impl Device for Probe {
     fn handle_input(&mut self, context: &mut Context<'_, Command, String>, input: Input<Command>) {
         let now = context.get_now();
         match input {
+            Input::Command(Command::CountLinks) => {
+                context.send_report(format!("{} links", self.links.len()));
+            }
             Input::PowerOn => context.send_report("on".into()),
             Input::PowerLoss(_) => *self = Self { is_relay: self.is_relay, ..Self::default() },
             Input::Link(link, LinkEventKind::Up { .. }) => {
@@ -203,6 +207,24 @@ fn pause_delays_commands_timers_and_at_most_64_kib_of_frames() {
     expected.extend(["21000: frame 0"; 64 * 1024 / 500]);
     expected.push("21000: timeout");
     assert_eq!(run_pair(&[(1000, 20_000, FaultKind::Pause)], commands), expected);
+}
+
+#[test]
+fn suspend_ends_the_links_while_the_boot_time_and_wall_clocks_run() {
+    let commands = vec![
+        (0, 0, Command::SetTimer(Duration::from_secs(2))),
+        (1500, 0, Command::ReadClock),
+        (2000, 1, Command::SendFrames(1)),
+        (5000, 0, Command::CountLinks),
+        (22_500, 0, Command::CountLinks),
+    ];
+    let expected = [
+        "21000: monotonic 81000 ms, wall 21 s",
+        "21000: 0 links",
+        "21000: timeout",
+        "22500: 1 links",
+    ];
+    assert_eq!(run_pair(&[(1000, 20_000, FaultKind::Suspend)], commands), expected);
 }
 
 #[test]

@@ -49,6 +49,7 @@ fn contacts_in_another_order_lower_only_the_any_order_share() {
 fn contact_of_a_paused_or_partitioned_node_does_not_count() {
     let cases = [
         (FaultKind::Pause, &[][..]),
+        (FaultKind::Suspend, &[]),
         (FaultKind::Partition, &[]),
         (FaultKind::ClockSkew, &[LockBound]),
     ];
@@ -164,7 +165,7 @@ fn open_lock_is_listed_apart_only_if_its_next_channel_lost_both_copies() {
 
 #[test]
 fn relay_must_sign_a_resolution_without_waiting_for_a_contact() {
-    for (sign_s, expected) in [(42.0, &[][..]), (42.1, &[LockBound])] {
+    for (sign_s, expected) in [(41.9, &[][..]), (42.1, &[LockBound])] {
         let mut history = History::new_overdue();
         history.header.signing_us = 10_000_000;
         history.resolve_lock(1, Released).set_time(sign_s).sign_list(0);

@@ -130,7 +130,10 @@ impl Supervisor {
                     .await
             }
             FaultKind::EmptyDisk => self.node.replace_data(None).await,
-            FaultKind::Reboot | FaultKind::Pause | FaultKind::ClockSkew { .. } => Ok(()),
+            FaultKind::Reboot
+            | FaultKind::Pause
+            | FaultKind::Suspend
+            | FaultKind::ClockSkew { .. } => Ok(()),
         }
     }
 

@@ -30,6 +30,8 @@ pub(super) struct PairState {
 #[derive(Clone, Default)]
 pub(super) struct NodeState {
     is_running: bool,
+    /// The number of overlapping suspends.
+    suspend_count: u32,
     /// The pairs of this node that have a contact or a link.
     pairs: Vec<Pair>,
     /// When the device's rate cap has covered every frame queued so far.
@@ -39,6 +41,8 @@ pub(super) struct NodeState {
 /// A scheduled change of the topology.
 pub(super) enum Change {
     Power { node: NodeId, is_running: bool },
+    SuspendStart(NodeId),
+    SuspendEnd(NodeId),
     ContactStart(Pair),
     ContactEnd(Pair),
     LossDetected(LinkId),
@@ -50,7 +54,7 @@ impl Change {
     /// set-up does gives no link.
     fn get_rank(&self) -> u8 {
         match self {
-            Self::Power { .. } => 0,
+            Self::Power { .. } | Self::SuspendStart(_) | Self::SuspendEnd(_) => 0,
             Self::ContactStart(_) => 1,
             Self::ContactEnd(_) => 2,
             Self::LossDetected(_) => 3,
@@ -86,6 +90,8 @@ impl LinkModel<'_> {
         };
         match change {
             Change::Power { node, is_running } => self.change_power(time_us, node, is_running),
+            Change::SuspendStart(node) => self.start_suspend(time_us, node),
+            Change::SuspendEnd(node) => self.end_suspend(time_us, node),
             Change::ContactStart(pair) => self.start_contact(time_us, pair),
             Change::ContactEnd(pair) => self.end_contact(time_us, pair),
             Change::LossDetected(id) => self.remove_link(time_us, id),
@@ -108,6 +114,22 @@ impl LinkModel<'_> {
                     link.is_attached[usize::from(pair.nodes[1] == node)] = false;
                 }
             }
+        }
+    }
+
+    fn start_suspend(&mut self, time_us: i64, node: NodeId) {
+        self.nodes[node as usize].suspend_count += 1;
+        for pair in self.nodes[node as usize].pairs.clone() {
+            if let Some(id) = self.pairs.get(&pair).and_then(|state| state.link) {
+                self.cut_link(time_us, id);
+            }
+        }
+    }
+
+    fn end_suspend(&mut self, time_us: i64, node: NodeId) {
+        self.nodes[node as usize].suspend_count -= 1;
+        for pair in self.nodes[node as usize].pairs.clone() {
+            self.start_setup(time_us, pair);
         }
     }
 
@@ -137,7 +159,8 @@ impl LinkModel<'_> {
     /// Starts a new link if the pair is in contact and has power. The ends are first told of the
     /// end of their previous link.
     fn start_setup(&mut self, time_us: i64, pair: Pair) {
-        let has_power = pair.nodes.iter().all(|&node| self.nodes[node as usize].is_running);
+        let ends = pair.nodes.map(|node| &self.nodes[node as usize]);
+        let has_power = ends.iter().all(|end| end.is_running && end.suspend_count == 0);
         let Some(state) = self.pairs.get(&pair).filter(|s| s.contact_count > 0 && has_power) else {
             return;
         };

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use meshpay_base::{Instant, LinkId};
 use meshpay_emulator_client::wire::{self, Envelope, Notice, Packet, Request};
-use meshpay_scenario::{FaultTimeline, NodeId, SECOND_US, Scenario};
+use meshpay_scenario::{FaultKind, FaultTimeline, NodeId, SECOND_US, Scenario};
 use rustc_hash::FxHashMap;
 
 use super::peers::{PROBE_INTERVAL, PROBE_NODE, Peers};
@@ -43,13 +43,18 @@ impl<'a> Hub<'a> {
     pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
         let duration_us = scenario.settings.duration_us;
         let mut power_losses = TimeQueue::default();
-        for fault in &scenario.faults {
-            if fault.kind.is_power_loss() && fault.time_us < duration_us {
-                power_losses.push(fault.time_us.cast_signed(), fault.node);
+        let mut model = LinkModel::new(scenario, seed);
+        for fault in scenario.faults.iter().filter(|fault| fault.time_us < duration_us) {
+            let start_us = fault.time_us.cast_signed();
+            if fault.kind.is_power_loss() {
+                power_losses.push(start_us, fault.node);
+            } else if fault.kind == FaultKind::Suspend {
+                let end_us = fault.get_interval().end_us.min(duration_us);
+                model.suspend_node(fault.node, start_us, end_us.cast_signed());
             }
         }
         Self {
-            model: LinkModel::new(scenario, seed),
+            model,
             faults: scenario.build_fault_timeline(),
             duration_us,
             pre_storm_us: scenario.settings.pre_storm_us,

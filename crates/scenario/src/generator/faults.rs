@@ -1,4 +1,4 @@
-//! Flat batteries, random faults, and the reboot of the busiest kiosks.
+//! Flat batteries, random faults, wrong clocks, and the reboot of the busiest kiosks.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -21,6 +21,7 @@ const FLAT_DURATION_US: Range<u64> = 1200 * SECOND_US..14_400 * SECOND_US;
 const NIGHTLY_FLAT_SHARE: f64 = 0.8;
 const REBOOT_DURATION_US: Range<u64> = 10 * SECOND_US..60 * SECOND_US;
 const PAUSE_DURATION_US: Range<u64> = SECOND_US..30 * SECOND_US;
+const SUSPEND_DURATION_US: Range<u64> = 5 * SECOND_US..300 * SECOND_US;
 const DISK_AGE_US: Range<u64> = SECOND_US..600 * SECOND_US;
 const SKEW_DURATION_US: Range<u64> = 60 * SECOND_US..600 * SECOND_US;
 const MAX_SKEW_S: i64 = 6 * 3600;
@@ -59,6 +60,12 @@ pub(super) fn generate_faults(
             kind: FaultKind::Reboot,
             duration_us: BUSIEST_REBOOT_DURATION_US,
         }
+    }));
+    let max_error_s = options.max_clock_error_s as i64;
+    let rng = &mut options.create_rng(Stream::Clocks);
+    faults.extend((0..node_count).filter(|_| max_error_s > 0).map(|node| {
+        let offset_us = rng.random_range(-max_error_s..=max_error_s) * SECOND_US as i64;
+        Fault { time_us: 0, node, kind: FaultKind::ClockSkew { offset_us }, duration_us }
     }));
     faults.sort_by_key(|fault| fault.time_us);
     faults
@@ -108,6 +115,7 @@ fn draw_kind(class: FaultClass, rng: &mut impl Rng) -> (FaultKind, Range<u64>) {
     match class {
         FaultClass::Reboot => (FaultKind::Reboot, REBOOT_DURATION_US),
         FaultClass::Pause => (FaultKind::Pause, PAUSE_DURATION_US),
+        FaultClass::Suspend => (FaultKind::Suspend, SUSPEND_DURATION_US),
         FaultClass::StaleDisk => {
             (FaultKind::StaleDisk { age_us: draw_time_us(DISK_AGE_US, rng) }, REBOOT_DURATION_US)
         }

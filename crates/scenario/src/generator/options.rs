@@ -35,6 +35,8 @@ pub enum FaultClass {
     Reboot,
     /// A freeze for 1 to 30 s
     Pause,
+    /// A freeze without links for 5 s to 5 min
+    Suspend,
     /// A reboot with a disk that is 1 s to 10 min old
     StaleDisk,
     /// A reboot with an empty disk
@@ -75,6 +77,10 @@ pub struct GeneratorOptions {
     /// Reboots this many of the kiosks with the most payments, for 30 s at half time
     #[arg(long, default_value_t = 0)]
     pub busiest_reboot_count: usize,
+    /// Sets every wall clock off by a random amount of up to this, for the whole storm
+    #[arg(long, default_value_t = 0.0)]
+    #[serde(default)]
+    pub max_clock_error_s: f64,
 }
 
 const DEFAULT_FAULT_RATE: f64 = 0.01;
@@ -93,6 +99,7 @@ pub(super) enum Stream {
     Faults,
     TownSeeds,
     Market,
+    Clocks,
 }
 
 impl GeneratorOptions {
@@ -109,6 +116,7 @@ impl GeneratorOptions {
             fault_rate: DEFAULT_FAULT_RATE,
             fault_kinds: vec![FaultClass::Reboot],
             busiest_reboot_count: 0,
+            max_clock_error_s: 0.0,
         }
     }
 
@@ -169,6 +177,7 @@ impl GeneratorOptions {
         let max_rate = MAX_EVENT_COUNT / hour_count.max(1.0);
         check_range("payments_per_hour", self.get_payments_per_hour(), 0.0, max_rate)?;
         check_range("pre_storm_s", self.pre_storm_s.unwrap_or(0.0), 0.0, DAY_S)?;
+        check_range("max_clock_error_s", self.max_clock_error_s, 0.0, MAX_DURATION_S)?;
         check_range("funding_scale", self.funding_scale, 0.001, 10_000.0)?;
         check_range("fault_rate", self.fault_rate, 0.0, max_rate / node_count)?;
         check_range("the length of fault_kinds", self.fault_kinds.len() as f64, 1.0, 100.0)

@@ -28,6 +28,12 @@ pub trait Device: Send + 'static {
     /// Returns when `Input::Timeout` is next due, on the clock of [`Context::get_now`]. The engine
     /// asks after every input.
     fn get_next_deadline(&self) -> Option<Instant>;
+
+    /// Returns whether the device reads the boot-time clock, which runs during a suspend, and not
+    /// the monotonic clock, which stands still.
+    fn is_suspend_counted(&self) -> bool {
+        true
+    }
 }
 
 /// What happens to a device.

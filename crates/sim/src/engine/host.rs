@@ -82,9 +82,13 @@ pub(super) struct Host<D: Device> {
     pub node: NodeId,
     has_process: bool,
     power_fault_count: u32,
+    /// The pauses and suspends that hold.
     pause_count: u32,
+    suspend_count: u32,
+    suspend_start_us: i64,
     skew_us: i64,
     boot_index: u32,
+    /// The true time at which the device's clock read 0.
     boot_us: i64,
     deadline_us: i64,
     /// The time of this host's first entry in `Agenda::timers`, and of its others, latest first.
@@ -105,6 +109,8 @@ impl<D: Device> Host<D> {
             has_process: false,
             power_fault_count: 0,
             pause_count: 0,
+            suspend_count: 0,
+            suspend_start_us: 0,
             skew_us: 0,
             boot_index: 0,
             boot_us: 0,
@@ -189,6 +195,13 @@ impl<D: Device> Host<D> {
         });
         match fault.kind {
             FaultKind::Pause => self.pause_count += 1,
+            FaultKind::Suspend => {
+                if self.suspend_count == 0 {
+                    self.suspend_start_us = time_us;
+                }
+                self.suspend_count += 1;
+                self.pause_count += 1;
+            }
             FaultKind::ClockSkew { offset_us } => {
                 self.skew_us = self.skew_us.wrapping_add(offset_us)
             }
@@ -206,6 +219,15 @@ impl<D: Device> Host<D> {
 
     fn end_fault(&mut self, agenda: &mut Agenda<D>, time_us: i64, kind: FaultKind) {
         match kind {
+            FaultKind::Suspend => {
+                self.suspend_count -= 1;
+                if self.suspend_count == 0 && !self.device.is_suspend_counted() {
+                    let stopped_us = time_us - self.suspend_start_us.max(self.boot_us);
+                    self.boot_us += stopped_us;
+                    self.deadline_us = self.deadline_us.saturating_add(stopped_us);
+                }
+                self.end_fault(agenda, time_us, FaultKind::Pause);
+            }
             FaultKind::Pause => {
                 self.pause_count -= 1;
                 self.release_inputs(agenda, time_us);
