@@ -1,6 +1,7 @@
 //! Fees, and the causes of failed payments.
 
 use meshpay_protocol::FeePolicy;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text, start_single_node};
@@ -84,4 +85,21 @@ fn payer_without_a_link_or_a_channel_is_told_so() {
     expect_failure(&network.nodes[0], &[&invoice, "--timeout=2"], ["no_route", "payer", "no link"]);
     let (node, _directory) = start_single_node(|_| {});
     expect_failure(&node, &[&invoice], ["no_route", "payer", "no open channel"]);
+}
+
+#[test]
+fn failure_says_what_is_still_locked() {
+    let network = Network::start_line(3);
+    let (payer, relay) = (&network.nodes[0], network.nodes[1].get_process());
+    let (_, invoice) = network.nodes[2].create_invoice("5.00", "");
+    relay.send_signal(Signal::STOP);
+    let expected =
+        ["timeout", "relay", "stays locked until the devices on the route are in contact"];
+    let payment = expect_failure(payer, &[&invoice, "--timeout=1"], expected);
+    let locked_cents = payment["failure"]["locked_cents"].as_i64().unwrap();
+    assert!(locked_cents >= 500 && payer.get_balance() == DEPOSIT_CENTS - locked_cents);
+    relay.send_signal(Signal::CONT);
+    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS);
+    let payment = payer.run(&["status", &get_text(&payment["id"]), "--json"]).parse_json();
+    assert_eq!(payment["failure"]["locked_cents"], 0);
 }

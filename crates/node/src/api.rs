@@ -30,6 +30,8 @@ pub enum Request {
     Pay(PayRequest),
     /// [`Response::Payment`], once `wait` is met or `timeout` has passed.
     GetPayment { id: PaymentId, wait: Wait, timeout: Duration },
+    /// [`Response::LockedFunds`]: what the open locks of a payment hold.
+    GetLockedFunds { id: PaymentId },
     /// [`Response::Payments`]: those that are not final.
     ListActivePayments,
     /// [`Response::History`]: the newest `limit` entries with a sequence below `before`, newest
@@ -86,6 +88,7 @@ pub enum Response {
     Info(Box<NodeInfo>),
     Invoice(Box<InvoiceView>),
     Payment(Box<Payment>),
+    LockedFunds(Amount),
     Payments(Vec<Payment>),
     History(Vec<HistoryEntry>),
     Channels(Vec<ChannelView>),

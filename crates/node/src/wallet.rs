@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PARALLEL_ATTEMPT_COUNT, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
     Amount, ChannelId, ChannelPhase, Engine, InvoiceId, InvoiceStatus, Order, PaymentId, Refusal,
@@ -87,6 +87,11 @@ impl Node {
                     now.monotonic + timeout.min(MAX_TIMEOUT),
                 );
             }
+            Request::GetLockedFunds { id } => {
+                let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
+                let payment = payment.ok_or(ApiError::UnknownPayment(id))?;
+                Response::LockedFunds(self.engine.sum_locked_funds(&payment))
+            }
             Request::ListActivePayments => {
                 Response::Payments(self.engine.iter_active_payments().cloned().collect())
             }
@@ -157,6 +162,7 @@ impl Node {
                 hints: &payee.hints,
                 amount_cents: amount.0,
                 max_fee_cents: max_fee.0,
+                max_open_attempt_count: MAX_PARALLEL_ATTEMPT_COUNT,
                 deadline,
                 is_invoice,
             };

@@ -25,6 +25,8 @@ pub struct SearchRequest<'a> {
     pub deadline: Instant,
     /// Whether the payment is for an invoice, so that the payee waits for it.
     pub is_invoice: bool,
+    /// The most attempts that may be open at once. The router may use fewer.
+    pub max_open_attempt_count: usize,
 }
 
 /// One of this node's own channels.

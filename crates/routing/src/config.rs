@@ -23,9 +23,6 @@ pub struct RouterConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RouterOptions {
-    /// Starts another attempt on a different route when one is slow. See
-    /// `journal/hedged-attempts.md`.
-    pub hedge: bool,
     /// Before the first lock of a phone, asks a kiosk in radio range for the route.
     pub ask_kiosk_first: bool,
     /// Probes several routes when the best one has a relay of unknown position, or has failed.
@@ -43,7 +40,6 @@ pub struct RouterOptions {
 impl Default for RouterOptions {
     fn default() -> Self {
         Self {
-            hedge: true,
             ask_kiosk_first: true,
             probe_risky_routes: true,
             refresh_from_neighbours: true,

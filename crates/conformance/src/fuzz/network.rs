@@ -210,6 +210,7 @@ fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequ
         hints,
         amount_cents,
         max_fee_cents: 50,
+        max_open_attempt_count: 8,
         deadline: DEADLINE,
         is_invoice: true,
     }

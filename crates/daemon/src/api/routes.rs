@@ -181,7 +181,7 @@ async fn get_invoice(
 async fn create_payment(State(handle): Handle, Json(body): Json<PayRequest>) -> Answer<Payment> {
     let sent_at = body.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
     match handle.call_node_since(Request::Pay(body.into()), sent_at).await? {
-        Response::Payment(payment) => Ok(Json((&*payment).into())),
+        Response::Payment(payment) => Ok(add_locked_funds(&handle, (&*payment).into()).await),
         other => unreachable!("expected a payment, got {other:?}"),
     }
 }
@@ -214,9 +214,20 @@ async fn get_payment(
             PaymentStatus::Pending | PaymentStatus::Recovering => false,
         };
         if is_met || deadline <= handle.clock.get_instant() {
-            return Ok(Json(payment));
+            return Ok(add_locked_funds(&handle, payment).await);
         }
     }
+}
+
+/// Adds what a failed `payment` still has locked. An error here must not hide the payment's result.
+async fn add_locked_funds(handle: &NodeHandle, mut payment: Payment) -> Json<Payment> {
+    if let Some(failure) = &mut payment.failure
+        && let Ok(Response::LockedFunds(locked)) =
+            handle.call_node(Request::GetLockedFunds { id: payment.id }).await
+    {
+        failure.set_locked_funds(locked);
+    }
+    Json(payment)
 }
 
 /// Decodes an invoice or an address without paying it.

@@ -1,6 +1,7 @@
 //! The cause of a failed payment, in words for the payer.
 
 use meshpay_base::Address;
+use meshpay_protocol::limits::CLAIM_PERIOD;
 use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -33,6 +34,8 @@ pub struct Failure {
     /// The short address of the relay, if `party` is `relay`.
     #[schema(value_type = Option<String>)]
     pub relay: Option<Address>,
+    /// What the payment's locks still hold until their refund. Null in history entries and events.
+    pub locked_cents: Option<u64>,
 }
 
 /// The responsible node, the message and the remedy.
@@ -54,7 +57,27 @@ impl Failure {
             Some(Party::Relay(relay)) => (Some(FailureParty::Relay), Some(relay)),
             Some(Party::Payee) => (Some(FailureParty::Payee), None),
         };
-        Self { reason: reason.as_str().into(), message, remedy: remedy.into(), party, relay }
+        Self {
+            reason: reason.as_str().into(),
+            message,
+            remedy: remedy.into(),
+            party,
+            relay,
+            locked_cents: None,
+        }
+    }
+
+    /// Records that the payment's open locks hold `locked`, and says so in the message.
+    pub fn set_locked_funds(&mut self, locked: Amount) {
+        self.locked_cents = Some(locked.0);
+        if locked > Amount::ZERO {
+            self.message += &format!(
+                " {} stays locked until the devices on the route are in contact again, or at the \
+                 latest until the ledger refunds it, {} days after the deadline.",
+                format_amount(locked.0),
+                CLAIM_PERIOD.as_secs() / 86_400,
+            );
+        }
     }
 }
 

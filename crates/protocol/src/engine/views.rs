@@ -11,6 +11,7 @@ use crate::envelope::PeerSession;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
 use crate::lock::{ChannelId, Lock};
+use crate::records::Payment;
 use crate::state::ChannelState;
 use crate::view::{ChannelPhase, ChannelView, LockView, LockWait};
 
@@ -28,6 +29,18 @@ impl Engine {
     /// The newest channel with `peer`.
     pub fn get_channel_with(&self, peer: Address) -> Option<ChannelView> {
         self.channels.get_newest(peer).map(describe_channel)
+    }
+
+    /// What the unresolved first-hop locks of `payment` hold, fees included.
+    pub fn sum_locked_funds(&self, payment: &Payment) -> Amount {
+        let is_of_payment = |lock: &Lock| {
+            (lock.reference, lock.condition.payee) == (None, payment.order.payee)
+                && lock.deadline == payment.deadline
+                && (lock.open_own_terms(&self.services.identity))
+                    .is_some_and(|terms| terms.payment_id == payment.order.id)
+        };
+        let locks = self.channels.iter().flat_map(Channel::iter_unresolved_locks);
+        locks.filter(|lock| is_of_payment(lock)).map(|lock| lock.amount).sum()
     }
 
     /// The committed state of channel `id`.

@@ -71,6 +71,7 @@ pub struct Search {
     /// The edges from the payee's hints and from answers.
     overlay: Graph,
     open_attempts: Vec<Attempt>,
+    max_open_attempt_count: usize,
     attempt_count: u32,
     /// Whether a probe confirmed the route of the newest attempt.
     is_last_attempt_confirmed: bool,
@@ -115,6 +116,7 @@ impl Search {
             give_up_at: now + schedule.give_up_delay,
             overlay: hints,
             open_attempts: Vec::new(),
+            max_open_attempt_count: request.max_open_attempt_count,
             attempt_count: 0,
             is_last_attempt_confirmed: false,
             refusal_count: 0,
@@ -338,7 +340,7 @@ impl Search {
         }
         if now < self.deferred_until {
             self.wake_at = self.wake_at.min(self.deferred_until);
-        } else if self.is_attempt_allowed(shared, now) {
+        } else if self.is_attempt_allowed(now) {
             self.try_next_route(shared, now, &mut plan, radio);
         }
         self.send_probes(shared, now, &plan, radio);
@@ -358,7 +360,7 @@ impl Search {
                 return Err(self.diagnose_failure(shared, &plan));
             }
             self.wake_at = self.wake_at.min(idle_until);
-        } else if self.hedge_at > now && self.is_attempt_allowed(shared, self.hedge_at) {
+        } else if self.hedge_at > now && self.is_attempt_allowed(self.hedge_at) {
             self.wake_at = self.wake_at.min(self.hedge_at);
         }
         self.trim_overlay(&plan, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
@@ -369,12 +371,11 @@ impl Search {
         self.open_attempts.iter().any(|attempt| attempt.route == route)
     }
 
-    fn is_attempt_allowed(&self, shared: &Shared, now: Instant) -> bool {
-        let max_count = match (shared.config.options.hedge, self.probes.has_confirmed_route(now)) {
-            (false, _) => 1,
-            (true, false) => self.schedule.max_parallel_count,
-            (true, true) => self.schedule.max_parallel_count + CONFIRMED_EXTRA_ATTEMPT_COUNT,
-        };
+    fn is_attempt_allowed(&self, now: Instant) -> bool {
+        let extra_count =
+            CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(self.probes.has_confirmed_route(now));
+        let max_count =
+            self.max_open_attempt_count.min(self.schedule.max_parallel_count + extra_count);
         self.attempt_count < MAX_ATTEMPT_COUNT
             && self.open_attempts.len() < max_count
             && (self.open_attempts.is_empty() || now >= self.hedge_at)

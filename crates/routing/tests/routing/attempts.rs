@@ -47,7 +47,8 @@ fn flat_relay_is_avoided() {
 fn only_a_hedge_gets_past_a_silent_relay() {
     for (hedge, expected) in [(true, Ok(DETOUR_ROUTE.into())), (false, Err(FailureReason::Timeout))]
     {
-        let mut network = create_detour(RouterOptions { hedge, ..RouterOptions::default() });
+        let mut network = create_detour(RouterOptions::default());
+        network.max_open_attempt_count = if hedge { 8 } else { 1 };
         network.mesh.silent_nodes.insert(1);
         let payment = network.pay_invoice(3, 4, 100);
         assert_eq!(payment.result, Some(expected));
