@@ -231,6 +231,7 @@ impl Checker {
         let time = self.time;
         let is_dishonest = self.get_node_mut(node)?.is_dishonest;
         match *event {
+            NodeEvent::FundingLock { .. } => {}
             NodeEvent::State { .. } | NodeEvent::Lock { .. } if is_dishonest => {}
             NodeEvent::State { .. } | NodeEvent::Lock { .. } => {
                 self.handle_channel_event(node, event)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meshpay_base::Now;
+use meshpay_base::{Address, Now};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::state::BootNonce;
@@ -21,6 +21,10 @@ struct AdmitAll;
 impl Admission for AdmitAll {
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
         Ok(offer.time_left)
+    }
+
+    fn is_reachable(&self, _: Address) -> bool {
+        true
     }
 }
 

@@ -15,8 +15,8 @@ use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_protocol::ledger::{AccountView, Signed, Visit};
 use meshpay_protocol::{
-    Amount, ChannelView, Effect, Engine, EngineConfig, Experiments, FeePolicy, Identity,
-    MemoryStore, NodeKey,
+    Amount, ChannelView, Effect, Engine, EngineConfig, Experiments, FeePolicy, FundingLimits,
+    Identity, MemoryStore, NodeKey,
 };
 
 pub use self::adversary::Forgery;
@@ -50,6 +50,8 @@ pub struct Setup {
     pub channels: Vec<[NodeIndex; 2]>,
     /// Applies to every node.
     pub experiments: Experiments,
+    /// Applies to every node.
+    pub funding: FundingLimits,
 }
 
 impl Setup {
@@ -133,6 +135,7 @@ impl World {
         let lists = town.provision(&mut ledger, START).unwrap();
         let config = EngineConfig {
             slot_count: meshpay_protocol::limits::MAX_LOCK_COUNT,
+            funding: setup.funding,
             kind: NodeKind::Kiosk,
             fees: FeePolicy { base_cents: FEE, rate_ppm: 0 },
             record_history: false,

@@ -7,8 +7,8 @@ use std::str::FromStr;
 
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
-use meshpay_protocol::FeePolicy;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
+use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
 
 const CONFIG_VERSION: u32 = 1;
@@ -42,6 +42,8 @@ pub struct Config {
     /// The options of `docs/mesh.md`. `None` keeps the defaults out of the file, so that they
     /// follow the release.
     pub mesh: Option<MeshOptions>,
+    /// What the node grants other nodes' reservations; `None` as for `mesh`.
+    pub funding: Option<FundingLimits>,
     /// What the HTTP API admits.
     pub api_limits: ApiLimits,
     /// Takes all links from the link emulator.
@@ -128,6 +130,7 @@ impl Default for Config {
             history_log: None,
             fees: FeePolicy::default(),
             mesh: None,
+            funding: None,
             api_limits: ApiLimits::default(),
             emulator: None,
             log: LogConfig::default(),
@@ -170,6 +173,13 @@ impl Config {
         require(is_in_range, "max_hop_count", max_hop_count, "expected 1 to 12")?;
         let is_in_range = fees.rate_ppm <= 1_000_000;
         require(is_in_range, "fees.rate_ppm", fees.rate_ppm, "expected at most 1000000")?;
+        let funding = self.funding.unwrap_or_default();
+        for (key, percent) in [
+            ("funding.max_channel_percent", funding.max_channel_percent),
+            ("funding.max_funder_percent", funding.max_funder_percent),
+        ] {
+            require(percent <= 100, key, percent, "expected 0 to 100")?;
+        }
         self.validate_links()
     }
 
@@ -215,6 +225,7 @@ mod tests {
             ("\nneighbours = []".to_owned(), "line 2"),
             ("api_listen = '0.0.0.0:80'".to_owned(), "loopback"),
             ("max_hop_count = 0".to_owned(), "max_hop_count = 0"),
+            ("funding.max_funder_percent = 101".to_owned(), "funding.max_funder_percent"),
             ("fees.rate_ppm = 1000001".to_owned(), "fees.rate_ppm"),
             ("neighbors = ['127.0.0.1:7001']".to_owned(), "requires udp_listen"),
             (format!("{udp}neighbors = ['127.0.0.1:7000']"), "own udp_listen"),

@@ -302,6 +302,7 @@ impl<L: LinkDriver> Daemon<L> {
             // Only links over a local network are fast enough for the largest states.
             slot_count: if config.neighbors.is_empty() { RADIO_SLOT_COUNT } else { MAX_LOCK_COUNT },
             record_history: self.history_log.is_some(),
+            funding: config.funding.unwrap_or_default(),
             mesh: config.mesh.clone().unwrap_or_default(),
             ..NodeConfig::default()
         };

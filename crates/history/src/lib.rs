@@ -11,7 +11,8 @@ mod traffic;
 #[cfg(feature = "io")]
 pub use io::{Error, MAX_LINE_BYTES, Reader, Writer};
 pub use node_event::{
-    ChannelName, Fingerprint, LockChange, NodeEvent, OpenLock, PaymentName, StateCause,
+    ChannelName, Fingerprint, FundingLockChange, LockChange, NodeEvent, OpenLock, PaymentName,
+    StateCause,
 };
 pub use record::{
     Entry, FORMAT_VERSION, FaultKind, Header, NodeId, PaymentStatus, PublicKey, Record,

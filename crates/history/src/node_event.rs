@@ -32,6 +32,9 @@ pub enum NodeEvent {
         peer_balance: u64,
         /// The locks that are neither settled nor released. Their amounts are in neither balance.
         open_locks: Vec<OpenLock>,
+        /// What the open funding locks of both ends still hold. They are not in `open_locks`.
+        #[serde(default)]
+        reserved_cents: u64,
         /// The node's signed operation list for `version + 1`.
         pending_list: Option<Fingerprint>,
         /// The highest version whose whole state the peer has signed. When the node's own list for
@@ -53,6 +56,23 @@ pub enum NodeEvent {
         change: LockChange,
         /// Why the lock was released.
         cause: Option<String>,
+    },
+    /// A funding lock changed at this end of a channel. Its index is unique among both kinds of lock.
+    FundingLock {
+        channel: ChannelName,
+        peer: Address,
+        /// Whether this node offered the lock.
+        outgoing: bool,
+        index: u64,
+        /// The hash of the condition, which is equal on every hop.
+        reservation: Fingerprint,
+        amount: u64,
+        capacity: u64,
+        /// The total of the lock's claim. The lock has paid floor(amount × total / capacity).
+        total: u64,
+        /// The offerer's incoming lock, as channel and index; absent on the first hop.
+        reference: Option<(ChannelName, u64)>,
+        change: FundingLockChange,
     },
     /// The payer started an attempt. `route` runs from the first hop to the payee.
     Attempt { payment: PaymentName, hash: Fingerprint, route: Vec<Address>, fee: u64 },
@@ -104,4 +124,17 @@ pub enum LockChange {
     Settled,
     /// The committed state shows the lock refunded to its offerer.
     Released,
+}
+
+/// A step in the life of a funding lock. The first three are those of [`LockChange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FundingLockChange {
+    Signed,
+    Added,
+    Recovered,
+    /// The committed state shows a higher claim.
+    Redeemed,
+    /// The committed state shows the lock's final claim, and the rest refunded to its offerer.
+    Ended,
 }

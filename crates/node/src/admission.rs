@@ -54,6 +54,10 @@ enum Delivery {
 }
 
 impl Admission for Policy<'_> {
+    fn is_reachable(&self, peer: meshpay_base::Address) -> bool {
+        matches!(self.mesh.estimate_path(self.now, peer, None), PathEstimate::Live { .. })
+    }
+
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
         let estimate = self.mesh.estimate_path(self.now, offer.peer, None);
         let is_reachable = estimate != PathEstimate::Unreachable;

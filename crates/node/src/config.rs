@@ -3,7 +3,7 @@
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
 use meshpay_protocol::limits::RADIO_SLOT_COUNT;
-use meshpay_protocol::{Experiments, FeePolicy};
+use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub struct NodeConfig {
     pub max_hop_count: usize,
     /// The most locks that this node has signed onto one channel at a time. Further ones wait.
     pub slot_count: usize,
+    pub funding: FundingLimits,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
     /// The time between two ledger visits while the ledger answers.
@@ -39,6 +40,7 @@ impl Default for NodeConfig {
             fees: FeePolicy::default(),
             max_hop_count: 6,
             slot_count: RADIO_SLOT_COUNT,
+            funding: FundingLimits::default(),
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,

@@ -86,6 +86,7 @@ impl Node {
             kind,
             fees: config.fees,
             slot_count: config.slot_count,
+            funding: config.funding,
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };
@@ -203,7 +204,8 @@ impl Node {
         for channel in self.engine.iter_channels() {
             let is_busy = channel.phase == ChannelPhase::Resuming
                 || channel.is_pending
-                || !channel.locks.is_empty();
+                || !channel.locks.is_empty()
+                || channel.funding.lock_count > 0;
             let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
             statistics.channel_count += usize::from(!is_closed);
             statistics.busy_channel_count += usize::from(is_busy && !is_closed);

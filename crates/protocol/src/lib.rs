@@ -25,8 +25,8 @@ mod view;
 pub use amount::{Amount, FeePolicy};
 pub use channel::UpdateError;
 pub use engine::{
-    Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, LockOffer, Outgoing,
-    RequestError, Topic, ViewError,
+    Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingLimits,
+    LockOffer, Outgoing, RequestError, Topic, ViewError,
 };
 pub use failure::Party;
 pub use keys::{Identity, NodeKey, Signature};
@@ -40,4 +40,4 @@ pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, hash_receipt,
 };
-pub use view::{ChannelPhase, ChannelView, LockView, LockWait, Refusal};
+pub use view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, Refusal};

@@ -13,12 +13,14 @@ pub const RADIO_SLOT_COUNT: usize = 64;
 pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
 /// Funding locks per direction of a channel, open or ended and not yet dropped.
 pub const MAX_FUNDING_LOCK_COUNT: usize = 8192;
-/// The funding locks that a node adds, redeems or ends, and drops in one list, each, and those per
-/// direction in one message of a resume.
+/// The open funding locks that a node offers on one channel. The other slots are for ended ones.
+pub const FUNDING_SLOT_COUNT: usize = MAX_FUNDING_LOCK_COUNT - 1024;
+/// The funding locks that a node adds, redeems or ends in one list, those that it drops there, and
+/// those per direction in one message of a resume.
 pub const FUNDING_BATCH_SIZE: usize = 32;
-/// Operations in one list: a drop and an add per own slot, a resolution per peer slot, a batch of
-/// each for funding locks, a fence and a close.
-pub const MAX_OPERATION_COUNT: usize = 3 * (MAX_LOCK_COUNT + FUNDING_BATCH_SIZE) + 2;
+/// Operations in one list: a drop and an add per own slot, a resolution per peer slot, two batches
+/// for funding locks, a fence and a close.
+pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2 * FUNDING_BATCH_SIZE + 2;
 /// Channel hops in one route.
 pub const MAX_HOP_COUNT: usize = 12;
 /// Bytes of a lock's sealed payload.

@@ -163,6 +163,8 @@ pub enum ReleaseCause {
     InvoiceTaken,
     /// The payer aborted the attempt, or the payment is already paid or closed.
     Aborted,
+    /// Funding locks, or those of this funder, would hold too much of the next channel's funds.
+    FundingLimit,
 }
 
 impl ReleaseCause {
@@ -181,6 +183,7 @@ impl ReleaseCause {
             Self::InvalidInvoice => "invalid_invoice",
             Self::InvoiceTaken => "invoice_taken",
             Self::Aborted => "aborted",
+            Self::FundingLimit => "funding_limit",
         }
     }
 }

@@ -98,9 +98,12 @@ pub struct Handshake {
 /// Everything that the sender holds of a channel (S3).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// The newest state that the receiver signed.
+    /// The newest state that the receiver signed. Of its funding locks it holds the root hashes, and
+    /// the pages that the receiver asked for.
     pub evidence: SignedState,
     pub update: Update,
+    /// For each side, the first funding lock that the sender lacks of the receiver's evidence.
+    pub missing_indices: [Option<u64>; 2],
 }
 
 /// A receipt without the two keys, which its sender and receiver know.

@@ -23,6 +23,18 @@ pub struct ChannelView {
     pub is_pending: bool,
     /// The open locks, and those in this end's pending list.
     pub locks: Vec<LockView>,
+    pub funding: FundingView,
+}
+
+/// The open funding locks of a channel, with those in this end's pending list. What they hold is in
+/// neither balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FundingView {
+    pub lock_count: usize,
+    /// What the locks that this end offered still hold.
+    pub outgoing_amount: Amount,
+    /// What the peer's locks still hold.
+    pub incoming_amount: Amount,
 }
 
 /// The stage of a channel.

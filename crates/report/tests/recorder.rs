@@ -140,6 +140,7 @@ impl Fixture {
                 own_balance: 0,
                 peer_balance: 0,
                 open_locks: is_locked.then_some(lock).into_iter().collect(),
+                reserved_cents: 0,
                 pending_list: None,
                 countersigned_version: 0,
             };

@@ -205,6 +205,7 @@ impl History {
             amount,
         });
         let event = NodeEvent::State {
+            reserved_cents: 0,
             channel: ChannelName([hop as u8; 8]),
             peer: get_identity(hop + 1 - side).address(),
             cause,

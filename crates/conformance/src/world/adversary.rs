@@ -220,7 +220,8 @@ impl World {
                     ),
                     None => sign(&evidence.state, None, next_list),
                 };
-                let snapshot = Some(Box::new(Snapshot { evidence, update }));
+                let snapshot =
+                    Some(Box::new(Snapshot { evidence, update, missing_indices: [None; 2] }));
                 Message::Handshake(Handshake {
                     snapshot,
                     ..self.build_handshake([node, peer], Some(echo))

@@ -202,6 +202,11 @@ fn explain_failed_hop(
             format!("The channel from {from} to {to} is not open."),
             "Pay a new invoice or address of the payee, which names its current channels.",
         ),
+        (ReleaseCause::FundingLimit, _) => (
+            sender,
+            format!("The channel from {from} to {to} has no room for another reservation."),
+            "Reserve a smaller amount, or pay without a reservation.",
+        ),
         (ReleaseCause::TooManyLocks, _) => (
             sender,
             format!("The channel from {from} to {to} has too many payments under way."),

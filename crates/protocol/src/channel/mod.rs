@@ -1,21 +1,28 @@
 //! One end of one channel: its durable copy, its session and the operations that wait for a list.
 
+mod events;
+mod funding;
 mod replica;
 mod session;
+mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
+use funding::FundingQueue;
 use meshpay_base::{Address, Instant};
 pub use replica::UpdateError;
-pub(crate) use replica::{LockEvent, LockStep, Merge, Replica, ReplicaRecord};
+pub(crate) use replica::{Merge, Replica, ReplicaRecord};
 use serde::{Deserialize, Serialize};
 pub(crate) use session::{Echo, Session};
+pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
+use crate::funding::FundingSet;
 use crate::ledger::{Claim, LedgerStatus, ListedChannel};
 use crate::limits::MAX_LOCK_COUNT;
-use crate::lock::{ChannelId, Lock, ReleaseReason};
+use crate::lock::{ChannelId, Lock, ReleaseCause, ReleaseReason};
 use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation, OperationList, Party, Side, SideState};
 use crate::terms::{Condition, Proof, SecretHash};
@@ -84,6 +91,13 @@ pub(crate) struct Channel {
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
     /// its resume, because a node with an old disk learns only later which locks need that.
     pub needs_fence: bool,
+    pub funding_queue: FundingQueue,
+    /// When the flush must look at `funding_queue` again.
+    pub funding_deadline: Option<Instant>,
+    /// The funding locks that have a record in the store.
+    pub stored_funding: [FundingSet; 2],
+    /// For each side, the first funding lock that the peer lacks for its resume.
+    pub requested_indices: [Option<u64>; 2],
 }
 
 impl Channel {
@@ -96,6 +110,13 @@ impl Channel {
         Self {
             id: replica.opening.to_channel_id(),
             peer_address: replica.opening.parties[replica.side.opposite()].key.to_address(),
+            stored_funding: replica
+                .record
+                .evidence
+                .state
+                .sides
+                .each_ref()
+                .map(|side| side.funding.clone()),
             listing,
             replica,
             close_intent,
@@ -108,6 +129,9 @@ impl Channel {
             signed_deadlines: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
+            funding_queue: FundingQueue::default(),
+            funding_deadline: None,
+            requested_indices: [None; 2],
         }
     }
 
@@ -197,8 +221,17 @@ impl Channel {
 
     /// What a new lock can take.
     pub fn get_spendable(&self) -> Amount {
-        let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).sum();
+        let funding = self.iter_uncommitted_funding_locks().map(|lock| lock.amount);
+        let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).chain(funding).sum();
         self.own_state().balance.saturating_sub(reserved)
+    }
+
+    /// This end's balance, less the locks of both kinds that its pending list adds.
+    pub fn get_signed_balance(&self) -> Amount {
+        let ordinary = self.replica.iter_pending_adds().filter(|_| !self.is_closed());
+        let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
+        let signed = ordinary.map(|(_, lock)| lock.amount).chain(funding).sum();
+        self.own_state().balance.saturating_sub(signed)
     }
 
     /// How this end resolves the open incoming lock `index`, if it has decided.
@@ -244,8 +277,8 @@ impl Channel {
         self.is_resumed && !self.is_frozen() && self.replica.record.pending_list.is_none()
     }
 
-    /// Moves the waiting operations into a list that is valid on the committed state. The settled
-    /// locks in `droppable` are dropped only along with other operations, which saves an exchange.
+    /// Moves the waiting operations, except those on funding locks, into a list that is valid on the
+    /// committed state once the settled locks in `droppable` are dropped before it.
     pub fn take_list(
         &mut self,
         droppable: &BTreeSet<u64>,
@@ -271,9 +304,6 @@ impl Channel {
         }
         if self.is_closing() && !self.own_state().is_closing {
             list.push(Operation::Close);
-        }
-        if !list.is_empty() {
-            list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
         }
         list
     }
@@ -312,26 +342,35 @@ impl Channel {
     }
 
     /// Removes the queued locks that have expired or that the channel can no longer add.
-    pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, crate::ReleaseCause)> {
-        use crate::ReleaseCause::{NoLiquidity, UnknownPeer, Unreachable};
-        let accepts_locks = self.accepts_locks();
-        let signed = self.replica.iter_pending_adds().map(|(_, lock)| lock.amount).sum();
-        let mut spendable = self.own_state().balance.saturating_sub(signed);
+    pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, ReleaseCause)> {
+        if self.queued_locks.is_empty() {
+            return Vec::new();
+        }
+        let mut filter = self.create_queue_filter(now, self.get_signed_balance());
         let mut removed = Vec::new();
         self.queued_locks.retain(|queued| {
-            let cause = match spendable.checked_sub(queued.lock.amount) {
-                _ if !accepts_locks => UnknownPeer,
-                _ if queued.expires_at <= now => Unreachable,
-                None => NoLiquidity,
-                Some(rest) => {
-                    spendable = rest;
-                    return true;
-                }
-            };
-            removed.push((queued.lock.clone(), cause));
-            false
+            let result = filter(queued.lock.amount, queued.expires_at);
+            result.map_err(|cause| removed.push((queued.lock.clone(), cause))).is_ok()
         });
         removed
+    }
+
+    /// A function that admits queued locks, by amount and expiry, while `spendable` covers them.
+    fn create_queue_filter(
+        &self,
+        now: Instant,
+        mut spendable: Amount,
+    ) -> impl FnMut(Amount, Instant) -> Result<(), ReleaseCause> + use<> {
+        let accepts_locks = self.accepts_locks();
+        move |amount, expires_at| {
+            if !accepts_locks {
+                return Err(ReleaseCause::UnknownPeer);
+            } else if expires_at <= now {
+                return Err(ReleaseCause::Unreachable);
+            }
+            spendable = spendable.checked_sub(amount).ok_or(ReleaseCause::NoLiquidity)?;
+            Ok(())
+        }
     }
 
     /// Makes the next flush send at least `transmission`.
@@ -346,6 +385,7 @@ impl Channel {
             return None;
         }
         let tokens = self.session.get_tokens();
+        let requested_indices = std::mem::take(&mut self.requested_indices);
         Some(match tokens {
             Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
                 Message::Update { echo, update: self.replica.to_update() }
@@ -354,7 +394,7 @@ impl Channel {
                 channel: self.id,
                 token: tokens.map(|(token, _)| token),
                 echo: tokens.map(|(_, echo)| echo),
-                snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot())),
+                snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot(requested_indices))),
                 needs_snapshot: !self.is_resumed,
                 clock: None,
             }),

@@ -12,16 +12,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::events::{FundingEvent, FundingStep, LockEvent, iter_funding_events, iter_lock_events};
 use crate::codec::Digest;
+use crate::funding::FundingSet;
 use crate::keys::{Identity, Signature};
 use crate::ledger::OfferedLocks;
-use crate::lock::{Lock, ReleaseReason};
-use crate::message::{Snapshot, Update};
+use crate::lock::Lock;
+use crate::message::Update;
 use crate::state::{
     ChannelState, ListError, Opening, Operation, OperationList, Side, SignedState,
     hash_signed_state,
 };
-use crate::terms::Proof;
 
 /// What an end stores. The committed state follows from it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,22 +50,6 @@ pub enum UpdateError {
     InvalidList(#[from] ListError),
 }
 
-/// A change of a lock in the committed state.
-#[derive(Clone, Debug)]
-pub(crate) struct LockEvent {
-    pub is_outgoing: bool,
-    pub index: u64,
-    pub lock: Arc<Lock>,
-    pub step: LockStep,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum LockStep {
-    Added,
-    Settled(Proof),
-    Released(ReleaseReason),
-}
-
 /// The result of merging a peer's message.
 #[derive(Debug, Default)]
 pub(crate) struct Merge {
@@ -73,6 +58,7 @@ pub(crate) struct Merge {
     /// Whether this end replaced its copy with the peer's, skipping the events in between (C3).
     pub is_adopted: bool,
     pub events: Vec<LockEvent>,
+    pub funding_events: Vec<FundingEvent>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +68,8 @@ pub(crate) struct Replica {
     pub record: ReplicaRecord,
     pub state: ChannelState,
     pub state_hash: Digest,
+    /// The funding locks received so far of a newer copy that this end must adopt.
+    pub(super) download: [FundingSet; 2],
     opening_hash: Digest,
 }
 
@@ -105,7 +93,14 @@ impl Replica {
             _ => record.evidence.state.clone(),
         };
         let (opening_hash, state_hash) = (opening.to_digest(), state.to_digest());
-        Ok(Self { opening, side, record, state, state_hash, opening_hash })
+        let download = Default::default();
+        Ok(Self { opening, side, record, state, state_hash, download, opening_hash })
+    }
+
+    /// A replica of the same channel end whose committed state is `state`.
+    pub(super) fn with_state(&self, record: ReplicaRecord, state: ChannelState) -> Self {
+        let (opening, state_hash) = (self.opening.clone(), state.to_digest());
+        Self { opening, record, state, state_hash, download: Default::default(), ..*self }
     }
 
     /// Whether the peer has not yet signed the result of one of this end's operations.
@@ -141,10 +136,6 @@ impl Replica {
         }
     }
 
-    pub fn to_snapshot(&self) -> Snapshot {
-        Snapshot { evidence: self.record.evidence.clone(), update: self.to_update() }
-    }
-
     /// Merges `update` completely or not at all. An older update changes nothing.
     pub fn merge_update(&mut self, update: &Update) -> Result<Merge, UpdateError> {
         let (held, peer) = (self.state.version, self.side.opposite());
@@ -161,7 +152,7 @@ impl Replica {
             }
             (Some(list), Some(peer_list)) if update.version - 1 == held => {
                 self.state.validate(peer, peer_list)?;
-                let next = self.advance(&self.state, list, peer_list, &mut merge.events)?;
+                let next = self.advance(&self.state, list, peer_list, &mut merge)?;
                 let next_hash = next.to_digest();
                 (next, next_hash, None)
             }
@@ -173,10 +164,11 @@ impl Replica {
         if !update.signature.is_some_and(|signature| peer_key.verify(&digest, &signature)) {
             return Err(UpdateError::InvalidSignature);
         }
+        merge.funding_events.extend(self.list_countersigned(update.version));
         if let Some(peer_list) = peer_list {
             base.validate(peer, peer_list)?;
             let list = own_list.unwrap_or_default();
-            self.state = self.advance(&base, &list, peer_list, &mut merge.events)?;
+            self.state = self.advance(&base, &list, peer_list, &mut merge)?;
             self.state_hash = self.state.to_digest();
             (self.record.last_list, self.record.pending_list) = (Some(list), None);
         } else {
@@ -192,73 +184,31 @@ impl Replica {
         Ok(merge)
     }
 
-    /// Merges the peer's whole copy, and adopts it where this end's copy is old or forked (C3).
-    pub fn merge_snapshot(&mut self, snapshot: &Snapshot) -> Result<Merge, UpdateError> {
-        let Snapshot { evidence, update } = snapshot;
-        if let Ok(merge) = self.merge_update(update) {
-            return Ok(merge);
-        }
-        if !evidence.verify(&self.opening, self.side) {
-            return Err(UpdateError::InvalidSignature);
-        }
-        // This end's earlier self held `evidence`. Continuing from there checks the peer's lists
-        // and signature like any other update.
-        let mut adopted = self.clone();
-        adopted.state = evidence.state.clone();
-        adopted.state_hash = evidence.state.to_digest();
-        adopted.record = ReplicaRecord::new(&self.opening);
-        adopted.record.pending_list.clone_from(&evidence.list);
-        if update.version != evidence.state.version + u64::from(evidence.list.is_some()) {
-            let (received, held) = (update.version, evidence.state.version);
-            return Err(UpdateError::UnexpectedVersion { received, held });
-        }
-        adopted.merge_update(update)?;
-        if update.version > self.state.version || self.has_signed_two_lists(evidence) {
-            *self = adopted;
-            return Ok(Merge { is_changed: true, is_adopted: true, events: Vec::new() });
-        }
-        // The peer signed two lists, so it adopts this end's copy.
-        Ok(Merge::default())
-    }
-
-    /// Whether `signed`, which bears this end's signature and leads to a different state of the
-    /// committed version, shows that this end is the one that forked.
-    fn has_signed_two_lists(&self, signed: &SignedState) -> bool {
-        let own = &self.record;
-        own.last_list.is_some()
-            && (signed.list != own.last_list || signed.state != own.evidence.state)
-    }
-
-    /// Advances `base` and appends what happened to each lock to `events`.
+    /// Advances `base` and appends what happened to each lock to `merge`.
     fn advance(
         &self,
         base: &ChannelState,
         own_list: &[Operation],
         peer_list: &[Operation],
-        events: &mut Vec<LockEvent>,
+        merge: &mut Merge,
     ) -> Result<ChannelState, ListError> {
         let next = base.advance(self.side, own_list, peer_list)?;
         for (signer, list) in [(self.side, own_list), (self.side.opposite(), peer_list)] {
-            let is_outgoing = signer == self.side;
-            events.extend(iter_adds(base, signer, list).map(|(index, lock)| LockEvent {
-                is_outgoing,
-                index,
-                lock: lock.clone(),
-                step: LockStep::Added,
-            }));
-            for operation in list {
-                let (index, step) = match operation {
-                    Operation::Settle { index, proof } => {
-                        (*index, LockStep::Settled(proof.clone()))
-                    }
-                    Operation::Release { index, reason } => (*index, LockStep::Released(*reason)),
-                    _ => continue,
-                };
-                let lock = base.sides[signer.opposite()].locks[&index].lock.clone();
-                events.push(LockEvent { is_outgoing: !is_outgoing, index, lock, step });
-            }
+            merge.events.extend(iter_lock_events(base, self.side, signer, list));
+            merge.funding_events.extend(iter_funding_events(base, self.side, signer, list));
         }
         Ok(next)
+    }
+
+    /// The redeems and ends of this end that the peer's signature of `version` confirms.
+    fn list_countersigned(&self, version: u64) -> Vec<FundingEvent> {
+        let ReplicaRecord { evidence, last_list, pending_list, .. } = &self.record;
+        let lists = [(&evidence.state, last_list), (&self.state, pending_list)].into_iter();
+        let events = lists.filter(|(base, _)| base.version < version).flat_map(|(base, list)| {
+            iter_funding_events(base, self.side, self.side, list.as_deref().unwrap_or_default())
+        });
+        let incoming = events.filter(|event| !event.is_outgoing);
+        incoming.map(|event| FundingEvent { step: FundingStep::Countersigned, ..event }).collect()
     }
 
     /// The operations of the pending list.

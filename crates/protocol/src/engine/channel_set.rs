@@ -3,7 +3,10 @@
 
 mod exchange;
 mod flush;
+mod funding;
+mod funding_index;
 mod locks;
+mod storage;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,15 +14,16 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
+use funding_index::FundingIndex;
 pub(super) use locks::Absence;
-use meshpay_base::Address;
+use meshpay_base::{Address, Instant};
 use meshpay_history::StateCause;
+pub(super) use storage::prune_record;
+use storage::{load_record, report_corruption, store_channel};
 pub(super) use timing::{LockDeadlines, MessageTimes, find_deadline};
 
-use super::outbox::Key;
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
-use crate::codec::{DecodeError, encode};
 use crate::ledger::ListedChannel;
 use crate::lock::ChannelId;
 use crate::records::Activity;
@@ -37,6 +41,9 @@ pub(super) struct ChannelSet {
     is_complete: bool,
     /// Whether something was queued since the last flush that only the ledger can execute.
     has_ledger_work: bool,
+    funding_index: FundingIndex,
+    /// The channels by their `funding_deadline`.
+    funding_timers: BTreeSet<(Instant, ChannelId)>,
 }
 
 impl Index<ChannelId> for ChannelSet {
@@ -78,21 +85,19 @@ impl ChannelSet {
         let side =
             opening.find_side(&services.identity.key()).ok_or(StoreError::ForeignIdentity)?;
         let (id, generation) = (opening.to_channel_id(), opening.generation);
-        let stored = services.outbox.get(context.store, Key::Channel(id))?;
+        let stored = load_record(&services.outbox, context.store, id)?;
         let is_new = stored.is_none();
         let (record, close_intent) =
             stored.unwrap_or_else(|| (ReplicaRecord::new(&opening), CloseIntent::None));
-        let replica = Replica::new(opening, side, record).map_err(|error| StoreError::Corrupt {
-            key: encode(&Key::Channel(id)),
-            cause: DecodeError::Malformed(error.to_string()),
-        })?;
+        let replica =
+            Replica::new(opening, side, record).map_err(|error| report_corruption(id, error))?;
         let session = Session::new(services.derive_session_key(id));
         let mut channel = Channel::new(Arc::new(listing), replica, close_intent, session);
         channel.request_transmission(Transmission::Snapshot);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {
-            services.outbox.put(Key::Channel(id), &(&channel.replica.record, close_intent));
+            store_channel(&mut services.outbox, &mut channel);
             let deposit = channel.replica.opening.parties[side].deposit;
             let activity =
                 Activity::ChannelOpened { channel: id, peer: channel.peer().key, deposit };
@@ -101,6 +106,7 @@ impl ChannelSet {
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
         self.generations.entry(channel.peer_address).or_default().insert(generation, id);
         services.trace_state(&channel, StateCause::Loaded);
+        self.funding_index.update(&channel);
         self.channels.insert(id, channel);
         self.touch(id).is_resumed = services.config.has_defect(Defect::NoResume);
         Ok(id)
@@ -116,6 +122,7 @@ impl ChannelSet {
         let channel = self.touch(id);
         channel.listing = Arc::new(listing);
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
+        self.funding_index.update(&self.channels[&id]);
     }
 
     /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.

@@ -1,5 +1,7 @@
 //! The settings of an [`Engine`](crate::Engine).
 
+use std::time::Duration;
+
 use meshpay_base::NodeKind;
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +14,34 @@ pub struct EngineConfig {
     pub fees: FeePolicy,
     /// How many of its [lock slots](crate::limits::MAX_LOCK_COUNT) this node fills on a channel.
     pub slot_count: usize,
+    pub funding: FundingLimits,
     /// Whether the engine emits [`Effect::History`](crate::Effect::History).
     pub record_history: bool,
     pub experiments: Experiments,
+}
+
+/// What a node grants the funding locks of other funders, and how it redeems them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FundingLimits {
+    /// The share of the offerer's funds in a channel that all funding locks may hold.
+    pub max_channel_percent: u8,
+    /// The share of those funds that the locks of one funder may hold.
+    pub max_funder_percent: u8,
+    /// How long a claim waits for a list that is sent anyway, while the peer is not reachable.
+    pub max_redeem_delay_s: u32,
+}
+
+impl Default for FundingLimits {
+    fn default() -> Self {
+        Self { max_channel_percent: 50, max_funder_percent: 25, max_redeem_delay_s: 1800 }
+    }
+}
+
+impl FundingLimits {
+    pub(crate) fn get_max_redeem_delay(&self) -> Duration {
+        Duration::from_secs(self.max_redeem_delay_s.into())
+    }
 }
 
 /// Departures from the protocol, for measurements and tests. All are off by default.
@@ -55,6 +82,10 @@ pub enum Defect {
     SaveWithoutReceipt,
     /// An end never answers the peer's pending list.
     NoCountersignature,
+    /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.
+    EndOnRedeem,
+    /// A relay ends its incoming funding lock without the final claim of the outgoing one.
+    EndWithoutClaim,
 }
 
 impl EngineConfig {

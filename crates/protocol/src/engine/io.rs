@@ -27,6 +27,9 @@ pub struct Context<'a> {
 pub trait Admission {
     /// How long the lock may wait unsigned for its turn on the channel, or why it is refused.
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause>;
+
+    /// Whether a message to `peer` is expected to arrive within seconds.
+    fn is_reachable(&self, peer: Address) -> bool;
 }
 
 /// A lock that this node could offer, and the condition of its channel.

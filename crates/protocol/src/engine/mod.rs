@@ -20,7 +20,7 @@ mod trace;
 mod views;
 
 use channel_set::{ChannelSet, MessageTimes};
-pub use config::{Defect, EngineConfig, Experiments};
+pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
@@ -168,7 +168,7 @@ impl Engine {
         let (scope, roles) = &mut self.enter_scope(context);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
-        scope.channels.flush(scope.services, context.now);
+        scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {
             scope.services.outbox.release_before_commit();

@@ -10,6 +10,7 @@ use crate::codec::{decode_versioned, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
+use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId};
 
@@ -30,6 +31,8 @@ pub(crate) enum Key {
     History([u8; 8]),
     /// What the history shows of a closed channel's payout.
     Payout(ChannelId),
+    /// A funding lock of a channel's evidence, by offerer and big-endian index.
+    FundingLock(ChannelId, Side, [u8; 8]),
 }
 
 impl Key {

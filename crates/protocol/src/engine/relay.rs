@@ -1,5 +1,7 @@
 //! Ties each forwarded lock to its incoming one (P3, P7, P8, S4, S5).
 
+mod funding;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use meshpay_base::{Address, Instant};
 
 use super::channel_set::{Absence, ChannelSet};
 use super::{Scope, Services, Topic};
+use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
 
@@ -15,6 +18,8 @@ use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
 pub(super) struct Relay {
     /// The nodes that were asked for a channel that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
+    /// The same for funding locks.
+    funding_peers: BTreeSet<Address>,
 }
 
 impl Relay {
@@ -27,14 +32,8 @@ impl Relay {
         hop: Hop,
         deadline: Instant,
     ) {
-        let amount = incoming.amount.saturating_sub(hop.fee);
         let result = scope.check_deadline(incoming, deadline).and_then(|()| {
-            if has_loop(scope, reference.channel, &incoming.route) {
-                return Err(ReleaseCause::InvalidTerms);
-            }
-            if amount.0 == 0 || hop.fee < scope.services.config.fees.compute_fee(amount) {
-                return Err(ReleaseCause::Fee(scope.services.config.fees));
-            }
+            let amount = check_forward(scope, reference.channel, incoming.amount, &incoming.route)?;
             let route = incoming.route[1..].to_vec();
             let outgoing = Lock { amount, route, reference: Some(reference), ..incoming.clone() };
             scope.offer_lock(hop.node, Arc::new(outgoing), deadline)
@@ -80,7 +79,7 @@ impl Relay {
 
     /// Asks `peer` for its channels with this node, as long as a lock waits for the answer.
     pub fn send_channel_query(&self, services: &mut Services, peer: Address) -> bool {
-        let is_needed = self.queried_peers.contains(&peer);
+        let is_needed = self.queried_peers.contains(&peer) || self.funding_peers.contains(&peer);
         if is_needed {
             services.send_channel_query(peer, Some(Topic::ChannelQuery(peer)));
         }
@@ -94,6 +93,25 @@ impl Relay {
                 scope.channels.release_lock(reference, &lock, ReleaseCause::Expired);
             }
         }
+    }
+}
+
+/// Checks the route and the fee of a lock of `amount` that arrived on channel `source`, and returns
+/// the amount to forward (P3).
+fn check_forward(
+    scope: &Scope<'_>,
+    source: ChannelId,
+    amount: Amount,
+    route: &[Hop],
+) -> Result<Amount, ReleaseCause> {
+    let (fees, fee) = (scope.services.config.fees, route[0].fee);
+    let forwarded = amount.saturating_sub(fee);
+    if has_loop(scope, source, route) {
+        Err(ReleaseCause::InvalidTerms)
+    } else if forwarded.0 == 0 || fee < fees.compute_fee(forwarded) {
+        Err(ReleaseCause::Fee(fees))
+    } else {
+        Ok(forwarded)
     }
 }
 

@@ -5,7 +5,7 @@ use super::payee::Payee;
 use super::payer::Payer;
 use super::relay::Relay;
 use super::{Effect, Scope};
-use crate::channel::{LockEvent, LockStep, Resolution};
+use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseReason};
 use crate::records::Activity;
 use crate::store::StoreError;
@@ -25,12 +25,20 @@ impl Roles {
         change: ChannelChange,
         deadlines: &LockDeadlines,
     ) -> Result<(), StoreError> {
-        let ChannelChange { id, events, is_adopted, is_recovery, has_new_fence } = change;
+        let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
+            change;
         if is_adopted {
             self.payee.forget_locks(scope, id)?;
         }
         for event in events {
             self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
+        }
+        for event in funding_events {
+            scope.services.trace_funding_event(&scope.channels[id], &event);
+            // An earlier boot may have forwarded such a lock, so it is reported as recovered (S4).
+            if !is_recovery || event.step != FundingStep::Added {
+                self.handle_funding_event(scope, id, &event)?;
+            }
         }
         if is_recovery {
             let channel = &scope.channels[id];
@@ -39,7 +47,7 @@ impl Roles {
             self.reconcile_own_locks(scope, id)?;
         }
         if is_recovery || has_new_fence {
-            self.relay.reconcile_locks(scope);
+            self.reconcile_relayed_locks(scope, &[id]);
         }
         self.payee.finish_resolved_locks(scope, id)
     }
@@ -80,6 +88,18 @@ impl Roles {
         Ok(())
     }
 
+    fn handle_funding_event(
+        &mut self,
+        scope: &mut Scope<'_>,
+        channel: ChannelId,
+        event: &FundingEvent,
+    ) -> Result<(), StoreError> {
+        if event.is_relayed() {
+            self.relay.handle_funding_event(scope, channel, event);
+        }
+        Ok(())
+    }
+
     /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
     fn handle_release(&mut self, scope: &mut Scope<'_>, lock: &Lock, reason: ReleaseReason) {
         match lock.reference {
@@ -95,6 +115,12 @@ impl Roles {
         for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
             self.handle_release(scope, &lock, ReleaseReason::new(cause, lock.route.len() + 1));
         }
+        for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
+            let reason = ReleaseReason::new(cause, lock.route.len() + 1);
+            if let Some(incoming) = lock.reference {
+                scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason));
+            }
+        }
     }
 
     /// Derives from the states of the channels `ids` everything that lock events would have caused.
@@ -106,8 +132,14 @@ impl Roles {
         for id in ids {
             self.reconcile_own_locks(scope, *id)?;
         }
-        self.relay.reconcile_locks(scope);
+        self.reconcile_relayed_locks(scope, ids);
         Ok(())
+    }
+
+    fn reconcile_relayed_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
+        self.relay.reconcile_locks(scope);
+        let peers = ids.iter().map(|id| scope.channels[*id].peer_address).collect();
+        self.relay.reconcile_funding_locks(scope, peers);
     }
 
     /// Reconciles the locks on channel `id` of which this node is the payer or the payee.
@@ -116,6 +148,9 @@ impl Roles {
         scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
+        for event in scope.channels.list_recovered_funding_locks(id) {
+            self.handle_funding_event(scope, id, &event)?;
+        }
         self.payer.save_settled_payments(scope, id)?;
         self.payee.recover_locks(scope, id)?;
         self.payee.finish_resolved_locks(scope, id)

@@ -10,8 +10,9 @@ use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::clock::Clock;
 use crate::codec::{Digest, hash};
+use crate::funding::{FundingCondition, FundingLock};
 use crate::keys::{Identity, NodeKey};
-use crate::limits::MAX_DEADLINE_DISTANCE;
+use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_EXPIRY_DISTANCE};
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::message::Message;
 use crate::records::{Activity, HistoryEntry};
@@ -139,6 +140,21 @@ impl<'a> Scope<'a> {
         deadline: Instant,
     ) -> Result<(), ReleaseCause> {
         self.channels.offer_lock(self.to_context(), self.services.config.kind, peer, lock, deadline)
+    }
+
+    /// Queues `lock` for a list on the channel with `peer`.
+    pub fn offer_funding_lock(
+        &mut self,
+        peer: Address,
+        lock: Arc<FundingLock>,
+    ) -> Result<(), ReleaseCause> {
+        let limits = &self.services.config.funding;
+        self.channels.offer_funding_lock(self.now.monotonic, limits, peer, lock)
+    }
+
+    /// Bounds the expiry of a new funding lock on both sides (V1, L5).
+    pub fn check_expiry(&self, condition: &FundingCondition) -> Result<(), ReleaseCause> {
+        self.services.clock.check_deadline(self.now, condition.expiry, MAX_EXPIRY_DISTANCE)
     }
 
     /// Checks the date in a new `lock`, and that its payer, which waits until `deadline`, still

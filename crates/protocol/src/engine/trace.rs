@@ -1,15 +1,18 @@
 //! The engine's events for a run's history.
 
 use meshpay_history::{
-    ChannelName, Fingerprint, LockChange, NodeEvent, OpenLock, PaymentName, StateCause,
+    ChannelName, Fingerprint, FundingLockChange, LockChange, NodeEvent, OpenLock, PaymentName,
+    StateCause,
 };
 
 use super::payee::PaymentKey;
 use super::{Effect, Services};
-use crate::channel::{Channel, LockEvent, LockStep};
+use crate::channel::{Channel, FundingEvent, FundingStep, LockEvent, LockStep};
 use crate::codec::hash;
+use crate::funding::FundingEntry;
 use crate::lock::{Lock, ReleaseCause};
 use crate::records::Path;
+use crate::state::Side;
 use crate::terms::{PaymentId, SecretHash};
 
 fn to_fingerprint(hash: &SecretHash) -> Fingerprint {
@@ -47,6 +50,26 @@ fn describe_lock(
     }
 }
 
+fn describe_funding_lock(
+    channel: &Channel,
+    (outgoing, index, entry): (bool, u64, &FundingEntry),
+    change: FundingLockChange,
+) -> NodeEvent {
+    let lock = &entry.lock;
+    NodeEvent::FundingLock {
+        channel: ChannelName(channel.id.0),
+        peer: channel.peer_address,
+        outgoing,
+        index,
+        reservation: Fingerprint(lock.condition.to_digest().truncate()),
+        amount: lock.amount.0,
+        capacity: lock.condition.capacity.0,
+        total: entry.get_total().0,
+        reference: lock.reference.map(|source| (ChannelName(source.channel.0), source.index)),
+        change,
+    }
+}
+
 impl Services {
     fn trace_all<I: IntoIterator<Item = NodeEvent>>(&mut self, describe: impl FnOnce() -> I) {
         if self.config.record_history {
@@ -79,6 +102,12 @@ impl Services {
                 own_balance: channel.own_state().balance.0,
                 peer_balance: channel.peer_state().balance.0,
                 open_locks: open_locks.collect(),
+                reserved_cents: replica
+                    .state
+                    .sides
+                    .iter()
+                    .map(|it| it.funding.sum_locked().0)
+                    .sum(),
                 pending_list: pending_list.map(|list| Fingerprint(hash("list", list).truncate())),
                 countersigned_version: replica.record.evidence.state.version,
             }
@@ -91,6 +120,16 @@ impl Services {
             let describe = |lock| describe_lock(channel, lock, LockChange::Recovered, None);
             iter_open_locks(channel).map(describe).collect::<Vec<_>>()
         });
+        for offerer in Side::BOTH {
+            let is_outgoing = offerer == channel.replica.side;
+            self.trace_all(|| {
+                let entries = channel.replica.state.sides[offerer].funding.iter();
+                entries.filter(|(_, entry)| !entry.is_ended).map(|(index, entry)| {
+                    let lock = (is_outgoing, index, entry);
+                    describe_funding_lock(channel, lock, FundingLockChange::Recovered)
+                })
+            });
+        }
     }
 
     pub fn trace_signed_locks(&mut self, channel: &Channel) {
@@ -100,6 +139,23 @@ impl Services {
             adds.map(|lock| describe_lock(channel, lock, LockChange::Signed, None))
                 .collect::<Vec<_>>()
         });
+        self.trace_all(|| {
+            channel.iter_signed_funding_locks().map(|(index, lock)| {
+                let entry = FundingEntry::new(lock.clone());
+                describe_funding_lock(channel, (true, index, &entry), FundingLockChange::Signed)
+            })
+        });
+    }
+
+    pub(super) fn trace_funding_event(&mut self, channel: &Channel, event: &FundingEvent) {
+        let change = match event.step {
+            FundingStep::Added => FundingLockChange::Added,
+            FundingStep::Redeemed => FundingLockChange::Redeemed,
+            FundingStep::Ended(_) => FundingLockChange::Ended,
+            FundingStep::Recovered | FundingStep::Countersigned => return,
+        };
+        let lock = (event.is_outgoing, event.index, &event.entry);
+        self.trace(|| describe_funding_lock(channel, lock, change));
     }
 
     pub fn trace_lock_event(&mut self, channel: &Channel, event: &LockEvent) {

@@ -3,6 +3,7 @@
 use meshpay_base::{Address, Now, Timestamp};
 
 use super::Engine;
+use super::channel_set::prune_record;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::clock::ClockError;
@@ -13,7 +14,7 @@ use crate::ledger::LedgerStatus;
 use crate::lock::{ChannelId, Lock};
 use crate::records::Payment;
 use crate::state::ChannelState;
-use crate::view::{ChannelPhase, ChannelView, LockView, LockWait};
+use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
 
 impl Engine {
     /// Every channel, closed ones too.
@@ -72,7 +73,7 @@ impl Engine {
 
     /// The size of the largest stored channel.
     pub fn get_max_channel_bytes(&self) -> usize {
-        self.channels.iter().map(|channel| encode(&channel.replica.record).len()).max().unwrap_or(0)
+        self.channels.iter().map(|channel| encode(&prune_record(channel)).len()).max().unwrap_or(0)
     }
 }
 
@@ -101,13 +102,22 @@ fn describe_channel(channel: &Channel) -> ChannelView {
         peer_kind: channel.peer().kind,
         phase,
         version: channel.replica.state.version,
-        own_balance: channel
-            .own_state()
-            .balance
-            .saturating_sub(signed.iter().map(|lock| lock.amount).sum()),
+        own_balance: channel.get_signed_balance(),
         peer_balance: channel.peer_state().balance,
         is_pending: !channel.is_frozen() && channel.replica.is_pending(),
         locks: committed.chain(signed).collect(),
+        funding: describe_funding(channel),
+    }
+}
+
+fn describe_funding(channel: &Channel) -> FundingView {
+    let [outgoing, incoming] =
+        [channel.replica.side, channel.peer_side()].map(|side| channel.get_funding_set(side));
+    let signed = Vec::from_iter(channel.iter_signed_funding_locks().map(|(_, lock)| lock.amount));
+    FundingView {
+        lock_count: outgoing.count_open() + incoming.count_open() + signed.len(),
+        outgoing_amount: signed.into_iter().chain([outgoing.sum_locked()]).sum(),
+        incoming_amount: incoming.sum_locked(),
     }
 }
 

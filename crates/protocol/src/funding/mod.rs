@@ -60,6 +60,14 @@ impl FundingCondition {
             && Condition { hash, terms_hash, payee: self.beneficiary }.is_met_by(&claim.proof)
     }
 
+    /// What a lock of `amount` pays in all for `total`: floor(amount × total / capacity), at most
+    /// `amount`. It is monotonic in `amount`, so a relay never pays more than it receives.
+    pub fn compute_payout(&self, amount: Amount, total: Amount) -> Amount {
+        let product = u128::from(amount.0) * u128::from(total.min(self.capacity).0);
+        let payout = product.checked_div(u128::from(self.capacity.0)).unwrap_or(0);
+        Amount(u64::try_from(payout).expect("the payout is at most the amount"))
+    }
+
     fn hash_voucher(&self, total: Amount, secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
         hash("voucher", &(self.to_digest(), total, secret_hash, terms_hash))
     }
@@ -158,13 +166,9 @@ impl FundingLock {
             && self.payload.len() <= MAX_PAYLOAD_BYTES
     }
 
-    /// What this lock pays in all for `total`: floor(amount × total / capacity), at most the
-    /// amount. It is monotonic in the amount, so a relay never pays more than it receives.
+    /// What this lock pays in all for `total`.
     pub fn compute_payout(&self, total: Amount) -> Amount {
-        let capacity = self.condition.capacity;
-        let product = u128::from(self.amount.0) * u128::from(total.min(capacity).0);
-        let payout = product.checked_div(u128::from(capacity.0)).unwrap_or(0);
-        Amount(u64::try_from(payout).expect("the payout is at most the amount"))
+        self.condition.compute_payout(self.amount, total)
     }
 }
 
@@ -190,6 +194,19 @@ impl FundingEntry {
     /// The entry of a lock that was just added.
     pub fn new(lock: Arc<FundingLock>) -> Self {
         Self { lock, claim: None, is_ended: false }
+    }
+
+    /// This entry after its receiver has redeemed `claim`, and with `is_ended` ended the lock.
+    pub fn to_redeemed(&self, claim: Option<&Arc<FundingClaim>>, is_ended: bool) -> Self {
+        Self { lock: self.lock.clone(), claim: claim.or(self.claim.as_ref()).cloned(), is_ended }
+    }
+
+    /// What the receiver keeps of the payout as a relay: the rest goes to the next hop.
+    pub fn compute_fee(&self) -> Amount {
+        let Some(hop) = self.lock.route.first() else { return Amount::ZERO };
+        let amount = self.lock.amount.saturating_sub(hop.fee);
+        let forwarded = self.lock.condition.compute_payout(amount, self.get_total());
+        self.get_payout().saturating_sub(forwarded)
     }
 
     /// The total of the redeemed claim.

@@ -52,8 +52,7 @@ impl ChannelState {
         if claim.is_some_and(|claim| claim.voucher.total <= old.get_total()) {
             return Err(ListError::ClaimNotHigher(index));
         }
-        let claim = claim.or(old.claim.as_ref()).cloned();
-        let new = FundingEntry { lock: old.lock.clone(), claim, is_ended };
+        let new = old.to_redeemed(claim, is_ended);
         let payout = new.get_payout().checked_sub(old.get_payout());
         self.credit(offerer.opposite(), payout.expect("a higher total pays no less"))?;
         if is_ended {

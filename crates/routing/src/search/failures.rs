@@ -42,7 +42,7 @@ impl Failures {
         let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
         let factor = match cause {
             ReleaseCause::Unreachable | ReleaseCause::TooManyLocks => 1,
-            ReleaseCause::NoLiquidity => 4,
+            ReleaseCause::NoLiquidity | ReleaseCause::FundingLimit => 4,
             ReleaseCause::UnknownPeer
             | ReleaseCause::Expired
             | ReleaseCause::DeadlineTooFar

@@ -1,7 +1,7 @@
 //! Handles the messages between the two ends of a channel: updates and the resume (C1, S1 to S3, S9).
 
 use super::ChannelSet;
-use crate::channel::{Echo, LockEvent, Merge, Transmission};
+use crate::channel::{Echo, FundingEvent, LockEvent, Merge, SnapshotMerge, Transmission};
 use crate::engine::{Defect, Effect, Services};
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
@@ -12,6 +12,7 @@ use crate::state::BootNonce;
 pub(crate) struct ChannelChange {
     pub id: ChannelId,
     pub events: Vec<LockEvent>,
+    pub funding_events: Vec<FundingEvent>,
     /// Whether this end's copy was old, and the peer's replaced it (C3).
     pub is_adopted: bool,
     /// Whether an earlier boot may have seen any of the locks (S3).
@@ -72,9 +73,20 @@ impl ChannelSet {
         }
         let mut change = None;
         if let Some(snapshot) = handshake.snapshot.filter(|_| !ignores_snapshot) {
-            let Ok(merge) = channel.replica.merge_snapshot(&snapshot) else {
-                services.reject_message();
-                return None;
+            channel.requested_indices = snapshot.missing_indices;
+            let merge = match channel.replica.merge_snapshot(&snapshot) {
+                Ok(SnapshotMerge::Complete(merge)) => merge,
+                Ok(SnapshotMerge::Incomplete { has_progress }) => {
+                    channel.is_resumed = false;
+                    if has_progress {
+                        channel.request_transmission(Transmission::Snapshot);
+                    }
+                    return None;
+                }
+                Err(_) => {
+                    services.reject_message();
+                    return None;
+                }
             };
             channel.is_resumed = true;
             self.answer_update(services, id, &snapshot.update);
@@ -165,7 +177,8 @@ impl ChannelSet {
         if channel.replica.state.is_final() {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
-        let Merge { events, is_adopted, .. } = merge;
-        Some(ChannelChange { id, events, is_adopted, is_recovery, has_new_fence })
+        self.funding_index.update(&self.channels[&id]);
+        let Merge { events, funding_events, is_adopted, .. } = merge;
+        Some(ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence })
     }
 }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use meshpay_base::{Instant, Now};
 use meshpay_history::StateCause;
 
-use super::ChannelSet;
 use super::timing::write_times;
+use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, Transmission};
-use crate::engine::outbox::Key;
-use crate::engine::{Defect, Effect, Outgoing, Services, Topic};
+use crate::engine::{Context, Defect, Effect, Outgoing, Services, Topic};
 use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::state::Operation;
 use crate::terms::Proof;
 
 impl ChannelSet {
@@ -21,37 +21,42 @@ impl ChannelSet {
         touched.into_iter().flat_map(|id| self.touch(id).take_unviable_locks(now)).collect()
     }
 
-    /// When the first queued lock expires.
+    /// When the first queued lock expires, or deferred claims may be due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let queued = self.touched.iter().flat_map(|id| &self[*id].queued_locks);
-        queued.map(|queued| queued.expires_at).min()
+        let funding = self.funding_timers.first().map(|(deadline, _)| *deadline);
+        queued.map(|queued| queued.expires_at).chain(funding).min()
     }
 
     /// Signs each touched channel once.
-    pub fn flush(&mut self, services: &mut Services, now: Now) {
+    pub fn flush(&mut self, services: &mut Services, context: Context<'_>) {
         if std::mem::take(&mut self.has_ledger_work) {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
         for id in std::mem::take(&mut self.touched) {
-            self.propose_list(services, now.monotonic, id);
-            self.flush_channel(services, now, id);
+            self.propose_list(services, context, id);
+            self.set_funding_timer(context.now.monotonic, id);
+            self.flush_channel(services, context.now, id);
             if self[id].queued_locks.is_empty() {
                 self.touched.remove(&id);
             }
         }
     }
 
-    fn propose_list(&mut self, services: &mut Services, now: Instant, id: ChannelId) {
+    fn propose_list(&mut self, services: &mut Services, context: Context<'_>, id: ChannelId) {
         if !self[id].can_propose() {
             return;
         }
         let (droppable, nonce) = (self.find_droppable_locks(services, id), services.boot_nonce);
-        let slot_count = services.config.slot_count;
-        let channel = self.touch(id);
-        let list = channel.take_list(&droppable, slot_count, nonce);
+        let (slot_count, now) = (services.config.slot_count, context.now.monotonic);
+        let mut list = self.touch(id).take_list(&droppable, slot_count, nonce);
+        self.append_funding_operations(services, context.admission, now, id, &mut list);
         if list.is_empty() {
             return;
         }
+        // Locks are dropped only along with other operations, which saves an exchange.
+        list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
+        let channel = self.touch(id);
         channel.replica.propose(list);
         channel.is_dirty = true;
         channel.pending_since = Some(now);
@@ -104,7 +109,7 @@ impl ChannelSet {
         let (peer, key) = (channel.peer_address, channel.peer().key);
         let topic = channel.expects_reply().then_some(Topic::Channel(id));
         if is_dirty {
-            services.outbox.put(Key::Channel(id), &(&channel.replica.record, channel.close_intent));
+            store_channel(&mut services.outbox, channel);
             services.outbox.push(Effect::ChannelChanged(peer));
             if channel.is_resumed {
                 services.trace_state(channel, StateCause::Updated);

@@ -1,0 +1,86 @@
+//! The resume of a replica (S3, C3).
+//!
+//! A snapshot holds only the root hashes of the funding locks, which is enough when both ends
+//! agree. An end that must adopt the peer's copy fills it from its own, and asks for the rest page
+//! by page. Its own signature covers the roots, so the pages need no further authentication.
+
+use super::replica::{Merge, Replica, ReplicaRecord, UpdateError};
+use crate::limits::FUNDING_BATCH_SIZE;
+use crate::message::Snapshot;
+use crate::state::{Side, SignedState};
+
+/// The result of merging a peer's snapshot.
+pub(crate) enum SnapshotMerge {
+    Complete(Merge),
+    /// The peer's copy is newer, and some of its funding locks are still missing.
+    Incomplete {
+        has_progress: bool,
+    },
+}
+
+impl Replica {
+    /// This end's copy, with a page of each side's funding locks from `requested_indices` on.
+    pub fn to_snapshot(&self, requested_indices: [Option<u64>; 2]) -> Snapshot {
+        let mut evidence = self.record.evidence.clone();
+        for (side, start_index) in evidence.state.sides.iter_mut().zip(requested_indices) {
+            side.funding = match start_index {
+                Some(start_index) => side.funding.to_page(start_index, FUNDING_BATCH_SIZE),
+                None => side.funding.to_pruned(),
+            };
+        }
+        let missing_indices = self.download.each_ref().map(|set| set.find_first_pruned());
+        Snapshot { evidence, update: self.to_update(), missing_indices }
+    }
+
+    /// Merges the peer's whole copy, and adopts it where this end's copy is old or forked (C3).
+    pub fn merge_snapshot(&mut self, snapshot: &Snapshot) -> Result<SnapshotMerge, UpdateError> {
+        let Snapshot { evidence, update, .. } = snapshot;
+        if let Ok(merge) = self.merge_update(update) {
+            self.download = Default::default();
+            return Ok(SnapshotMerge::Complete(merge));
+        }
+        if !evidence.verify(&self.opening, self.side) {
+            return Err(UpdateError::InvalidSignature);
+        }
+        if update.version != evidence.state.version + u64::from(evidence.list.is_some()) {
+            let (received, held) = (update.version, evidence.state.version);
+            return Err(UpdateError::UnexpectedVersion { received, held });
+        }
+        let must_adopt = update.version > self.state.version || self.has_signed_two_lists(evidence);
+        let mut state = evidence.state.clone();
+        for side in Side::BOTH {
+            state.sides[side].funding.fill_from(&self.download[side]);
+            state.sides[side].funding.fill_from(&self.state.sides[side].funding);
+            state.sides[side].funding.fill_from(&self.record.evidence.state.sides[side].funding);
+        }
+        if state.is_complete() {
+            // This end's earlier self held `evidence`. Continuing from there checks the peer's
+            // lists and signature like any other update.
+            let mut record = ReplicaRecord::new(&self.opening);
+            record.pending_list.clone_from(&evidence.list);
+            let mut adopted = self.with_state(record, state);
+            adopted.merge_update(update)?;
+            if must_adopt {
+                *self = adopted;
+                let merge = Merge { is_changed: true, is_adopted: true, ..Merge::default() };
+                return Ok(SnapshotMerge::Complete(merge));
+            }
+        } else if must_adopt {
+            let download = state.sides.map(|side| side.funding);
+            let has_progress = download != self.download;
+            self.download = download;
+            return Ok(SnapshotMerge::Incomplete { has_progress });
+        }
+        // The peer signed two lists, so it adopts this end's copy.
+        Ok(SnapshotMerge::Complete(Merge::default()))
+    }
+
+    /// Whether `signed`, which bears this end's signature and leads to a different state of the
+    /// committed version, shows that this end is the one that forked.
+    fn has_signed_two_lists(&self, signed: &SignedState) -> bool {
+        let own = &self.record;
+        own.last_list.is_some()
+            && (signed.list != own.last_list
+                || signed.state.to_digest() != own.evidence.state.to_digest())
+    }
+}

@@ -1,0 +1,261 @@
+//! Offers, redeems, ends and finds funding locks, and caps their share of a channel (V1, V6, V8).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use super::ChannelSet;
+use crate::amount::Amount;
+use crate::channel::{Channel, FundingEvent, FundingStep, exceeds_share};
+use crate::engine::{Admission, Defect, FundingLimits, Services};
+use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
+use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT, MAX_QUEUED_LOCK_COUNT};
+use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
+use crate::state::{Operation, OperationList, Side};
+
+/// How long a funding lock waits unsigned for the channel's resume or its pending list.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+/// How often a channel with deferred claims checks whether its peer has become reachable.
+const REACHABILITY_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A funding lock in a committed state, or in the ledger's outcome of a closed channel.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KnownFundingLock<'a> {
+    #[allow(dead_code)]
+    pub location: LockReference,
+    pub is_outgoing: bool,
+    pub entry: &'a FundingEntry,
+}
+
+impl ChannelSet {
+    /// The locks with `condition` on all channels, open or ended.
+    pub fn iter_funding_locks<'a>(
+        &'a self,
+        condition: &'a FundingCondition,
+    ) -> impl Iterator<Item = KnownFundingLock<'a>> {
+        self.funding_index.iter_by_id(condition.id).filter_map(move |(location, offerer)| {
+            let channel = &self[location.channel];
+            let entry = channel.get_funding_set(offerer).get(location.index)?;
+            let is_outgoing = offerer == channel.replica.side;
+            let known = KnownFundingLock { location, is_outgoing, entry };
+            (entry.lock.condition == *condition).then_some(known)
+        })
+    }
+
+    /// The open incoming funding locks whose route continues with `peer`.
+    pub fn iter_funding_locks_toward(&self, peer: Address) -> impl Iterator<Item = LockReference> {
+        self.funding_index.iter_by_next_hop(peer)
+    }
+
+    /// A [`FundingStep::Recovered`] for every funding lock of channel `id`.
+    pub fn list_recovered_funding_locks(&self, id: ChannelId) -> Vec<FundingEvent> {
+        let channel = &self[id];
+        let events = Side::BOTH.into_iter().flat_map(|offerer| {
+            channel.get_funding_set(offerer).iter().map(move |(index, entry)| FundingEvent {
+                is_outgoing: offerer == channel.replica.side,
+                index,
+                entry: entry.clone(),
+                step: FundingStep::Recovered,
+            })
+        });
+        events.collect()
+    }
+
+    /// Queues `lock` for a list on the channel with `peer`. `limits` bind only a forwarded lock.
+    pub fn offer_funding_lock(
+        &mut self,
+        now: Instant,
+        limits: &FundingLimits,
+        peer: Address,
+        lock: Arc<FundingLock>,
+    ) -> Result<(), ReleaseCause> {
+        let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
+        let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
+        if channel.get_spendable() < lock.amount {
+            return Err(ReleaseCause::NoLiquidity);
+        }
+        let uncommitted = Vec::from_iter(channel.iter_uncommitted_funding_locks().chain([&lock]));
+        let used_count = channel.own_state().funding.count_open() + uncommitted.len();
+        if used_count > FUNDING_SLOT_COUNT || uncommitted.len() > MAX_QUEUED_LOCK_COUNT {
+            return Err(ReleaseCause::TooManyLocks);
+        }
+        if let Some(source) = lock.reference.map(|reference| reference.channel) {
+            let held_count = self.funding_index.get_forwarded_count(channel.id, source);
+            if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
+                return Err(ReleaseCause::TooManyLocks);
+            }
+            if self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted) {
+                return Err(ReleaseCause::FundingLimit);
+            }
+        }
+        self.touch(channel.id).funding_queue.locks.push((lock, now + QUEUE_TIMEOUT));
+        Ok(())
+    }
+
+    /// Whether the funding locks that came with the one at `location` hold more of their offerer's
+    /// funds than `limits` allow. A funder may reserve any share of its own funds.
+    #[allow(dead_code)]
+    pub fn is_funding_share_exceeded(
+        &self,
+        limits: &FundingLimits,
+        location: LockReference,
+    ) -> bool {
+        let channel = &self[location.channel];
+        let offerer = channel.peer_side();
+        channel.get_funding_set(offerer).get_open(location.index).is_some_and(|entry| {
+            entry.lock.condition.funder != channel.peer().key
+                && self.exceeds_limits(limits, channel, offerer, &entry.lock, &[])
+        })
+    }
+
+    /// Whether the committed and `uncommitted` locks of `offerer`, or those among them that have
+    /// the funder of `lock`, exceed their share of that side's funds.
+    fn exceeds_limits(
+        &self,
+        limits: &FundingLimits,
+        channel: &Channel,
+        offerer: Side,
+        lock: &FundingLock,
+        uncommitted: &[&Arc<FundingLock>],
+    ) -> bool {
+        let (side, funder) = (&channel.replica.state.sides[offerer], lock.condition.funder);
+        let open = side.iter_open_locks().map(|(_, lock)| lock.amount);
+        let funds: Amount = open.chain([side.balance, side.funding.sum_locked()]).sum();
+        let exceeds = |committed: Amount, only_funder: bool, percent: u8| {
+            let added =
+                uncommitted.iter().filter(|it| !only_funder || it.condition.funder == funder);
+            let locked: Amount = added.map(|lock| lock.amount).chain([committed]).sum();
+            u128::from(locked.0) * 100 > u128::from(funds.0) * u128::from(percent)
+        };
+        let of_funder = self.funding_index.get_locked_amount(channel.id, offerer, funder);
+        exceeds(side.funding.sum_locked(), false, limits.max_channel_percent)
+            || exceeds(of_funder, true, limits.max_funder_percent)
+    }
+
+    /// Withdraws this node's own funding lock from the channel with `peer`, unless it is signed.
+    /// Returns whether it did.
+    #[allow(dead_code)]
+    pub fn cancel_own_funding_lock(&mut self, peer: Address, condition: &FundingCondition) -> bool {
+        let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
+        let queued = &mut self.touch(id).funding_queue.locks;
+        let is_own = |lock: &FundingLock| lock.reference.is_none() && lock.condition == *condition;
+        queued.extract_if(.., |(lock, _)| is_own(lock)).count() > 0
+    }
+
+    /// Queues the valid `claim` for the incoming lock at `location`, if it is the highest so far.
+    /// The channel may be unknown or old: its resume derives the claim again.
+    pub fn redeem_funding_lock(
+        &mut self,
+        location: LockReference,
+        condition: &FundingCondition,
+        claim: Arc<FundingClaim>,
+    ) {
+        if self.channels.contains_key(&location.channel) {
+            self.touch(location.channel).queue_claim(location.index, condition, claim);
+        }
+    }
+
+    /// Queues the end of the incoming lock at `location`, with the highest claim that it was given.
+    pub fn end_funding_lock(
+        &mut self,
+        location: LockReference,
+        condition: &FundingCondition,
+        claim: Option<Arc<FundingClaim>>,
+        reason: Option<ReleaseReason>,
+    ) {
+        let Some(channel) = self.get(location.channel) else { return };
+        // An old copy may not show the lock yet, and its resume derives the end again.
+        if channel.get_funding_set(channel.peer_side()).get_open(location.index).is_some() {
+            self.has_ledger_work |= channel.is_frozen();
+            self.touch(location.channel).queue_end((location.index, *condition), claim, reason);
+        }
+    }
+
+    /// Each claim that an incoming channel has not countersigned, with a lock that it is for (L3).
+    #[allow(dead_code)]
+    pub fn iter_unconfirmed_claims(
+        &self,
+    ) -> impl Iterator<Item = (&Arc<FundingLock>, &Arc<FundingClaim>)> {
+        self.iter().flat_map(move |channel| {
+            let incoming = channel.get_funding_set(channel.peer_side()).iter();
+            let incoming = incoming.filter_map(|(index, entry)| {
+                let claim = channel.find_highest_claim(index, entry)?;
+                let is_confirmed = channel.is_total_countersigned(index, claim.voucher.total);
+                (!is_confirmed).then_some((&entry.lock, claim))
+            });
+            // The incoming lock of such a claim may be missing from an old copy of its channel.
+            let outgoing = channel.get_funding_set(channel.replica.side).iter();
+            let outgoing = outgoing.filter(|(_, entry)| self.is_claim_needed(entry));
+            incoming.chain(outgoing.filter_map(|(_, it)| Some((&it.lock, it.claim.as_ref()?))))
+        })
+    }
+
+    /// Whether the upstream channel of `outgoing` may still need its claim (C4, V8).
+    fn is_claim_needed(&self, outgoing: &FundingEntry) -> bool {
+        outgoing.lock.reference.is_some_and(|reference| {
+            !self.get(reference.channel).is_some_and(|upstream| {
+                !self.is_old_copy(upstream.id)
+                    && upstream.is_total_countersigned(reference.index, outgoing.get_total())
+            })
+        })
+    }
+
+    /// Completes the next `list` of channel `id` with its operations on funding locks.
+    pub(super) fn append_funding_operations(
+        &mut self,
+        services: &Services,
+        admission: &dyn Admission,
+        now: Instant,
+        id: ChannelId,
+        list: &mut OperationList,
+    ) {
+        let channel = self.touch(id);
+        let max_delay = services.config.funding.get_max_redeem_delay();
+        // An open incoming lock is about to need a list of this end, which claims must not block.
+        let are_claims_due = channel.funding_queue.has_claims()
+            && (*channel.funding_queue.claims_since.get_or_insert(now) + max_delay <= now
+                || channel.peer_state().iter_open_locks().next().is_none()
+                    && admission.is_reachable(channel.peer_address));
+        channel.append_funding_operations(list, are_claims_due);
+        if list.is_empty() {
+            return;
+        }
+        let (funding, cursor) = (&self[id].own_state().funding, self[id].funding_queue.drop_cursor);
+        let ended = Vec::from_iter(funding.iter_ended(cursor).take(FUNDING_BATCH_SIZE));
+        let next_cursor = ended.get(FUNDING_BATCH_SIZE - 1).map_or(0, |(index, _)| index + 1);
+        let droppable = ended.into_iter().filter(|(_, entry)| {
+            !self.is_claim_needed(entry) || services.config.has_defect(Defect::EarlyDrop)
+        });
+        list.extend(droppable.map(|(index, _)| Operation::Drop { index }));
+        self.touch(id).funding_queue.drop_cursor = next_cursor;
+    }
+
+    /// Sets when the flush must next look at the funding queue of channel `id`.
+    pub(super) fn set_funding_timer(&mut self, now: Instant, id: ChannelId) {
+        let channel = self.channels.get_mut(&id).expect("channels are never removed");
+        let is_deferring = channel.funding_queue.has_claims() && channel.can_propose();
+        let poll_at = is_deferring.then(|| now + REACHABILITY_POLL_INTERVAL);
+        let expiries = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
+        let deadline = poll_at.into_iter().chain(expiries).min();
+        if let Some(previous) = std::mem::replace(&mut channel.funding_deadline, deadline) {
+            self.funding_timers.remove(&(previous, id));
+        }
+        self.funding_timers.extend(deadline.map(|deadline| (deadline, id)));
+    }
+
+    /// Removes the queued funding locks that have expired, or that their channel can no longer add.
+    pub fn take_unviable_funding_locks(
+        &mut self,
+        now: Instant,
+    ) -> Vec<(Arc<FundingLock>, ReleaseCause)> {
+        let due = self.funding_timers.iter().take_while(|(deadline, _)| *deadline <= now);
+        self.touched.extend(due.map(|(_, id)| *id));
+        let mut removed = Vec::new();
+        for id in &self.touched {
+            let channel = self.channels.get_mut(id).expect("channels are never removed");
+            removed.extend(channel.take_unviable_funding_locks(now));
+        }
+        removed
+    }
+}

@@ -1,0 +1,119 @@
+//! Ties each forwarded funding lock to its incoming one (V1, V6, V8).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use meshpay_base::Address;
+
+use super::{Relay, check_forward};
+use crate::channel::{FundingEvent, FundingStep};
+use crate::engine::channel_set::Absence;
+use crate::engine::{Defect, Scope};
+use crate::funding::{FundingEntry, FundingLock};
+use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause, ReleaseReason};
+use crate::records::Activity;
+
+impl Relay {
+    /// Acts on a change of a lock on `channel` that this node forwards.
+    pub fn handle_funding_event(
+        &mut self,
+        scope: &mut Scope<'_>,
+        channel: ChannelId,
+        event: &FundingEvent,
+    ) {
+        let FundingEvent { is_outgoing, index, ref entry, step } = *event;
+        let location = LockReference { channel, index };
+        match (is_outgoing, step, entry.lock.route.first()) {
+            (true, FundingStep::Redeemed, _) => pass_upstream(scope, entry, None),
+            (true, FundingStep::Ended(reason), _) => pass_upstream(scope, entry, reason),
+            (false, FundingStep::Added, Some(hop)) => forward(scope, location, &entry.lock, *hop),
+            (false, FundingStep::Recovered, Some(_)) => {
+                self.reconcile_funding_lock(scope, location)
+            }
+            (false, FundingStep::Ended(_), Some(_)) if entry.compute_fee().0 > 0 => {
+                scope.append_history(Activity::FeeEarned { fee: entry.compute_fee() });
+            }
+            _ => {}
+        }
+    }
+
+    /// Reconciles the incoming locks that continue with one of `peers`, whose channels have changed
+    /// without events, or with a peer whose channel was unknown.
+    pub fn reconcile_funding_locks(&mut self, scope: &mut Scope<'_>, mut peers: BTreeSet<Address>) {
+        for peer in self.funding_peers.clone() {
+            if !matches!(scope.channels.classify_absence(peer), Absence::NeedsChannel) {
+                self.funding_peers.remove(&peer);
+                peers.insert(peer);
+            }
+        }
+        let locations =
+            peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
+        for location in Vec::from_iter(locations) {
+            self.reconcile_funding_lock(scope, location);
+        }
+    }
+
+    /// Redeems or ends the incoming lock at `location` as the next channel's state shows. It never
+    /// forwards the lock (S4).
+    fn reconcile_funding_lock(&mut self, scope: &mut Scope<'_>, location: LockReference) {
+        let channel = &scope.channels[location.channel];
+        let incoming = channel.get_funding_set(channel.peer_side()).get_open(location.index);
+        let Some(lock) = incoming.map(|entry| entry.lock.clone()) else { return };
+        let peer = lock.route[0].node;
+        let is_forward = |other: &FundingLock| {
+            other.reference == Some(location) && other.condition == lock.condition
+        };
+        let committed = (scope.channels.iter_funding_locks(&lock.condition))
+            .find(|known| known.is_outgoing && is_forward(&known.entry.lock))
+            .map(|known| known.entry.clone());
+        if let Some(entry) = committed {
+            return pass_upstream(scope, &entry, None);
+        }
+        let is_uncommitted = (scope.channels.iter_with(peer))
+            .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
+        if is_uncommitted || scope.channels.is_old_copy(location.channel) {
+            return;
+        }
+        match scope.channels.classify_absence(peer) {
+            Absence::Proven => refuse(scope, location, &lock, ReleaseCause::Restarted),
+            Absence::NeedsChannel if self.funding_peers.insert(peer) => {
+                self.send_channel_query(scope.services, peer);
+            }
+            Absence::NeedsChannel | Absence::Undecided => {}
+        }
+    }
+}
+
+/// Forwards, or else ends, a lock that arrived for the first time (P3).
+fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLock, hop: Hop) {
+    let result = scope.check_expiry(&incoming.condition).and_then(|()| {
+        let amount = check_forward(scope, location.channel, incoming.amount, &incoming.route)?;
+        if !incoming.has_exact_amount() {
+            return Err(ReleaseCause::InvalidTerms);
+        }
+        let route = incoming.route[1..].to_vec();
+        let outgoing = FundingLock { amount, route, reference: Some(location), ..incoming.clone() };
+        scope.offer_funding_lock(hop.node, Arc::new(outgoing))
+    });
+    if let Err(cause) = result {
+        refuse(scope, location, incoming, cause);
+    }
+}
+
+fn refuse(scope: &mut Scope<'_>, location: LockReference, lock: &FundingLock, cause: ReleaseCause) {
+    let reason = ReleaseReason::new(cause, lock.route.len());
+    scope.channels.end_funding_lock(location, &lock.condition, None, Some(reason));
+}
+
+/// Gives the incoming lock of `outgoing` its claim, and ends it if `outgoing` has ended.
+fn pass_upstream(scope: &mut Scope<'_>, outgoing: &FundingEntry, reason: Option<ReleaseReason>) {
+    let Some(location) = outgoing.lock.reference else { return };
+    let (condition, config) = (&outgoing.lock.condition, &scope.services.config);
+    let claim = outgoing.claim.clone();
+    if outgoing.is_ended || claim.is_some() && config.has_defect(Defect::EndOnRedeem) {
+        let claim = claim.filter(|_| !config.has_defect(Defect::EndWithoutClaim));
+        scope.channels.end_funding_lock(location, condition, claim, reason);
+    } else if let Some(claim) = claim {
+        scope.channels.redeem_funding_lock(location, condition, claim);
+    }
+}
