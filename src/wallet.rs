@@ -10,6 +10,7 @@ mod overview;
 mod payee;
 mod payment;
 mod receipt;
+mod refund;
 mod setup;
 mod takings;
 
@@ -95,6 +96,8 @@ pub enum Command {
     Pay(Args<payment::PayArgs>),
     /// Pay every recipient of a spreadsheet, once
     PayAll(Args<batch::BatchArgs>),
+    /// Return a received payment to its payer, once
+    Refund(Args<refund::RefundArgs>),
     /// Save addresses under names
     Payee(Args<payee::PayeeArgs>),
     /// Show the node, a payment or an invoice
@@ -136,6 +139,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Invoice(args) => run_command(args, payment::create_invoice),
         Command::Pay(args) => run_command(args, payment::pay_target),
         Command::PayAll(args) => run_command(args, batch::pay_batch),
+        Command::Refund(args) => run_command(args, refund::refund_payment),
         Command::Payee(args) => run_command(args, payee::manage_payees),
         Command::Status(args) => run_command(args, payment::show_status),
         Command::Balance(args) => run_command(args, overview::show_balance),

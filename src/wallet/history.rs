@@ -68,6 +68,22 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
     Ok(Outcome::Success)
 }
 
+/// Calls `visit` for every entry, newest first.
+pub async fn visit_entries(
+    client: &Client,
+    mut visit: impl FnMut(HistoryEntry),
+) -> Result<(), ClientError> {
+    let mut before = None;
+    loop {
+        let page = client.list_history(before, PAGE_SIZE).await?;
+        page.entries.into_iter().for_each(&mut visit);
+        before = page.next_before;
+        if before.is_none() {
+            return Ok(());
+        }
+    }
+}
+
 fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {
     let amount = format_amount(entry.amount_cents);
     let failure = entry.failure.as_ref().map(|it| format!("[{amount}, {}] ", it.reason));

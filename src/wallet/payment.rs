@@ -163,7 +163,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
     }
 }
 
-fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outcome {
+pub(super) fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outcome {
     // The exit code must tell the result even if the output is lost, or a script could pay again.
     if let Err(error) = context.printer.print_result(payment, || describe_payment(payment, payees))
     {

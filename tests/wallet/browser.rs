@@ -81,7 +81,15 @@ impl Browser {
     }
 
     pub async fn click_label(&self, label: &str) {
-        self.find_control(label).await.click().await.unwrap();
+        let control = self.find_control(label).await;
+        self.scroll_to_element(&control).await;
+        control.click().await.unwrap();
+    }
+
+    /// Centers `element`, because WebDriver leaves it under the fixed navigation bar.
+    async fn scroll_to_element(&self, element: &Element) {
+        let script = "arguments[0].scrollIntoView({ block: 'center' })";
+        self.client.execute(script, vec![json!(element)]).await.unwrap();
     }
 
     /// Returns the screen position of the center of the control with `label`.
@@ -115,8 +123,7 @@ impl Browser {
     /// Returns the text of the QR code on the screen, whose picture is saved as `name`.
     pub async fn scan_code(&self, name: &str) -> String {
         let image = self.find_element("//img[@alt='QR code']").await;
-        let script = "arguments[0].scrollIntoView({ block: 'center' })";
-        self.client.execute(script, vec![json!(image)]).await.unwrap();
+        self.scroll_to_element(&image).await;
         scan_picture(&self.capture_view(name).await)
     }
 

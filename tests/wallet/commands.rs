@@ -100,7 +100,7 @@ fn invalid_requests_name_the_cause_and_change_nothing() {
     for (arguments, expected_code, expected_message) in [
         (&["pay", "hello"][..], 1, "expected an invoice"),
         (&["pay", &invoice[..invoice.len() - 2]], 1, "incomplete or mistyped"),
-        (&["pay", &invoice, "2.00"], 1, "the invoice is for 100 cents"),
+        (&["pay", &invoice, "2.00"], 1, "the invoice is for 1.00"),
         (&["pay", &address], 1, "amount is required"),
         (&["pay", &address, "0"], 1, "amount is 0"),
         (&["pay", &address, "250"], 2, "as in 2.50"),

@@ -1,10 +1,10 @@
-//! A vendor's day: takings, the history of a range of days, and channels that fill.
+//! A vendor's day: takings, the history of a range of days, channels that fill, and refunds.
 
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
 use crate::link::Link;
-use crate::network::{DEPOSIT_CENTS, Network};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID, get_text};
 use crate::process::{Exit, assert_contains};
 use crate::recovery::set_clock_offset;
 
@@ -89,4 +89,40 @@ async fn till_shows_payments_to_the_address_and_warns_of_full_channels() {
     browser.capture_view("till-full").await;
     link.cut();
     browser.wait_for_text("No other device is in range").await;
+}
+
+#[test]
+fn refund_reaches_a_distant_payer_once_and_is_retried_after_a_failure() {
+    let network = Network::start_line(4);
+    let payment = network.pay_invoice(0, 3, "5.00");
+    let [id, receipt] = ["id", "receipt"].map(|field| get_text(&payment[field]));
+    let vendor = &network.nodes[3];
+    network.nodes[0].run(&["refund", &receipt]).expect_error(1, "this wallet has received");
+    vendor.run(&["refund", PAYMENT_ID]).expect_error(1, "no received payment");
+    vendor.run(&["refund", &id, "--max-fee", "0", "--timeout", "3"]).expect_code(3);
+    let refund = vendor.run_json(&["refund", &id]);
+    assert_eq!(vendor.run_json(&["refund", &receipt]), refund);
+    let balances = network.get_idle_balances();
+    assert_eq!([balances[0], balances[3]], [DEPOSIT_CENTS - 2 * FEE_CENTS; 2]);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn vendor_refunds_a_payment_from_the_history_once() {
+    let network = Network::start_line(2);
+    network.pay_invoice(0, 1, "20.00");
+    let browser = Browser::open_wallet(&network.nodes[1]).await;
+    let labels = ["History", "Receipt and refund", "Refund"];
+    for label in labels {
+        browser.click_label(label).await;
+    }
+    browser.wait_for_text("21.00").await;
+    browser.capture_view("refund-confirm").await;
+    browser.click_label("Pay now").await;
+    browser.wait_for_text("Paid").await;
+    for label in labels {
+        browser.click_label(label).await;
+    }
+    browser.wait_for_text("You paid this refund at").await;
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
 }

@@ -2,7 +2,14 @@
 
 import { callApi } from "./api.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
-import { createCard, createElement, createRow, createText, createWarningCards } from "./dom.js";
+import {
+  createCard,
+  createElement,
+  createRow,
+  createText,
+  createWarningCards,
+  setChildren,
+} from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
 import { createBadge, createPayeeEditor } from "./payees.js";
 import { createPaymentCard } from "./payment.js";
@@ -11,12 +18,17 @@ import { createPaymentCard } from "./payment.js";
 const RECENT_PAYMENT_S = 300;
 
 /**
- * @param {string} text An invoice or an address.
+ * @param {string} source An invoice, an address, or the receipt of a payment to refund.
  * @param {number | null} amountCents The amount to propose for an address.
  * @param {AbortSignal} signal
  * @returns {Promise<Order>}
  */
-export async function loadOrder(text, amountCents, signal) {
+export async function loadOrder(source, amountCents, signal) {
+  /** @type {Refund | null} */
+  const refund = /^\s*mpr1/i.test(source)
+    ? await callApi("/v1/refunds", signal, { text: source })
+    : null;
+  const text = refund?.target ?? source;
   /** @type {[Target, Info, Payment[]]} */
   const [target, info, activePayments] = await Promise.all([
     callApi("/v1/decode", signal, { text }),
@@ -26,7 +38,11 @@ export async function loadOrder(text, amountCents, signal) {
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
   /** @type {HistoryPage} */
   const { entries } = await callApi("/v1/history", signal);
-  return { text, amountCents, target, info, activePayments, entries };
+  if (refund) {
+    const { amount_cents, memo, payment } = refund;
+    Object.assign(target, { amount_cents, memo, payment });
+  }
+  return { source, text, refund, amountCents, target, info, activePayments, entries };
 }
 
 /**
@@ -72,8 +88,9 @@ export function createConfirmation(order, pay, leave, signal) {
   if (target.payment) {
     const time = formatTime(target.payment.created_at);
     const verb = target.payment.status === "saved" ? "paid" : "began to pay";
+    const object = order.refund ? "this refund" : "this";
     return [
-      createCard("advice", `You ${verb} this at ${time}. Do not pay it again.`),
+      createCard("advice", `You ${verb} ${object} at ${time}. Do not pay it again.`),
       createPaymentCard(target.payment, signal),
       createButton("New payment", leave),
     ];
@@ -103,19 +120,43 @@ function createPaymentId() {
  * @param {Order} order
  * @param {(request: PayRequest) => void} pay
  */
-function createPaymentForm({ text, target, amountCents }, pay) {
+function createPaymentForm({ text, refund, target, amountCents }, pay) {
   const amount = createAmountInput("amount", true);
   amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
   maxFee.placeholder = "5% of the amount, at least 0.50";
   const range = { type: "number", min: "1", max: "86400", required: true };
   const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
+  const readAmounts = () => {
+    const amount_cents = target.amount_cents ?? parseAmount(amount.value);
+    const defaultFeeCents = Math.max(Math.floor(amount_cents / 20), 50);
+    return {
+      amount_cents,
+      max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : defaultFeeCents,
+    };
+  };
+  const totalSlot = createElement("div", {});
+  const showTotal = () => {
+    let texts = ["–", "–"];
+    try {
+      const { amount_cents, max_fee_cents } = readAmounts();
+      texts = [max_fee_cents, amount_cents + max_fee_cents].map(formatAmount);
+    } catch {
+      // An incomplete amount is reported when the form is submitted.
+    }
+    const [fee = null, total = null] = texts;
+    setChildren(
+      totalSlot,
+      createRow("Relay fee, at most", fee),
+      createRow("Total, at most", total),
+    );
+  };
   const submit = async () =>
     pay({
-      id: createPaymentId(),
+      id: refund?.id ?? createPaymentId(),
+      memo: refund?.memo ?? null,
       target: text,
-      amount_cents: target.amount_cents ?? parseAmount(amount.value),
-      max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
+      ...readAmounts(),
       timeout_ms: timeout.valueAsNumber * 1000,
       sent_at_ms: Date.now(),
       is_repeat: false,
@@ -129,5 +170,8 @@ function createPaymentForm({ text, target, amountCents }, pay) {
     createElement("label", {}, "Timeout in seconds", timeout),
   );
   const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
-  return createForm("Pay now", submit, amountField, options);
+  const form = createForm("Pay now", submit, amountField, totalSlot, options);
+  form.addEventListener("input", showTotal);
+  showTotal();
+  return form;
 }

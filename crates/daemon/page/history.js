@@ -2,9 +2,10 @@
 
 import { callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
-import { createForm } from "./controls.js";
+import { createButton, createForm } from "./controls.js";
 import { createCard, createRow, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
+import { beginRefund } from "./pay.js";
 import { createBadge } from "./payees.js";
 
 const KIND_TEXTS = {
@@ -15,6 +16,20 @@ const KIND_TEXTS = {
   received: "Received",
   relay_fee: "Fee earned",
 };
+
+/**
+ * @param {string} receipt
+ * @param {boolean} isRefundable
+ * @param {AbortSignal} signal
+ */
+function createReceipt(receipt, isRefundable, signal) {
+  if (!isRefundable) {
+    return createCodeDisclosure("Receipt", receipt, signal);
+  }
+  const disclosure = createCodeDisclosure("Receipt and refund", receipt, signal);
+  disclosure.append(createButton("Refund", () => beginRefund(receipt)));
+  return disclosure;
+}
 
 /**
  * @param {HistoryEntry} entry
@@ -35,7 +50,7 @@ export function createEntryCard(entry, signal) {
     createText(entry.memo),
     createText(details, "muted"),
     entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),
-    entry.receipt && createCodeDisclosure("Receipt", entry.receipt, signal),
+    entry.receipt && createReceipt(entry.receipt, entry.kind === "received", signal),
   );
 }
 

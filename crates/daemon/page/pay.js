@@ -18,11 +18,22 @@ import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
 import { showScreen } from "./screen.js";
 
 const REQUEST_KEY = "payment";
+/** The invoice, address or receipt from which the stored request was made. */
+const SOURCE_KEY = "payment-source";
 /** Set once the stored request's final result has been shown. */
 const SHOWN_KEY = "payment-is-shown";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
 const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
+
+/** The receipt whose refund the Pay tab confirms when it is next shown. */
+let receiptToRefund = "";
+
+/** @param {string} receipt */
+export function beginRefund(receipt) {
+  receiptToRefund = receipt;
+  location.hash = "#pay";
+}
 
 /**
  * A final result is shown again only by a reload. One that came while the user was on another tab
@@ -30,6 +41,11 @@ const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
  * @type {Tab}
  */
 export async function showPay(root, signal, isReload) {
+  const receipt = receiptToRefund;
+  receiptToRefund = "";
+  if (receipt) {
+    return retryCall(() => confirmOrder(receipt, null, signal), signal);
+  }
   const stored = sessionStorage.getItem(REQUEST_KEY);
   if (!stored || (!isReload && sessionStorage.getItem(SHOWN_KEY))) {
     return showTargetForm(root, signal);
@@ -69,7 +85,7 @@ function showTargetForm(root, signal) {
 }
 
 /**
- * @param {string} text An invoice or an address.
+ * @param {string} text An invoice, an address, or the receipt of a payment to refund.
  * @param {number | null} amountCents The amount to propose for an address.
  * @param {AbortSignal} signal
  */
@@ -113,6 +129,7 @@ function createRequestCard(request) {
 async function sendPayment(root, signal, order, request) {
   const repeat = { ...request, is_repeat: true };
   sessionStorage.setItem(REQUEST_KEY, JSON.stringify(repeat));
+  sessionStorage.setItem(SOURCE_KEY, order.source);
   sessionStorage.removeItem(SHOWN_KEY);
   setChildren(root, createRequestCard(request));
   /** @type {Payment | null} */
@@ -141,7 +158,8 @@ async function followPayment(root, signal, repeat, answer) {
   const slot = createElement("div", { role: "status" }, createRequestCard(repeat));
   setChildren(root, slot);
   const createRestartButton = () => createButton("New payment", () => showScreen(showTargetForm));
-  const retry = () => confirmOrder(repeat.target, repeat.amount_cents, signal);
+  const source = sessionStorage.getItem(SOURCE_KEY) ?? repeat.target;
+  const retry = () => confirmOrder(source, repeat.amount_cents, signal);
   // After an error the node may have lost its store, and only a repeat makes it ask the payee.
   let needsRepeat = answer === null;
   const loadPayment = async () => {

@@ -25,7 +25,8 @@ interface PayRequest {
   id: string;
   target: string;
   amount_cents: number;
-  max_fee_cents: number | null;
+  memo: string | null;
+  max_fee_cents: number;
   timeout_ms: number;
   sent_at_ms: number;
   is_repeat: boolean;
@@ -71,6 +72,14 @@ interface Invoice {
   receipt: { payer: string; payer_key: string } | null;
 }
 
+interface Refund {
+  id: string;
+  target: string;
+  amount_cents: number;
+  memo: string;
+  payment: Payment | null;
+}
+
 interface Takings {
   count: number;
   amount_cents: number;
@@ -111,8 +120,11 @@ interface HistoryPage {
 
 /** What a confirmation shows. */
 interface Order {
+  /** What the user gave: `text`, or the receipt of a payment to refund. */
+  source: string;
   /** An invoice or an address. */
   text: string;
+  refund: Refund | null;
   /** The amount to propose for an address. */
   amountCents: number | null;
   target: Target;

@@ -4,6 +4,7 @@ mod connections;
 mod listener;
 mod page;
 mod payees;
+mod refunds;
 mod routes;
 mod takings;
 

@@ -17,8 +17,8 @@ use serde::de::DeserializeOwned;
 use crate::clock::{get_boot_time, get_system_time};
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
-    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Takings, Wait,
-    get_variant_name,
+    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Refund, Takings,
+    TextRequest, Wait, get_variant_name,
 };
 use crate::{Home, HomeError};
 
@@ -167,6 +167,11 @@ impl Client {
     ) -> Result<Payment, ClientError> {
         let path = format!("/v1/payments/{id}?wait={}", get_variant_name(wait));
         self.wait_across_restarts(&path, timeout).await
+    }
+
+    /// Prepares the refund of the payment that `receipt` names. It pays nothing.
+    pub async fn prepare_refund(&self, receipt: String) -> Result<Refund, ClientError> {
+        self.post("/v1/refunds", &TextRequest { text: receipt }).await
     }
 
     /// Returns the payments that are not final.

@@ -7,6 +7,7 @@ mod history;
 mod node;
 mod payee;
 mod payment;
+mod refund;
 mod takings;
 
 pub use channel::{
@@ -21,6 +22,7 @@ pub use payment::{
     Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt, Target,
     TextRequest, Wait, WaitQuery,
 };
+pub use refund::{Refund, derive_payment_id};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 
 /// Formats cents as units with two decimals, such as `-2.50`.

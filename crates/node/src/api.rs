@@ -174,7 +174,7 @@ pub enum ApiError {
     #[error("invalid invoice or address: {0}")]
     InvalidTarget(#[from] TextError),
     /// The amount is zero or above [`Amount::MAX`].
-    #[error("amount is {0}; it must be between 1 and {max}", max = Amount::MAX)]
+    #[error("amount is {0}; it must be between 0.01 and {max}", max = Amount::MAX)]
     InvalidAmount(Amount),
     /// A payment to an address has no amount.
     #[error("amount is required for a payment to an address")]

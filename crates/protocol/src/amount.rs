@@ -41,7 +41,7 @@ impl std::iter::Sum for Amount {
 
 impl std::fmt::Display for Amount {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} cents", self.0)
+        write!(formatter, "{}.{:02}", self.0 / 100, self.0 % 100)
     }
 }
 

@@ -93,6 +93,6 @@ pub enum Refusal {
     #[error("channel {0} with this peer is not closed yet")]
     ChannelExists(ChannelId),
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
-    #[error("the deposits must total between 1 and {}", Amount::MAX)]
+    #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,
 }

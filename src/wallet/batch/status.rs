@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::str::FromStr;
 
 use meshpay_daemon::model::{
-    Failure, HistoryEntry, HistoryKind, HistoryQuery, Info, Payment, PaymentStatus,
+    Failure, HistoryEntry, HistoryKind, Info, Payment, PaymentStatus, derive_payment_id,
 };
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
-use sha2::{Digest, Sha256};
 
 use super::recipients::Recipient;
+use crate::wallet::history::visit_entries;
 
 /// How long an equal payment outside the batch suggests that the batch's name is mistyped.
 const RECENT_PAYMENT_S: u64 = 86_400;
@@ -47,11 +47,8 @@ impl BatchName {
         words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-").to_lowercase()
     }
 
-    /// This derivation must never change: a batch that an earlier release began would pay again.
     fn derive_id(&self, payee: NodeKey, failure_count: u64) -> PaymentId {
-        let digest =
-            Sha256::digest(format!("meshpay batch\n{payee}\n{failure_count}\n{}", self.to_slug()));
-        PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
+        derive_payment_id("batch", payee, failure_count, &self.to_slug())
     }
 }
 
@@ -106,21 +103,15 @@ async fn collect_entries(
     recipients: &[Recipient],
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
-    let mut before = None;
-    loop {
-        let page = client.list_history(before, HistoryQuery::MAX_LIMIT).await?;
-        for entry in page.entries {
-            if matches!(entry.kind, HistoryKind::Sent | HistoryKind::Failed)
-                && let Some(list) = entry.counterparty_key.and_then(|key| entries.get_mut(&key))
-            {
-                list.push(entry);
-            }
+    visit_entries(client, |entry| {
+        if matches!(entry.kind, HistoryKind::Sent | HistoryKind::Failed)
+            && let Some(list) = entry.counterparty_key.and_then(|key| entries.get_mut(&key))
+        {
+            list.push(entry);
         }
-        before = page.next_before;
-        if before.is_none() {
-            return Ok(entries);
-        }
-    }
+    })
+    .await?;
+    Ok(entries)
 }
 
 fn find_status(

@@ -17,7 +17,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{payees, takings};
+use super::{payees, refunds, takings};
 use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
@@ -56,6 +56,7 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         .route("/v1/payments", get(list_active_payments).post(create_payment))
         .route("/v1/payments/{id}", get(get_payment))
         .route("/v1/decode", post(decode_target))
+        .route("/v1/refunds", post(refunds::prepare_refund))
         .route("/v1/history", get(list_history))
         .route("/v1/channels", get(list_channels).post(open_channel))
         .route("/v1/channels/{id}/close", post(close_channel))
@@ -75,7 +76,7 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
         decode_target, list_history, list_channels, open_channel, close_channel, visit_ledger,
         stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
-        payees::remove_payee, takings::get_takings
+        payees::remove_payee, takings::get_takings, refunds::prepare_refund
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -1,0 +1,49 @@
+//! Prepares the payment that returns a received one.
+
+use axum::Json;
+use axum::extract::State;
+use meshpay_base::NodeKind;
+use meshpay_node::api::{Request, Response, Wait};
+use meshpay_protocol::text::Contact;
+use meshpay_protocol::{PaymentStatus, Receipt};
+
+use super::routes::{Answer, Handle, call_node};
+use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id};
+
+/// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
+///
+/// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The
+/// `id` stays the same until that payment has failed, so one payment is refunded at most once.
+#[utoipa::path(post, path = "/v1/refunds",
+    responses((status = OK, description = "The refund", body = Refund)))]
+pub(super) async fn prepare_refund(
+    State(handle): Handle,
+    Json(body): Json<TextRequest>,
+) -> Answer<Refund> {
+    let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
+    let receipt: Receipt =
+        body.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
+    let info = call_node!(handle, Request::GetInfo, Response::Info);
+    if receipt.terms.payee != info.key || !receipt.verify() {
+        return Err(reject("only a payment that this wallet has received can be refunded".into()));
+    }
+    let (key, subject) = (receipt.terms.payer, receipt.terms.payment_id.to_string());
+    let mut failure_count = 0;
+    let (id, payment) = loop {
+        let id = derive_payment_id("refund", key, failure_count, &subject);
+        let request = Request::GetPayment { id, wait: Wait::None, timeout: Default::default() };
+        match handle.call_node(request).await {
+            Ok(Response::Payment(it)) if matches!(it.status, PaymentStatus::Failed(_)) => {
+                failure_count += 1;
+            }
+            Ok(Response::Payment(payment)) => break (id, Some((&*payment).into())),
+            Ok(other) => unreachable!("expected a payment, got {other:?}"),
+            Err(error) if error.code == ErrorCode::NotFound => break (id, None),
+            Err(error) => return Err(error),
+        }
+    };
+    // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
+    let contact = Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
+    let (amount_cents, memo) = (receipt.terms.amount.0, format!("Refund of payment {subject:.8}"));
+    Ok(Json(Refund { id, target: contact.to_string(), amount_cents, memo, payment }))
+}
