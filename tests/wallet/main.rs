@@ -6,6 +6,7 @@
 mod agency;
 mod api;
 mod browser;
+mod clocks;
 mod commands;
 mod compatibility;
 mod failures;

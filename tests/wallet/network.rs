@@ -200,12 +200,19 @@ impl Network {
     }
 
     pub fn start_ledger(&mut self) {
-        let command = self.create_ledger_command(&[
+        self.start_ledger_with(|_| {});
+    }
+
+    /// Starts or restarts the ledger, with a command that `edit_command` has changed.
+    pub fn start_ledger_with(&mut self, edit_command: impl FnOnce(&mut Command)) {
+        self.ledger = None;
+        let mut command = self.create_ledger_command(&[
             "serve",
             "--test-controls",
             "--listen",
             &self.ledger_address,
         ]);
+        edit_command(&mut command);
         self.ledger.insert(Process::spawn(command)).wait_for_log("\"key\"");
     }
 

@@ -1,4 +1,4 @@
-//! Lost homes, lost connections and wrong clocks.
+//! Lost homes and lost connections.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -8,8 +8,8 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
-use crate::process::{Exit, Process, assert_contains, wait_until};
+use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
+use crate::process::{Exit, Process, assert_contains};
 
 fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
     let mut file = tempfile::NamedTempFile::new().unwrap();
@@ -115,31 +115,4 @@ fn request_that_outwaits_its_deadline_at_a_frozen_node_pays_nothing() {
     );
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
     assert_eq!(payer.list_history_kinds(), ["deposit", "balance"]);
-}
-
-pub fn set_clock_offset(node: &Node, offset_s: i64) {
-    node.home.write_clock_offset(offset_s).unwrap();
-    node.get_process().send_signal(Signal::HUP);
-    let expected_time = (jiff::Timestamp::now().as_second() + offset_s).max(0);
-    wait_until("the clock has stepped", || {
-        node.run_json(&["status"])["node"]["time"].as_i64().unwrap().abs_diff(expected_time) < 600
-    });
-}
-
-#[test]
-fn wrong_clock_is_named_and_costs_nothing() {
-    const HOUR_S: i64 = 3600;
-    let network = Network::start_line(3);
-    let (payer, address) = (&network.nodes[0], network.nodes[2].get_address());
-    let offset_to_1970_s = -jiff::Timestamp::now().as_second();
-    for offset_s in [-3 * HOUR_S, 100 * HOUR_S, offset_to_1970_s] {
-        set_clock_offset(payer, offset_s);
-        let exit = payer.run(&["pay", &address, "1.00", "--timeout", "8"]).expect_code(3);
-        assert_contains(&exit.stdout, "(clock)");
-        assert_eq!(payer.run(&["balance"]).stdout.contains("clock is at least"), offset_s < 0);
-    }
-    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS, 2 * DEPOSIT_CENTS, DEPOSIT_CENTS]);
-    set_clock_offset(payer, 0);
-    network.pay_invoice(0, 2, "1.00");
-    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS - 100 - FEE_CENTS);
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -15,13 +16,20 @@ use crate::network::{
 };
 use crate::process::{Exit, Process, TIMEOUT, assert_contains, wait_until};
 
-/// Restarts `node` with `suspend.c`. Returns a function that suspends it for some seconds, and
-/// calls its last argument just before the resume.
-fn make_suspendable(node: &mut Node) -> impl Fn(&Node, usize, &dyn Fn()) + use<> {
-    let [library, file] = ["suspend.so", "suspend"].map(|it| node.home.get_directory().join(it));
+/// Compiles `suspend.c` into `directory`, and returns the library's path.
+pub fn build_clock_shim(directory: &Path) -> PathBuf {
+    let library = directory.join("suspend.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/suspend.c");
     Exit::run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library))
         .expect_code(0);
+    library
+}
+
+/// Restarts `node` with `suspend.c`. Returns a function that suspends it for some seconds, and
+/// calls its last argument just before the resume.
+fn make_suspendable(node: &mut Node) -> impl Fn(&Node, usize, &dyn Fn()) + use<> {
+    let directory = node.home.get_directory();
+    let (library, file) = (build_clock_shim(directory), directory.join("suspend"));
     node.kill();
     let mut command = node.create_command(&["node"]);
     command.env("LD_PRELOAD", library).env("SUSPEND_FILE", &file);

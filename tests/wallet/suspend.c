@@ -1,5 +1,6 @@
 // Preloaded into a node, this library makes a pause look like a suspend: it holds CLOCK_MONOTONIC
-// back by as many seconds as the file $SUSPEND_FILE has bytes.
+// back by as many seconds as the file $SUSPEND_FILE has bytes. It also adds $WALL_OFFSET_S to
+// CLOCK_REALTIME. Both variables are optional.
 
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -10,7 +11,11 @@
 int clock_gettime(clockid_t clock_id, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock_id, time);
     struct stat status;
-    if (clock_id == CLOCK_MONOTONIC && stat(getenv("SUSPEND_FILE"), &status) == 0) {
+    const char *path = getenv("SUSPEND_FILE"), *offset_s = getenv("WALL_OFFSET_S");
+    if (clock_id == CLOCK_REALTIME && offset_s) {
+        time->tv_sec += atol(offset_s);
+    }
+    if (clock_id == CLOCK_MONOTONIC && path && stat(path, &status) == 0) {
         time->tv_sec -= status.st_size;
     }
     return result;

@@ -3,10 +3,10 @@
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
+use crate::clocks::set_clock_offset;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID, get_text};
 use crate::process::{Exit, assert_contains};
-use crate::recovery::set_clock_offset;
 
 #[test]
 fn takings_and_history_follow_local_days() {

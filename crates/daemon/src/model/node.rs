@@ -8,9 +8,6 @@ use utoipa::ToSchema;
 
 use super::{Payment, Receipt};
 
-/// How far the clock may be behind the last ledger-signed time before the node warns of it.
-const CLOCK_TOLERANCE_S: u64 = 300;
-
 /// A node's identity, funds and counters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Info {
@@ -71,18 +68,27 @@ pub struct Statistics {
     pub commit_count: u64,
 }
 
+fn describe_clock_error(api::ClockError { offset_s, reference }: api::ClockError) -> String {
+    let magnitude_s = offset_s.unsigned_abs();
+    let units = [(365 * 86_400, "years"), (86_400, "days"), (3600, "hours"), (60, "minutes")];
+    let unit = units.into_iter().find(|(unit_s, _)| magnitude_s >= unit_s * 3 / 2);
+    let (unit_s, unit_name) = unit.unwrap_or((1, "seconds"));
+    let direction = if offset_s < 0 { "behind" } else { "ahead of" };
+    let reference = match reference {
+        api::ClockReference::Ledger => "the ledger's",
+        api::ClockReference::Peers => "its channel peers'",
+    };
+    format!(
+        "This device's clock is about {} {unit_name} {direction} {reference}. Either may be wrong: \
+         check the date and time, which the history records.",
+        (magnitude_s + unit_s / 2) / unit_s
+    )
+}
+
 impl Info {
     pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
         let counters = info.statistics;
-        let mut warnings = Vec::new();
-        let lag_s = (info.ledger_time - time).as_secs();
-        if lag_s > CLOCK_TOLERANCE_S {
-            warnings.push(format!(
-                "This device's clock is at least {} minutes slow, so payments may fail. Set the \
-                 date and time.",
-                lag_s / 60
-            ));
-        }
+        let mut warnings = Vec::from_iter(info.clock_error.map(describe_clock_error));
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }

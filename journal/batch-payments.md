@@ -1,0 +1,32 @@
+# Paying a spreadsheet without paying twice
+
+## Problem
+
+An aid agency's run is interrupted, or some recipients are out of reach. It corrects the file, sorts it, saves it under
+another name, perhaps loses the result file, and runs again. Nobody may be paid twice, and next week the same file must
+pay everyone again.
+
+## Options
+
+None but the last was built.
+
+| What identifies a payment | Fails when |
+| --- | --- |
+| A random id, recorded in the result file | The result file is lost, or is open in a spreadsheet |
+| A hash of the file and the row number | One cell is corrected, or the rows are sorted |
+| The file's name | The file is saved as `list (1).csv` |
+| A batch name that the user gives, the recipient's key, and the number of failures so far | The name is mistyped |
+
+The last keeps no state outside the node. A failure is final, so the next id is safe to use, and concurrent runs derive
+the same ids. The amount is left out: a changed amount is reported, not paid. A mistyped name is caught by a check for
+equal payments in the last 24 hours. Refunds use the same derivation, from the receipt.
+
+A wallet that has lost its history does not know the number of failures. Asking the payee about the first id proves
+nothing about the second, so the command refuses instead of guessing.
+
+## Files
+
+The reader is that of the scenarios. Of 62 variants of one file, 43 gave the same plan, 7 changed only the name column,
+and 12 were refused with the cause. None was misread. `1.2505E+03` is refused, since that format drops digits. The
+reader takes rows above the header for titles, which would silently drop recipients after a sort, so the addresses in
+the file are counted too.

@@ -1,0 +1,79 @@
+//! Wall clocks that disagree.
+
+use rustix::process::Signal;
+
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
+use crate::process::{assert_contains, wait_until};
+use crate::runtime::build_clock_shim;
+
+const HOUR_S: i64 = 3600;
+
+pub fn set_clock_offset(node: &Node, offset_s: i64) {
+    node.home.write_clock_offset(offset_s).unwrap();
+    node.get_process().send_signal(Signal::HUP);
+    wait_until("the clock has stepped", || {
+        let expected_time = (jiff::Timestamp::now().as_second() + offset_s).max(0);
+        node.run_json(&["status"])["node"]["time"].as_i64().unwrap().abs_diff(expected_time) < 10
+    });
+}
+
+#[test]
+fn wrong_clock_is_named_and_stops_no_payment() {
+    let network = Network::start_line(3);
+    let cases = [
+        (0, -45, None),
+        (2, 45, None),
+        (0, -3 * HOUR_S, Some("about 3 hours behind the ledger's")),
+        (1, 168 * HOUR_S, Some("about 7 days ahead of the ledger's")),
+        (2, -168 * HOUR_S, Some("about 7 days behind the ledger's")),
+    ];
+    for (index, offset_s, expected_warning) in cases {
+        let node = &network.nodes[index];
+        set_clock_offset(node, offset_s);
+        network.pay_invoice(0, 2, "1.00");
+        if let Some(expected_warning) = expected_warning {
+            assert_contains(&node.run(&["balance"]).stdout, expected_warning);
+        }
+    }
+    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS - 5 * (100 + FEE_CENTS));
+    set_clock_offset(&network.nodes[0], 0);
+    assert!(!network.nodes[0].run(&["balance"]).stdout.contains("clock"));
+}
+
+#[test]
+fn kiosk_that_boots_with_a_wrong_clock_pays_relays_receives_and_warns() {
+    let mut network = Network::start_line(3);
+    let offset_to_1970_s = -jiff::Timestamp::now().as_second();
+    for (offset_s, expected) in
+        [(-49 * HOUR_S, "2 days behind"), (offset_to_1970_s, "years behind")]
+    {
+        let kiosk = &mut network.nodes[1];
+        kiosk.kill();
+        kiosk.home.write_clock_offset(offset_s).unwrap();
+        kiosk.start();
+        network.wait_until_idle();
+        for (payer, payee) in [(1, 0), (0, 2), (2, 1)] {
+            network.pay_invoice(payer, payee, "1.00");
+        }
+        assert_contains(&network.nodes[1].run(&["status"]).stdout, expected);
+        assert!(!network.nodes[0].run(&["status"]).stdout.contains("behind"));
+    }
+}
+
+#[test]
+fn ledger_that_ran_ahead_stops_no_payment() {
+    let mut network = Network::start_line(3);
+    let library = build_clock_shim(network.directory.path());
+    for offset_s in [2 * HOUR_S, 0] {
+        network.start_ledger_with(|command| {
+            command.env("LD_PRELOAD", &library).env("WALL_OFFSET_S", offset_s.to_string());
+        });
+        for node in &network.nodes {
+            node.run_json(&["channel", "sync"]);
+        }
+        network.pay_invoice(0, 2, "1.00");
+        let output = network.nodes[0].run(&["status"]).stdout;
+        // The ledger's time never goes back, so it stays ahead after the correction.
+        assert_contains(&output, "2 hours behind the ledger's. Either may be wrong");
+    }
+}
