@@ -128,11 +128,15 @@ impl Checker {
                     *end = time;
                 }
             }
+            Entry::ForcedClose { node, peer } => {
+                self.get_channel_mut(node, peer)?.0.forced_close_time.get_or_insert(time);
+            }
             Entry::Sample { node, .. } => self.get_node_mut(node).map(drop)?,
             Entry::Drain => self.run.drain_time = self.run.drain_time.or(Some(time)),
             Entry::FinalView { node, peer, own_balance, peer_balance, open_lock_count } => {
                 let (channel, side) = self.get_channel_mut(node, peer)?;
                 let balances = order_by_side(side, own_balance, peer_balance);
+                channel.final_view_time.get_or_insert(time);
                 channel.final_views[side] = Some(View { balances, open_lock_count });
             }
             Entry::Payout { node_a, node_b, payout_a, payout_b } => {
@@ -205,6 +209,8 @@ impl Checker {
             ends: Default::default(),
             lock_indices: Vec::new(),
             exclusions: Vec::new(),
+            forced_close_time: None,
+            final_view_time: None,
         });
         Ok(())
     }

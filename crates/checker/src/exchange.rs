@@ -82,7 +82,7 @@ impl Run {
                 self.get_node(node).find_stops(time)
             });
             if start.add_us(duration_us) <= idle_end {
-                return start.add_us(duration_us);
+                return channel.discard_after_close(start.add_us(duration_us));
             }
             start = start.max(idle_end);
         }
@@ -92,12 +92,14 @@ impl Run {
     /// Returns the end of the first exchange on the channel of `nodes` from `start` on, or
     /// [`Time::MAX`].
     pub(crate) fn find_channel_exchange(&self, nodes: [NodeId; 2], start: Time) -> Time {
-        let observed_end = self.find_channel(nodes[0], nodes[1]).map_or(Time::MAX, |channel| {
+        let channel = self.find_channel(nodes[0], nodes[1]);
+        let observed_end = channel.map_or(Time::MAX, |channel| {
             let start = start.add_us(self.header.time_tolerance_us.saturating_mul(2));
             let version = channel.get_signed_version(start).saturating_add(EXCHANGE_VERSION_COUNT);
             channel.find_agreement_time(version, start)
         });
-        observed_end.min(self.find_direct_exchange(nodes, start))
+        let end = observed_end.min(self.find_direct_exchange(nodes, start));
+        channel.map_or(end, |channel| channel.discard_after_close(end))
     }
 }
 
@@ -107,6 +109,11 @@ fn split_changes(changes: &[VersionChange], time: Time) -> (&[VersionChange], &[
 }
 
 impl Channel {
+    /// Returns `time`, or [`Time::MAX`] if a unilateral close had begun by then.
+    fn discard_after_close(&self, time: Time) -> Time {
+        if self.forced_close_time.is_some_and(|it| it <= time) { Time::MAX } else { time }
+    }
+
     /// Returns the highest version that either end holds, or has signed a list for, at `time`.
     pub(crate) fn get_signed_version(&self, time: Time) -> u64 {
         let changes =

@@ -9,6 +9,11 @@ use meshpay_history::{
 use crate::guarantee::Exclusion;
 use crate::states::EndState;
 
+/// The default grace period is this many times the timeout, within the next two limits (P11).
+const GRACE_FACTOR: u64 = 5;
+const MIN_GRACE_US: u64 = 600_000_000;
+const MAX_GRACE_US: u64 = 86_400_000_000;
+
 /// Everything that the rules and the report need from a history.
 pub struct Run {
     /// The history's first record.
@@ -94,12 +99,40 @@ impl Run {
         !self.get_node(node).is_dishonest
     }
 
-    /// Returns whether every node that handles the locks with `hash` is honest.
-    pub(crate) fn is_hash_honest(&self, hash: Fingerprint) -> bool {
+    /// Returns whether `node` is honest and came back from its last power loss.
+    pub(crate) fn is_cooperative(&self, node: NodeId) -> bool {
+        let last_outage = self.get_node(node).outages.last();
+        self.is_honest(node) && last_outage.is_none_or(|&(_, end)| end < Time::MAX)
+    }
+
+    /// Returns whether the two ends of `channel` resolve its locks. Otherwise the ledger does.
+    pub(crate) fn is_channel_cooperative(&self, channel: &Channel) -> bool {
+        channel.forced_close_time.is_none()
+            && channel.nodes.iter().all(|&node| self.is_cooperative(node))
+    }
+
+    /// Returns whether `lock` is settled, or open on a channel whose locks the ledger resolves.
+    pub(crate) fn may_be_paid(&self, lock: &Lock) -> bool {
+        let is_left_to_ledger = !self.is_hash_cooperative(lock.hash)
+            || !self.is_channel_cooperative(&self.channels[lock.channel_index]);
+        lock.outcome == Outcome::Settled || (lock.outcome == Outcome::Open && is_left_to_ledger)
+    }
+
+    /// Iterates over the nodes that handle the locks with `hash`, with repeats.
+    fn iter_hash_nodes(&self, hash: Fingerprint) -> impl Iterator<Item = NodeId> {
         let attempt = self.attempts_by_hash.get(&hash).map(|&index| &self.attempts[index]);
         let attempt_nodes = attempt.into_iter().flat_map(|a| a.route.iter().chain([&a.payer]));
-        let lock_nodes = self.iter_locks(hash).flat_map(|lock| [&lock.offerer, &lock.receiver]);
-        attempt_nodes.chain(lock_nodes).all(|&node| self.is_honest(node))
+        attempt_nodes.copied().chain(self.iter_locks(hash).flat_map(Lock::get_nodes))
+    }
+
+    /// Returns whether every node that handles the locks with `hash` is honest.
+    pub(crate) fn is_hash_honest(&self, hash: Fingerprint) -> bool {
+        self.iter_hash_nodes(hash).all(|node| self.is_honest(node))
+    }
+
+    /// Returns whether every node that handles the locks with `hash` is cooperative.
+    pub(crate) fn is_hash_cooperative(&self, hash: Fingerprint) -> bool {
+        self.iter_hash_nodes(hash).all(|node| self.is_cooperative(node))
     }
 }
 
@@ -174,6 +207,10 @@ pub struct Channel {
     pub(crate) lock_indices: Vec<usize>,
     /// The faults that put the channel outside the guarantee, in time order.
     pub(crate) exclusions: Vec<Exclusion>,
+    /// When a client first asked for a unilateral close during the storm.
+    pub(crate) forced_close_time: Option<Time>,
+    /// When an end first gave its final view, after which the channel is closed.
+    pub(crate) final_view_time: Option<Time>,
 }
 
 impl Channel {
@@ -208,6 +245,17 @@ pub struct Payment {
     pub paid: Option<(Time, u64)>,
     /// Indices into [`Run::attempts`].
     pub attempts: Vec<usize>,
+}
+
+impl Request {
+    /// Returns the shortest grace period that the terms of an attempt that started at `start_time`
+    /// can name, and the longest (P11).
+    pub(crate) fn compute_grace_periods_us(&self, start_time: Time) -> [u64; 2] {
+        [start_time, self.time].map(|time| {
+            let timeout_us = self.deadline.get_elapsed_us(time);
+            timeout_us.saturating_mul(GRACE_FACTOR).clamp(MIN_GRACE_US, MAX_GRACE_US)
+        })
+    }
 }
 
 impl Payment {
@@ -328,6 +376,11 @@ impl Lock {
     pub fn get_close_time(&self) -> Time {
         let close_times = self.ends.iter().filter(|end| end.open_time.is_some());
         close_times.map(|end| end.close_time.unwrap_or(Time::MAX)).max().unwrap_or(self.sign_time)
+    }
+
+    /// Returns whether either end reported the lock in a state.
+    pub(crate) fn was_committed(&self) -> bool {
+        self.ends.iter().any(|end| end.open_time.is_some())
     }
 
     pub(crate) fn get_nodes(&self) -> [NodeId; 2] {

@@ -89,7 +89,8 @@ pub enum Entry {
         #[serde(rename = "end_s", default, skip_serializing_if = "Option::is_none")]
         end: Option<Time>,
     },
-    /// A fault started. After a power loss the node is down until its next `Restart`.
+    /// A fault started. After a power loss the node is down until its next `Restart`; with none,
+    /// it never returns.
     Fault {
         node: NodeId,
         kind: FaultKind,
@@ -99,6 +100,8 @@ pub enum Entry {
     },
     /// A node started again after a power loss. It precedes the node's events of the new boot.
     Restart { node: NodeId },
+    /// During the storm, the client of `node` asked for a unilateral close of its channel to `peer`.
+    ForcedClose { node: NodeId, peer: NodeId },
     /// The size of a running node's state.
     Sample {
         node: NodeId,

@@ -13,12 +13,15 @@ mod shard;
 use std::collections::VecDeque;
 
 use meshpay_emulator::model::{Impairments, LinkEvent, LinkModel};
-use meshpay_scenario::{Fault, FaultKind, NodeId, SECOND_US, Scenario};
+use meshpay_scenario::{Fault, FaultKind, MAX_TIME_US, NodeId, SECOND_US, Scenario};
 
 pub use self::device::{Context, Device, Event, EventKind, Input, get_wall_time};
 use self::host::{Action, Host, Outputs};
 use self::pool::Pool;
 use self::shard::Shard;
+
+/// The duration of a fault that outlasts the storm and the run. No scenario file can hold it.
+pub const PERMANENT_US: u64 = 10 * MAX_TIME_US;
 
 /// More shards than threads let an idle thread take work from a busy one.
 const SHARDS_PER_THREAD: usize = 4;

@@ -2,6 +2,7 @@
 //! promise is kept and that every channel converges. A seed replays its case exactly.
 
 mod case;
+mod disruptions;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -110,10 +111,15 @@ impl Observer for CaseObserver {
     fn handle_record(&mut self, record: Record) {
         use meshpay_history::NodeEvent::{Attempt, Lock};
         let name = match &record.entry {
+            Entry::Identity { is_dishonest: true, .. } => Some("dishonest node".into()),
+            Entry::ForcedClose { .. } => Some("forced close in the storm".into()),
             Entry::Fault { kind, .. } => Some(format!("fault {kind:?}")),
             Entry::Reply { index, status, .. } => {
                 let is_new = self.statuses.insert(*index, *status) != Some(*status);
                 is_new.then(|| format!("payment {status:?}"))
+            }
+            Entry::Node { event: Lock { cause: Some(cause), .. }, .. } => {
+                Some(format!("lock Released: {cause}"))
             }
             Entry::Node { event: Lock { change, .. }, .. } => Some(format!("lock {change:?}")),
             Entry::Node { event: Attempt { route, .. }, .. } => {
@@ -140,6 +146,8 @@ pub fn run_case(case: &Case) -> Outcome {
         catch_unwind(AssertUnwindSafe(|| run_town(&case.scenario, &case.options, &mut observer)));
     let CaseObserver { checker, mut coverage, .. } = observer;
     coverage.add_count("partition".into(), case.partition_count);
+    let departure_count = case.options.disruptions.departure_times_us.len();
+    coverage.add_count("node that never returns".into(), departure_count as u64);
     coverage.add_count("seed on redb".into(), (case.options.disk == DiskOptions::Redb).into());
     let failure = match result {
         Ok(Ok(result)) => {
@@ -174,15 +182,15 @@ pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Optio
     let is_excused = verdict.outside_guarantee_count > 0;
     if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
-    } else if !result.busy_nodes.is_empty() {
+    } else if !result.busy_nodes.is_empty() && case.options.disruptions.is_empty() {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",
             result.busy_nodes
         )))
-    } else if result.forced_close_count > 0 && !case.options.forces_closes {
+    } else if !result.stuck_channels.is_empty() && !case.options.forces_closes {
         Some(Failure::Wedged(format!(
-            "{} cooperative closes did not complete",
-            result.forced_close_count
+            "the cooperative closes of the channels {:?} did not complete",
+            result.stuck_channels
         )))
     } else {
         None

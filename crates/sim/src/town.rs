@@ -7,11 +7,12 @@ mod clients;
 mod close;
 mod crash;
 mod disk;
+mod disruptions;
 mod faulty_backend;
 mod machine;
 mod replay;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use meshpay_emulator::model::FrameCounts;
 use meshpay_emulator::time_queue::TimeQueue;
@@ -31,6 +32,7 @@ use self::clients::{Clients, Task};
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
+pub use self::disruptions::{Disruptions, ForcedClose, Misbehavior};
 use self::machine::{Command, Machine, MachineSetup, Report};
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
 use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, SAMPLE_INTERVAL_US};
@@ -58,6 +60,11 @@ pub struct TownOptions {
     /// The probability, below 1, that what a node sent on a link is replayed later, and again after
     /// each replay.
     pub replay_rate: f64,
+    /// Dishonest nodes, nodes that never return, and closes during the storm.
+    pub disruptions: Disruptions,
+    /// Whether nodes read the monotonic clock, which stands still in a suspend. It is a deliberate
+    /// defect, which shows that the checker notices a timeout that ignores a suspend.
+    pub ignores_suspend: bool,
     /// Whether clients repeat every finished payment after the drain, which must change nothing.
     pub repeats_finished_payments: bool,
     /// Whether every channel is closed unilaterally instead of cooperatively.
@@ -104,6 +111,8 @@ pub struct TownResult {
     pub busy_nodes: Vec<NodeId>,
     /// The channels that no cooperative close ended.
     pub forced_close_count: usize,
+    /// The ends of those among them that had two cooperative ends and no open lock.
+    pub stuck_channels: Vec<[NodeId; 2]>,
 }
 
 /// Why a run stopped early.
@@ -134,13 +143,13 @@ pub fn run_town(
     let mut town = Town::new(scenario, options, observer)?;
     town.run_pre_storm()?;
     let traffic = town.run_storm()?;
-    let (mut busy_nodes, mut forced_close_count) = (Vec::new(), 0);
+    let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
     if !options.skips_drain {
         busy_nodes = town.run_drain()?;
         if options.repeats_finished_payments {
             town.repeat_finished_payments()?;
         }
-        forced_close_count = town.close_channels(options.forces_closes)?;
+        forced_indices = town.close_channels(options.forces_closes)?;
     }
     let mut crash_counts = CrashCounts::default();
     for node in town.iter_nodes() {
@@ -154,7 +163,8 @@ pub fn run_town(
         crash_counts,
         replay_count,
         busy_nodes,
-        forced_close_count,
+        forced_close_count: forced_indices.len(),
+        stuck_channels: town.list_stuck_channels(&forced_indices),
     })
 }
 
@@ -163,6 +173,9 @@ struct Town<'a> {
     scenario: &'a Scenario,
     observer: &'a mut dyn Observer,
     engine: Engine<'a, Machine>,
+    disruptions: &'a Disruptions,
+    /// The ends of the channels that had an open lock after the drain, in both orders.
+    locked_channels: HashSet<[NodeId; 2]>,
     phase: Phase,
     keys: Vec<NodeKey>,
     nodes_by_key: HashMap<NodeKey, NodeId>,
@@ -181,7 +194,7 @@ struct Town<'a> {
 impl<'a> Town<'a> {
     fn new(
         scenario: &'a Scenario,
-        options: &TownOptions,
+        options: &'a TownOptions,
         observer: &'a mut dyn Observer,
     ) -> Result<Self, TownError> {
         let seed = options.engine.seed;
@@ -204,8 +217,10 @@ impl<'a> Town<'a> {
         let keys: Vec<_> = layout.nodes.iter().map(|(identity, _)| identity.key()).collect();
         let mut machines: Vec<_> = (layout.nodes.into_iter().zip(channel_lists).enumerate())
             .map(|(node, ((identity, kind), channel_list))| {
+                let config = options.disruptions.find_config(node as NodeId);
                 Machine::new(MachineSetup {
-                    config: NodeConfig { kind, ..options.config.clone() },
+                    config: NodeConfig { kind, ..config.unwrap_or(&options.config).clone() },
+                    ignores_suspend: options.ignores_suspend,
                     identity,
                     channel_list,
                     seed: meshpay_protocol::codec::hash("simulated-machine", &(seed, node as u64))
@@ -217,13 +232,15 @@ impl<'a> Town<'a> {
                 })
             })
             .collect();
-        for fault in &scenario.faults {
-            machines[fault.node as usize].expect_fault(fault);
+        for fault in scenario.faults.iter().copied().chain(options.disruptions.iter_restores()) {
+            machines[fault.node as usize].expect_fault(&fault);
         }
         Ok(Self {
             scenario,
             observer,
             engine: Engine::new(scenario, options.engine, machines),
+            disruptions: &options.disruptions,
+            locked_channels: HashSet::new(),
             phase: Phase::PreStorm,
             nodes_by_key: keys.iter().copied().zip(0..).collect(),
             keys,
@@ -247,9 +264,11 @@ impl<'a> Town<'a> {
         for node in self.iter_nodes() {
             let key = self.keys[node as usize];
             let (address, public_key) = (key.to_address(), PublicKey(key.0));
-            self.push_record(Entry::Identity { node, address, public_key, is_dishonest: false });
+            let is_dishonest = self.disruptions.dishonest_nodes.contains_key(&node);
+            self.push_record(Entry::Identity { node, address, public_key, is_dishonest });
         }
         self.schedule_payments();
+        self.schedule_disruptions();
         self.run_until(-1)
     }
 
@@ -376,7 +395,7 @@ impl<'a> Town<'a> {
 
     fn handle_visit(&mut self, time_us: i64, node: NodeId, visit: &Signed<Visit>) {
         let answer_us = time_us + LEDGER_ROUND_TRIP_US;
-        let result = if answer_us < 0 || self.phase == Phase::Close {
+        let result = if self.is_ledger_reachable(answer_us) || self.phase == Phase::Close {
             let view = self.ledger.handle_visit(get_wall_time(time_us), visit);
             view.map(Box::new).map_err(|error| error.to_string())
         } else {

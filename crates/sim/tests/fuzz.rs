@@ -1,6 +1,6 @@
 //! A fixed slice of the fault search, and proof that it can fail.
 
-use meshpay_sim::fuzz::{generate_case, run_case, search_seeds};
+use meshpay_sim::fuzz::{Failure, generate_case, run_case, search_seeds};
 
 /// `FUZZ_SEED_COUNT` lengthens the slice.
 const DEFAULT_SEED_COUNT: u64 = 60;
@@ -16,6 +16,7 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
     let expected_names = [
         "fault Reboot",
         "fault Pause",
+        "fault Suspend",
         "fault StaleDisk",
         "fault EmptyDisk",
         "fault ClockSkew",
@@ -24,6 +25,8 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
         "crash aimed BeforeSend",
         "crash aimed AfterSend",
         "crash aimed BeforeReply",
+        "dishonest node",
+        "node that never returns",
         "partition",
         "replay",
         "seed on redb",
@@ -56,6 +59,16 @@ fn seed_replays_exactly() {
     assert_ne!(run_seed(3), run_seed(4));
 }
 
+#[test]
+fn timeout_that_ignores_a_suspend_breaks_promise_4() {
+    let breaks_promise = |seed| {
+        let mut case = generate_case(seed, &[]).unwrap();
+        case.options.ignores_suspend = true;
+        matches!(run_case(&case).failure, Some(Failure::Violation(it)) if !it.promises[3].is_kept)
+    };
+    assert!((0..DEFAULT_SEED_COUNT).any(breaks_promise));
+}
+
 #[cfg(not(debug_assertions))]
 #[test]
 fn release_build_has_no_defect_switch() {
@@ -67,6 +80,7 @@ fn release_build_has_no_defect_switch() {
 #[cfg(debug_assertions)]
 mod defects {
     use meshpay_sim::fuzz::Failure;
+    use meshpay_sim::town::Misbehavior;
 
     use super::{generate_case, run_case};
 
@@ -85,6 +99,25 @@ mod defects {
         });
         let control = run_case(&generate_case(seed, &[]).unwrap());
         assert!(control.failure.is_none(), "seed {seed} also fails without {defect}");
+    }
+
+    /// Each defect costs only the node that has it.
+    #[test]
+    fn honest_nodes_keep_every_promise_beside_a_broken_one() {
+        let defects = ["save_without_receipt", "refund_on_clock", "early_drop", "no_resume"];
+        let defects = defects.into_iter().chain(["no_fsync", "no_countersignature"]).cycle();
+        let cases = (0..).map(|seed| generate_case(seed, &[]).unwrap()).filter(|case| {
+            let mut plans = case.options.crash_plans.iter();
+            case.options.disruptions.is_empty() && plans.all(|plan| plan.disk_loss_share == 0.0)
+        });
+        for (defect, mut case) in defects.zip(cases).take(12) {
+            let seed = case.options.engine.seed;
+            let settings = [format!("experiments.defect={defect}").parse().unwrap()];
+            let config = Box::new(generate_case(seed, &settings).unwrap().options.config);
+            case.options.disruptions.dishonest_nodes.insert(1, Misbehavior::UsesConfig(config));
+            let failure = run_case(&case).failure.map(|failure| failure.to_string());
+            assert_eq!(failure, None, "seed {seed} with {defect} at node 1");
+        }
     }
 
     #[test]

@@ -16,8 +16,7 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
     for (index, channel) in run.channels.iter().enumerate() {
         let context = Context { subject: Subject::Channel(index), time: end_time };
         let name = || format!("the channel of nodes {} and {}", channel.nodes[0], channel.nodes[1]);
-        let honest_end_count = channel.nodes.iter().filter(|&&node| run.is_honest(node)).count();
-        if run.drain_time.is_some() && honest_end_count > 0 {
+        if run.drain_time.is_some() && channel.nodes.iter().any(|&node| run.is_cooperative(node)) {
             let total = channel.payouts.map(|payouts| payouts.map(u128::from).iter().sum::<u128>());
             findings.check_rule(
                 Rule::ConstantTotal,
@@ -33,10 +32,10 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
                 },
             );
         }
-        if honest_end_count == 2 {
+        if channel.nodes.iter().all(|&node| run.is_honest(node)) {
             check_exchanges(run, channel, findings, context);
         }
-        if run.drain_time.is_some() && honest_end_count == 2 {
+        if run.drain_time.is_some() && run.is_channel_cooperative(channel) {
             let difference = find_final_difference(run, channel);
             findings.check_rule(Rule::FinalAgreement, context, difference.is_none(), || {
                 format!("{}: {}", name(), difference.unwrap_or_default())
@@ -59,7 +58,9 @@ fn check_exchanges(run: &Run, channel: &Channel, findings: &mut Findings, contex
             continue;
         }
         let window = run.find_exchange_window(channel.nodes, earliest_time);
-        let Some((start, end)) = window.filter(|&(_, end)| end <= context.time) else { return };
+        let last_time =
+            channel.forced_close_time.or(channel.final_view_time).unwrap_or(context.time);
+        let Some((start, end)) = window.filter(|&(_, end)| end <= last_time) else { return };
         last_start = Some(start);
         let version = channel.get_signed_version(start);
         let is_met = channel.find_agreement_time(version, start) <= end.add_us(tolerance_us);

@@ -61,13 +61,15 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
     for (index, lock) in run.locks.iter().enumerate() {
         let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
         let close_time = lock.get_close_time();
-        let is_left_open = close_time == Time::MAX && run.drain_time.is_some();
+        let is_drained = run.drain_time.is_some()
+            && run.is_channel_cooperative(&run.channels[lock.channel_index]);
+        let is_left_open = close_time == Time::MAX && is_drained;
         let describe_open_lock = || format!("{} is open after the drain", lock.describe());
         let (Some(request), Some(attempt)) =
             (find_judged_request(run, lock), run.find_attempt(lock))
         else {
             figures.exempt_count += 1;
-            if run.is_hash_honest(lock.hash) {
+            if run.is_hash_cooperative(lock.hash) {
                 findings.check_rule(Rule::LockBound, context, !is_left_open, describe_open_lock);
             }
             continue;
@@ -77,6 +79,9 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
         let hop = Hop { run, request, attempt, lock };
         let due_time = if is_overdue { hop.find_due_time() } else { request.deadline };
         let is_late = close_time > due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
+        // A node that never returns freezes only the locks that it keeps from falling due.
+        let is_left_open =
+            is_left_open && (due_time < Time::MAX || run.is_hash_cooperative(lock.hash));
         let is_met = !is_left_open && (!is_late || close_time == Time::MAX);
         findings.check_rule(Rule::LockBound, context, is_met, || match is_left_open {
             true => describe_open_lock(),
@@ -173,10 +178,12 @@ impl Hop<'_> {
         }
         let outgoing = run.iter_locks(lock.hash).filter(|other| other.offerer == lock.receiver);
         let is_forwarded = outgoing.clone().next().is_some();
-        let close_times = outgoing.map(|other| match other.outcome {
-            // Its list could have been delivered until the relay lost it.
-            Outcome::Void => receiver.find_disk_loss(other.sign_time).unwrap_or(Time::MAX),
-            _ => other.ends[0].close_time.unwrap_or(other.get_close_time()),
+        let close_times = outgoing.map(|other| {
+            if other.outcome == Outcome::Void || !other.was_committed() {
+                // Its list could have been delivered until the relay lost it.
+                return receiver.find_disk_loss(other.sign_time).unwrap_or(Time::MAX);
+            }
+            other.ends[0].close_time.unwrap_or(other.get_close_time())
         });
         // A relay may hold a lock unsigned until the deadline, which it reads from the payer's
         // wall clock and judges by its own.

@@ -43,7 +43,10 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
             )
         });
     }
-    let is_open = lock.get_close_time() == Time::MAX;
+    let channel = &run.channels[lock.channel_index];
+    // A signed list that no end committed still binds at a unilateral close (C1, L7).
+    let is_open = lock.get_close_time() == Time::MAX
+        || (!run.is_channel_cooperative(channel) && !lock.was_committed());
     let reports = [at_offerer, at_receiver].into_iter().flatten();
     match reports.max_by_key(|&(is_lasting, time, _)| (is_lasting, time)) {
         Some((is_lasting, _, outcome)) if is_lasting || !is_open => return Some(outcome),
@@ -51,7 +54,6 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
         _ => {}
     }
     // A power loss excuses a missing report only if it cost the end the record of a version.
-    let channel = &run.channels[lock.channel_index];
     let has_gaps = [0, 1].map(|side| {
         let LockEnd { open_time, close_time, .. } = lock.ends[side];
         channel.ends[channel.get_side(lock.get_nodes()[side])]
@@ -61,12 +63,10 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
     findings.check_rule(Rule::NothingForgotten, context, witness.is_none(), || {
         format!("{} left the channel without a resolution", lock.describe())
     });
-    if has_gaps == [true; 2] || lock.ends.iter().any(|end| end.open_time.is_some()) {
+    if has_gaps == [true; 2] || lock.was_committed() {
         return None;
     }
-    let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()
-        || !run.is_honest(lock.receiver)
-        || run.drain_time.is_none();
+    let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some() || run.drain_time.is_none();
     findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
         format!("{} was signed, but entered neither end's state", lock.describe())
     });

@@ -22,7 +22,7 @@ pub(super) fn check_node_balances(run: &Run, findings: &mut Findings, end_time: 
             changes[request.payer as usize] -= i128::from(request.amount) + i128::from(fee);
         }
     }
-    for (node, change) in (0..).zip(changes).filter(|&(node, _)| run.is_honest(node)) {
+    for (node, change) in (0..).zip(changes).filter(|&(node, _)| run.is_cooperative(node)) {
         // A missing payout is a finding of its channel.
         let Some((opening, payout)) = sum_channels(run, node) else { continue };
         let cents = (opening + change - payout).max(0).unsigned_abs();

@@ -90,6 +90,12 @@ impl Case<'_> {
             && self.iter_attempts().all(|attempt| self.run.is_hash_honest(attempt.hash))
     }
 
+    /// Returns whether the payer, the payee and every node on every attempt are cooperative.
+    fn is_cooperative(&self) -> bool {
+        [self.request.payer, self.request.payee].iter().all(|&node| self.run.is_cooperative(node))
+            && self.iter_attempts().all(|attempt| self.run.is_hash_cooperative(attempt.hash))
+    }
+
     fn check_answer_time(&self, findings: &mut Findings, end_time: Time) {
         let Self { run, payment, request, context } = *self;
         let due_time = get_answer_due_time(run, request);
@@ -116,7 +122,7 @@ impl Case<'_> {
                 format!("payer {} answered recovering without a power loss", request.payer)
             });
         }
-        if run.drain_time.is_some() && self.is_honest() {
+        if run.drain_time.is_some() && self.is_cooperative() {
             let is_finished = payment.find_final_answer().is_some();
             findings.check_rule(Rule::FinishedAfterDrain, context, is_finished, || {
                 let status = payment.answers.last().map(|answer| answer.status);
@@ -171,7 +177,19 @@ impl Case<'_> {
     /// Returns whether something that lets a committed payment fail had happened by `time`.
     fn may_fail_after_commit(&self, time: Time) -> bool {
         let loss_time = self.run.get_node(self.request.payer).find_disk_loss(self.request.time);
-        !self.is_honest() || loss_time.is_some_and(|loss_time| loss_time <= time)
+        !self.is_honest()
+            || loss_time.is_some_and(|loss_time| loss_time <= time)
+            || self.iter_attempts().any(|attempt| self.has_missed_grace_period(attempt))
+    }
+
+    /// Returns whether `attempt` was committed, and its lock waited at the payee for the whole
+    /// grace period (P11).
+    fn has_missed_grace_period(&self, attempt: &Attempt) -> bool {
+        let Self { run, request, .. } = *self;
+        let [grace_us, _] = request.compute_grace_periods_us(attempt.start_time);
+        let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
+        attempt.commit_time.is_some()
+            && locks.any(|lock| lock.get_close_time().get_elapsed_us(lock.sign_time) >= grace_us)
     }
 
     fn check_receipt(&self, answer: &Answer, findings: &mut Findings) {
@@ -206,11 +224,14 @@ impl Case<'_> {
                 format!("the payer paid {} cents; its client saw {expected}", debit.amount)
             });
         }
-        let attempt = run.find_settled_attempt(payment);
+        let attempt = run.find_settled_attempt(payment).or_else(|| {
+            let mut attempts = self.iter_attempts().filter(|it| it.commit_time.is_some());
+            attempts.find(|it| run.iter_locks(it.hash).any(|lock| run.may_be_paid(lock)))
+        });
         if attempt.map_or(self.is_honest(), |attempt| run.is_hash_honest(attempt.hash)) {
             let chain = attempt.map(|attempt| run.list_chain(attempt)).unwrap_or_default();
             let is_met = chain.last().is_some_and(|lock| lock.receiver == request.payee)
-                && chain.iter().all(|lock| lock.outcome == Outcome::Settled);
+                && chain.iter().all(|lock| run.may_be_paid(lock));
             findings.check_rule(Rule::SavedIsSettled, context, is_met, || {
                 let hops: Vec<_> = chain.iter().map(|lock| (lock.receiver, lock.outcome)).collect();
                 format!("it is saved, but its locks to payee {} are {hops:?}", request.payee)
@@ -230,10 +251,7 @@ impl Case<'_> {
             None => return,
         };
         let is_credited = self.iter_locks().any(|lock| {
-            let is_on_ledger = lock.outcome == Outcome::Open && !run.is_hash_honest(lock.hash);
-            (lock.outcome == Outcome::Settled || is_on_ledger)
-                && lock.receiver == request.payee
-                && lock.amount >= amount
+            run.may_be_paid(lock) && lock.receiver == request.payee && lock.amount >= amount
         });
         findings.check_rule(Rule::SavedIsSettled, context, is_credited, || {
             format!(

@@ -2,7 +2,7 @@
 
 use meshpay_checker::Rule::LockBound;
 use meshpay_history::LockChange::{Released, Signed};
-use meshpay_history::{FaultKind, PaymentStatus, StateCause};
+use meshpay_history::{Entry, FaultKind, PaymentStatus, StateCause};
 
 use crate::history::*;
 
@@ -183,5 +183,17 @@ fn exchange_takes_longer_for_each_lock_that_its_nodes_hold() {
         history.set_time(100.0).push_contact(PAYER, RELAY, 100.0 + contact_s);
         history.set_time(200.0).resolve_lock(0, Released).close_channels();
         history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn forced_close_leaves_only_its_own_lock_to_the_ledger() {
+    for (is_released, expected) in [(true, &[][..]), (false, &[LockBound])] {
+        let mut history = History::new_overdue();
+        history.push(Entry::ForcedClose { node: PAYEE, peer: RELAY });
+        if is_released {
+            history.resolve_lock(0, Released);
+        }
+        history.close_channels().assert_violations(expected);
     }
 }

@@ -268,3 +268,12 @@ fn commit_after_a_pause_over_the_deadline_needs_an_accept_before_the_pause() {
         history.resolve_lock(0, Settled).close_channels().assert_violations(expected);
     }
 }
+
+#[test]
+fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
+    for (release_s, expected) in [(599.0, &[FinalStatus][..]), (630.0, &[])] {
+        let mut history = History::new_locked(&[]);
+        history.report_commit().push_reply(Committed, None).set_time(release_s).release_locks();
+        history.push_reply(Failed, None).close_channels().assert_violations(expected);
+    }
+}

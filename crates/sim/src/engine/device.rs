@@ -65,7 +65,8 @@ pub struct Event<R> {
 /// The content of an [`Event`].
 #[derive(Debug, PartialEq)]
 pub enum EventKind<R> {
-    /// A fault started. Its duration is cut off at the end of the storm.
+    /// A fault started. Its duration is cut off at the end of the storm, unless it is
+    /// [`PERMANENT_US`](super::PERMANENT_US).
     Fault(Fault),
     /// The node got its power back. This precedes the reports of the new boot.
     Restart,

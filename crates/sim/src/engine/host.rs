@@ -8,7 +8,7 @@ use meshpay_emulator::model::{LinkEvent, LinkEventKind};
 use meshpay_emulator::time_queue::TimeQueue;
 use meshpay_scenario::{Fault, FaultKind, NodeId};
 
-use super::{Context, Device, Event, EventKind, Input};
+use super::{Context, Device, Event, EventKind, Input, PERMANENT_US};
 
 /// The most frame bytes that wait for a paused node.
 const MAX_HELD_FRAME_BYTES: usize = 64 * 1024;
@@ -185,9 +185,12 @@ impl<D: Device> Host<D> {
             return;
         }
         fault.time_us = time_us.unsigned_abs();
-        fault.duration_us = fault.duration_us.min((agenda.storm_end_us - time_us).unsigned_abs());
-        let end_us = time_us + fault.duration_us.max(1).cast_signed();
-        agenda.actions.push(end_us, (self.node, Action::EndFault(fault.kind)));
+        if fault.duration_us != PERMANENT_US {
+            let remaining_us = (agenda.storm_end_us - time_us).unsigned_abs();
+            fault.duration_us = fault.duration_us.min(remaining_us);
+            let end_us = time_us + fault.duration_us.max(1).cast_signed();
+            agenda.actions.push(end_us, (self.node, Action::EndFault(fault.kind)));
+        }
         agenda.outputs.events.push(Event {
             time_us,
             node: self.node,

@@ -19,7 +19,7 @@ use crate::town::{CrashPlan, DiskOptions, TownOptions, draw_log_uniform};
 
 const MAX_TIMEOUT_US: u64 = 90 * SECOND_US;
 const MAX_AMOUNT_CENTS: u64 = 2000;
-const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
+pub(super) const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -64,24 +64,29 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         repeats_finished_payments: true,
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.2, 0.6]),
+        disruptions: generator.draw_disruptions(&mut scenario, &can_lose_disk),
+        ignores_suspend: false,
         skips_drain: false,
     };
+    scenario.faults.extend(generator.draw_suspends(&scenario.payments));
+    scenario.faults.extend(generator.draw_clock_errors());
+    scenario.faults.sort_by_key(|fault| fault.time_us);
     Ok(Case { scenario, options, partition_count, may_exceed_guarantee })
 }
 
-struct Generator {
-    random: Xoshiro256PlusPlus,
-    node_count: NodeId,
-    duration_us: u64,
-    may_exceed_guarantee: bool,
+pub(super) struct Generator {
+    pub random: Xoshiro256PlusPlus,
+    pub node_count: NodeId,
+    pub duration_us: u64,
+    pub may_exceed_guarantee: bool,
 }
 
 impl Generator {
-    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+    pub fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
         values[self.random.random_range(0..values.len())]
     }
 
-    fn draw_scale(&mut self, range: Range<u64>) -> u64 {
+    pub fn draw_scale(&mut self, range: Range<u64>) -> u64 {
         draw_log_uniform(&mut self.random, range)
     }
 

@@ -11,7 +11,7 @@ use meshpay_protocol::{Activity, Amount, Payment, PaymentStatus, Receipt, Secret
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
-use super::{Town, TownError};
+use super::{ForcedClose, Town, TownError};
 use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
@@ -51,6 +51,7 @@ pub(super) enum Task {
     Reconnect {
         node: NodeId,
     },
+    ForceClose(ForcedClose),
     RecordContact {
         node_a: NodeId,
         node_b: NodeId,
@@ -171,6 +172,7 @@ impl Town<'_> {
             }
             Task::Repeat { index } => self.send_payment(index, true),
             Task::Reconnect { node } => self.reconnect_client(node),
+            Task::ForceClose(close) => self.start_forced_close(close),
             Task::RecordContact { node_a, node_b } => {
                 self.push_record(Entry::Contact { node_a, node_b, end: None });
             }

@@ -1,12 +1,13 @@
 //! The last phase of a run: every channel closes on the ledger.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use meshpay_history::Entry;
 use meshpay_node::api::{ChannelView, Request};
 use meshpay_protocol::ledger::{LedgerStatus, Outcome};
-use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW, MAX_DEADLINE_DISTANCE};
-use meshpay_scenario::{NodeId, SECOND_US};
+use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
+use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
 
 use super::clients::Purpose;
 use super::{Phase, Town, TownError};
@@ -17,53 +18,93 @@ const ROUND_US: u64 = 2 * SECOND_US;
 /// After this many rounds, the channels that remain are closed unilaterally.
 const MAX_COOPERATIVE_ROUND_COUNT: usize = 150;
 
+/// The ledger's clock advances by this much at a time, so that no node stays away for 30 days.
+const LEDGER_STEP: Duration = Duration::from_secs(20 * 86_400);
+
 impl Town<'_> {
-    /// Records both ends' views, closes every channel and records the payouts. Returns how many
-    /// closes were unilateral.
-    pub(super) fn close_channels(&mut self, is_forced: bool) -> Result<usize, TownError> {
+    /// Records both ends' views, closes every channel and records the payouts. Returns the indices
+    /// of the channels that were closed unilaterally.
+    pub(super) fn close_channels(&mut self, is_forced: bool) -> Result<Vec<usize>, TownError> {
         for node in self.iter_nodes() {
             self.send_request(node, Request::ListChannels, Purpose::FinalView);
         }
         self.run_for(ROUND_US.max(4 * self.scenario.settings.disk.fsync_us))?;
         self.start_phase(Phase::Close);
-        let mut open_indices: Vec<usize> = (0..self.openings.len()).collect();
-        if !is_forced {
-            self.request_closes(&open_indices, false);
-            for _ in 0..MAX_COOPERATIVE_ROUND_COUNT {
-                self.run_for(ROUND_US)?;
-                open_indices.retain(|&index| self.find_outcome(index).is_none());
-                if open_indices.is_empty() {
-                    break;
-                }
-                self.request_visits(&open_indices);
+        self.submit_old_states()?;
+        let is_cooperative = |&index: &usize| {
+            let channel = &self.scenario.channels[index];
+            !is_forced && self.disruptions.is_channel_cooperative(index, channel)
+        };
+        let (mut open_indices, mut forced_indices): (Vec<_>, Vec<_>) =
+            (0..self.openings.len()).partition(is_cooperative);
+        self.request_closes(&open_indices, false);
+        for _ in 0..MAX_COOPERATIVE_ROUND_COUNT {
+            self.run_for(ROUND_US)?;
+            open_indices.retain(|&index| self.find_outcome(index).is_none());
+            if open_indices.is_empty() {
+                break;
             }
+            self.request_visits(&open_indices);
         }
-        if !open_indices.is_empty() {
-            self.force_closes(&open_indices)?;
+        forced_indices.extend(open_indices);
+        if !forced_indices.is_empty() {
+            self.force_closes(&forced_indices)?;
         }
         self.record_payouts();
-        Ok(open_indices.len())
+        Ok(forced_indices)
     }
 
-    /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends visit the
-    /// ledger before each.
-    fn force_closes(&mut self, indices: &[usize]) -> Result<(), TownError> {
-        self.request_closes(indices, true);
-        for period in [DISPUTE_WINDOW, CLAIM_PERIOD] {
-            for _ in 0..=self.scenario.settings.max_hop_count {
-                self.request_visits(indices);
-                self.run_for(ROUND_US)?;
+    /// Lists the ends of those of `forced_indices` that nothing kept from closing cooperatively.
+    pub(super) fn list_stuck_channels(&self, forced_indices: &[usize]) -> Vec<[NodeId; 2]> {
+        let channels = forced_indices.iter().map(|&index| (index, &self.scenario.channels[index]));
+        channels
+            .filter(|(index, channel)| self.disruptions.is_channel_cooperative(*index, channel))
+            .map(|(_, channel)| [channel.node_a, channel.node_b])
+            .filter(|nodes| !self.locked_channels.contains(nodes))
+            .collect()
+    }
+
+    /// Lets each node that restored an old disk on purpose close its channels before its peers do.
+    fn submit_old_states(&mut self) -> Result<(), TownError> {
+        for Fault { node, .. } in self.disruptions.iter_restores() {
+            for (index, channel) in self.scenario.channels.iter().enumerate() {
+                if [channel.node_a, channel.node_b].contains(&node) {
+                    self.request_close(node, index, true);
+                }
             }
-            self.ledger.advance_time(self.ledger.get_time() + period + MAX_DEADLINE_DISTANCE);
+            self.send_request(node, Request::VisitLedger, Purpose::Ignored);
+            self.run_for(ROUND_US)?;
         }
         Ok(())
     }
 
+    /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends visit the
+    /// ledger before each step.
+    fn force_closes(&mut self, indices: &[usize]) -> Result<(), TownError> {
+        self.request_closes(indices, true);
+        let end_time = self.ledger.get_time() + DISPUTE_WINDOW + CLAIM_PERIOD + LEDGER_STEP;
+        while self.ledger.get_time() < end_time {
+            for _ in 0..=self.scenario.settings.max_hop_count {
+                self.request_visits(indices);
+                self.run_for(ROUND_US)?;
+            }
+            self.ledger.advance_time(self.ledger.get_time() + LEDGER_STEP);
+        }
+        Ok(())
+    }
+
+    /// Asks one end of each channel to close it; the second end if the first is not cooperative.
     fn request_closes(&mut self, indices: &[usize], force: bool) {
         for &index in indices {
-            let request = Request::CloseChannel { id: self.openings[index].to_channel_id(), force };
-            self.send_request(self.scenario.channels[index].node_a, request, Purpose::Ignored);
+            let Channel { node_a, node_b, .. } = self.scenario.channels[index];
+            let node = if self.disruptions.is_cooperative(node_a) { node_a } else { node_b };
+            self.request_close(node, index, force);
         }
+    }
+
+    pub(super) fn request_close(&mut self, node: NodeId, index: usize, force: bool) {
+        let request = Request::CloseChannel { id: self.openings[index].to_channel_id(), force };
+        self.send_request(node, request, Purpose::Ignored);
     }
 
     fn request_visits(&mut self, indices: &[usize]) {
@@ -100,6 +141,9 @@ impl Town<'_> {
     pub(super) fn record_final_views(&mut self, time_us: i64, node: NodeId, views: &[ChannelView]) {
         for view in views {
             let Some(&peer) = self.nodes_by_key.get(&view.peer) else { continue };
+            if !view.locks.is_empty() {
+                self.locked_channels.extend([[node, peer], [peer, node]]);
+            }
             let entry = Entry::FinalView {
                 node,
                 peer,

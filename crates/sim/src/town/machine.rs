@@ -51,6 +51,7 @@ pub(super) struct MachineSetup {
     pub disk: DiskOptions,
     pub crash_plan: CrashPlan,
     pub records_frames: bool,
+    pub ignores_suspend: bool,
 }
 
 pub(super) struct Machine {
@@ -63,6 +64,7 @@ pub(super) struct Machine {
     identity: Identity,
     random: Xoshiro256PlusPlus,
     fsync_us: u64,
+    ignores_suspend: bool,
     /// The payment message bytes of earlier boots.
     earlier_originated_bytes: u64,
 }
@@ -79,6 +81,7 @@ impl Machine {
             identity: setup.identity,
             random,
             fsync_us: setup.fsync_us,
+            ignores_suspend: setup.ignores_suspend,
             earlier_originated_bytes: 0,
         }
     }
@@ -261,5 +264,9 @@ impl Device for Machine {
 
     fn get_next_deadline(&self) -> Option<Instant> {
         self.node.as_ref()?.get_next_deadline()
+    }
+
+    fn is_suspend_counted(&self) -> bool {
+        !self.ignores_suspend
     }
 }
