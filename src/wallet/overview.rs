@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use meshpay_daemon::model::{Channel, Info, format_amount, get_variant_name};
 use meshpay_daemon::{ClientError, qr};
+use meshpay_protocol::Identity;
+use meshpay_protocol::text::Contact;
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
@@ -29,8 +31,21 @@ pub fn format_scannable_text(text: &str, has_qr_code: bool) -> Vec<String> {
 }
 
 pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow::Result<Outcome> {
-    let Info { address, short_address, key, .. } =
-        context.create_client(Duration::ZERO)?.get_info().await?;
+    let (address, key) = match context.create_client(Duration::ZERO)?.get_info().await {
+        Ok(info) => (info.address, info.key),
+        Err(ClientError::NotRunning(_)) => {
+            context.printer.print_note(
+                "The node is not running, so this address has no hints that speed up the search \
+                 for a route. It is valid all the same.",
+            );
+            let home = context.home.locate_home()?;
+            let (key, kind) =
+                (Identity::from_seed(&*home.read_seed()?).key(), home.read_config()?.kind);
+            (Contact { key, kind, locator: Vec::new(), hints: Vec::new() }.to_string(), key)
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let short_address = key.to_address();
     let result = json!({ "address": address, "short_address": short_address, "key": key });
     context.printer.print_result(&result, || format_scannable_text(&address, args.qr))?;
     Ok(Outcome::Success)

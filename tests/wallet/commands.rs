@@ -185,6 +185,23 @@ fn saved_payee_is_paid_and_listed_by_name() {
 }
 
 #[test]
+fn address_of_a_stopped_node_is_saved_and_paid_as_a_link() {
+    let mut network = Network::start_line(3);
+    network.nodes[2].kill();
+    let link = format!("meshpay:{}", network.nodes[2].get_address());
+    network.nodes[2].start();
+    network.wait_until_idle();
+    let payer = &network.nodes[0];
+    assert!(
+        get_text(&payer.run_json(&["payee", "add", "Well", &link])["address"]).starts_with("mpa1")
+    );
+    assert_contains(
+        &payer.run(&["pay", &link, ".50"]).expect_code(0).stdout,
+        "Paid 0.50 to Well (",
+    );
+}
+
+#[test]
 fn printed_qr_code_can_be_paid() {
     const SCALE: usize = 4;
     let network = Network::start_line(2);

@@ -25,7 +25,7 @@ const RECENT_PAYMENT_S = 300;
  */
 export async function loadOrder(source, amountCents, signal) {
   /** @type {Refund | null} */
-  const refund = /^\s*mpr1/i.test(source)
+  const refund = /^\s*(meshpay:\/*)?mpr1/i.test(source)
     ? await callApi("/v1/refunds", signal, { text: source })
     : null;
   const text = refund?.target ?? source;

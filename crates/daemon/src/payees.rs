@@ -49,8 +49,8 @@ fn parse_payee(request: &PayeeRequest) -> Result<Payee, PayeeError> {
     if !has_valid_length || name.contains(char::is_control) {
         return Err(PayeeError::InvalidName(name));
     }
-    let Contact { key, .. } = request.address.parse().map_err(PayeeError::InvalidAddress)?;
-    let address = request.address.split_whitespace().collect::<String>().to_lowercase();
+    let contact: Contact = request.address.parse().map_err(PayeeError::InvalidAddress)?;
+    let (address, key) = (contact.to_string(), contact.key);
     Ok(Payee { name, address, short_address: key.to_address(), key })
 }
 
