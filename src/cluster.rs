@@ -1,5 +1,6 @@
 //! `meshpay cluster`: runs a scenario as real processes.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -7,9 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshpay_cluster::{Cluster, Directories, Options, Outcome, Placement, Share};
+use meshpay_cluster::{
+    Cluster, Directories, Options, Outcome, PROCESS_DIRECTORY_NAME, Placement, Share,
+    claim_output_directory,
+};
 use meshpay_emulator::process::LATE_FRAME_LAG_US;
 use meshpay_history::Time;
+use meshpay_report::RESULT_NAMES;
+use meshpay_scenario::StagedOutput;
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -156,16 +162,17 @@ fn run_scenario(args: RunArgs) -> Result<ExitCode> {
         emulator_port: args.emulator_port.unwrap_or(0),
         ledger_port: args.ledger_port.unwrap_or(0),
     });
+    let staging = stage_over_earlier_results(&args.output_directory)?;
+    let run_directory = staging.as_ref().map_or(&*args.output_directory, |(it, _)| it.get_path());
     let options = Options {
         scenario_directory: args.scenario,
-        output_directory: args.output_directory,
+        output_directory: run_directory.to_owned(),
         seed: args.seed.unwrap_or(scenario.settings.seed),
         placement,
         has_clients: true,
         until_us: args.until_us,
     };
-    let process_directory = options.get_directories().data;
-    let exit_code = drive_cluster(scenario, options, async |cluster| {
+    let result = drive_cluster(scenario, options, async |cluster| {
         let scenario = cluster.get_scenario();
         start_town(cluster, &scenario).await?;
         cluster.start_storm().await?;
@@ -181,12 +188,35 @@ fn run_scenario(args: RunArgs) -> Result<ExitCode> {
         let outcome = cluster.write_results().await?;
         print_line(&outcome.report)?;
         print_process_figures(&outcome)
-    })?;
+    });
+    if let Some((output, _lock)) = staging {
+        if output.get_path().join(RESULT_NAMES[0]).exists() {
+            output.commit(&[&RESULT_NAMES[..], &[PROCESS_DIRECTORY_NAME]].concat())?;
+        } else {
+            print_diagnostic(format!(
+                "This run has no results; those in {} are of an earlier run. Its logs are in {}.",
+                args.output_directory.display(),
+                output.keep_files().display()
+            ));
+        }
+    }
+    let exit_code = result?;
     if exit_code == ExitCode::SUCCESS && !args.keep {
+        let process_directory = args.output_directory.join(PROCESS_DIRECTORY_NAME);
         std::fs::remove_dir_all(&process_directory)
             .with_context(|| format!("cannot remove {}", process_directory.display()))?;
     }
     Ok(exit_code)
+}
+
+/// If `directory` holds the results of an earlier run, locks it and returns where this run's files
+/// go until they are complete.
+fn stage_over_earlier_results(directory: &Path) -> Result<Option<(StagedOutput, File)>> {
+    if !directory.join(RESULT_NAMES[0]).exists() {
+        return Ok(None);
+    }
+    let lock = claim_output_directory(directory)?;
+    Ok(Some((StagedOutput::create(directory)?, lock)))
 }
 
 /// Formats `time` in seconds, with one decimal.

@@ -6,13 +6,19 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use meshpay_scenario::{
-    BoundSummary, ContactStatistics, GeneratorOptions, ImportOptions, Method, Optimum, Payment,
-    SECOND_US, Scenario, Shares, compute_exact_bound, compute_partial_bound, compute_roofline,
-    convert_seconds, format_seconds, generate_scenario, import_trace,
+    BoundSummary, ContactStatistics, GeneratorOptions, Import, ImportOptions, Method, Optimum,
+    Payment, SECOND_US, Scenario, Shares, compute_exact_bound, compute_partial_bound,
+    compute_roofline, convert_seconds, format_seconds, generate_scenario, import_trace,
 };
 use serde_json::{Value, json};
 
-use crate::console::print_line;
+use crate::console::{print_diagnostic, print_line};
+
+/// `generate` states its cost before it starts, if that is at least this long.
+const MIN_STATED_CPU_TIME_S: f64 = 30.0;
+/// The same for a command that loads a scenario of this many nodes or node-hours.
+const MIN_STATED_NODE_COUNT: usize = 20_000;
+const MIN_STATED_NODE_HOUR_COUNT: f64 = 100_000.0;
 
 /// The arguments of `meshpay scenario`.
 #[derive(clap::Args)]
@@ -108,10 +114,20 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let output = match args.command {
         Command::Generate { options, output_directory } => {
+            options.validate()?;
+            let cpu_time_s = options.estimate_cpu_time_s();
+            if cpu_time_s >= MIN_STATED_CPU_TIME_S {
+                print_diagnostic(format!(
+                    "Generating {} nodes and {:.0} million contacts takes about {:.0} min.",
+                    options.get_node_count(),
+                    options.estimate_contact_count() / 1e6,
+                    (cpu_time_s / 60.0).ceil()
+                ));
+            }
             write_scenario(&generate_scenario(&options)?, &output_directory)?
         }
         Command::Import { file, options, output_directory } => {
-            let scenario = import_trace(&file, &options)?;
+            let Import { scenario, notes } = import_trace(&file, &options)?;
             let trace_path = file.canonicalize()?;
             ensure!(
                 trace_path.parent() != output_directory.canonicalize().ok().as_deref(),
@@ -119,7 +135,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 file.display()
             );
             let summary = write_scenario(&scenario, &output_directory)?;
-            format!("{summary}\n{}", format_contacts(&scenario.measure_contacts()))
+            let lines = [summary, format_contacts(&scenario.measure_contacts())].into_iter();
+            lines.chain(notes.iter().map(|note| format!("{note}."))).collect::<Vec<_>>().join("\n")
         }
         Command::Bound { selection, json } => format_bound(&selection, json)?,
         Command::Roofline { selection, sample_count } => {
@@ -134,6 +151,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     print_line(output)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// States the size of a large `scenario` on standard error, before a long computation on it.
+pub fn state_cost(scenario: &Scenario) {
+    let (settings, node_count) = (&scenario.settings, scenario.nodes.len());
+    let hour_count =
+        (settings.pre_storm_us + settings.duration_us) as f64 / SECOND_US as f64 / 3600.0;
+    let node_hour_count = node_count as f64 * hour_count;
+    if node_count >= MIN_STATED_NODE_COUNT || node_hour_count >= MIN_STATED_NODE_HOUR_COUNT {
+        print_diagnostic(format!(
+            "This scenario has {node_count} nodes and {node_hour_count:.0} node-hours. Memory grows \
+             with the first and time with the second; port-halder has 6,300 and 6,500."
+        ));
+    }
 }
 
 fn write_scenario(scenario: &Scenario, output_directory: &Path) -> Result<String> {
@@ -163,6 +194,7 @@ fn format_contacts(statistics: &ContactStatistics) -> String {
 
 fn format_bound(selection: &Selection, is_json: bool) -> Result<String> {
     let scenario = Scenario::load(&selection.scenario)?;
+    state_cost(&scenario);
     let bound = compute_partial_bound(&scenario, selection.list_indices(&scenario)?);
     let summaries = GROUPS.map(|(name, method)| {
         (name, bound.summarize(&scenario, |_, payment| selection.contains_payment(payment, method)))
@@ -194,6 +226,7 @@ fn format_bound_row(name: &str, summary: &BoundSummary) -> String {
 
 fn measure_roofline(selection: &Selection, sample_count: usize) -> Result<Value> {
     let scenario = Scenario::load(&selection.scenario)?;
+    state_cost(&scenario);
     let payments = &scenario.payments;
     let selected = selection.list_indices(&scenario)?;
     let step = selected.len().div_ceil(sample_count).max(1);

@@ -104,6 +104,7 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
     if let Some(until_us) = args.until_us {
         meshpay_sim::plan::truncate_scenario(&mut scenario, until_us);
     }
+    crate::scenario::state_cost(&scenario);
     let options = TownOptions {
         engine: EngineOptions {
             seed: args.seed.unwrap_or(scenario.settings.seed),
@@ -210,8 +211,11 @@ impl Progress {
     fn update_bar(&mut self, position: u64, message: &str) {
         self.bar.set_position(position);
         self.bar.set_message(message.to_owned());
-        if !std::io::stderr().is_terminal() && self.last_log.elapsed() >= LOG_INTERVAL {
-            self.last_log = Instant::now();
+        if self.last_log.elapsed() < LOG_INTERVAL {
+            return;
+        }
+        self.last_log = Instant::now();
+        if !std::io::stderr().is_terminal() {
             let length = self.bar.length().unwrap_or(0);
             print_diagnostic(format!("{message}: {position}/{length} {}", self.bar.prefix()));
         }
@@ -252,9 +256,16 @@ impl Observer for RecordingObserver {
         let position = time_us.max(0).unsigned_abs() / SECOND_US;
         if self.phase_starts.last().is_none_or(|(last_phase, _)| *last_phase != phase) {
             self.phase_starts.push((phase, self.progress.bar.elapsed()));
-        } else if position == self.progress.bar.position() {
+        } else if position == self.progress.bar.position()
+            && self.progress.last_log.elapsed() < LOG_INTERVAL
+        {
             return;
         }
-        self.progress.update_bar(position, &format!("{phase:?}"));
+        let lead_time = if (i64::MIN + 1..0).contains(&time_us) {
+            format!(" ({} s left)", time_us.unsigned_abs() / SECOND_US)
+        } else {
+            String::new()
+        };
+        self.progress.update_bar(position, &format!("{phase:?}{lead_time}"));
     }
 }

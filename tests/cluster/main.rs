@@ -138,6 +138,24 @@ fn interrupt_leaves_no_process() {
 }
 
 #[test]
+fn earlier_results_stay_whole_until_a_run_completes() {
+    let town = Town::create(600, "", "0,2,pause,600,\n");
+    let report_path = town.get_path("out/report.json");
+    std::fs::create_dir(town.get_path("out")).unwrap();
+    std::fs::write(&report_path, "earlier").unwrap();
+    let mut runner = start_run_with_frozen_node(&town);
+    runner.send_signal(Signal::INT);
+    assert!(runner.expect_exit(130).contains("those in out are of an earlier run"));
+    assert_eq!(std::fs::read_to_string(&report_path).unwrap(), "earlier");
+    assert!(!town.get_path("out/processes").exists());
+
+    town.start_command(&format!("{RUN} --until 1 --keep")).expect_exit(0);
+    assert!(std::fs::read_to_string(&report_path).unwrap().contains("verdict"));
+    assert!(town.get_path("out/processes/ledger.log").exists());
+    assert!(!town.get_path("out/meshpay-incomplete").exists());
+}
+
+#[test]
 fn killed_runner_leaves_no_process() {
     let town = Town::create(600, "", "0,2,pause,600,\n");
     start_run_with_frozen_node(&town).send_signal(Signal::KILL);

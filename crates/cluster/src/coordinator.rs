@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -137,10 +137,22 @@ pub struct Cluster {
     _lock: File,
 }
 
+/// The subdirectory of an output directory that holds the homes and logs.
+pub const PROCESS_DIRECTORY_NAME: &str = "processes";
+
+/// Locks `output_directory`, and checks that its process directory, if any, is from a run.
+pub fn claim_output_directory(output_directory: &Path) -> Result<File> {
+    let lock = lock_directory(output_directory)?;
+    let directory = output_directory.join(PROCESS_DIRECTORY_NAME);
+    let is_foreign = directory.exists() && !directory.join("ledger.log").exists();
+    anyhow::ensure!(!is_foreign, "{} exists and is not from a run", directory.display());
+    Ok(lock)
+}
+
 impl Options {
     /// Returns where the ledger, the emulator and the local share keep their files.
     pub fn get_directories(&self) -> Directories {
-        let directory = self.output_directory.join("processes");
+        let directory = self.output_directory.join(PROCESS_DIRECTORY_NAME);
         Directories { data: directory.clone(), logs: directory }
     }
 }
@@ -150,10 +162,8 @@ impl Cluster {
     pub async fn start_services(scenario: Arc<Scenario>, options: Options) -> Result<Self> {
         let mut truncated = Scenario::clone(&scenario);
         meshpay_sim::plan::truncate_scenario(&mut truncated, options.until_us.unwrap_or(u64::MAX));
-        let _lock = lock_directory(&options.output_directory)?;
+        let _lock = claim_output_directory(&options.output_directory)?;
         let directory = options.get_directories().data;
-        let is_foreign = directory.exists() && !directory.join("ledger.log").exists();
-        anyhow::ensure!(!is_foreign, "{} exists and is not from a run", directory.display());
         remove_path(fs::remove_dir_all, &directory)?;
         fs::create_dir(&directory)?;
         File::create(directory.join("ledger.log"))?;

@@ -15,6 +15,8 @@ mod share;
 
 pub use child::bind_to_runner;
 pub use control::Progress;
-pub use coordinator::{Cluster, Options, Placement};
+pub use coordinator::{
+    Cluster, Options, PROCESS_DIRECTORY_NAME, Placement, claim_output_directory,
+};
 pub use results::Outcome;
 pub use share::{Directories, Share};

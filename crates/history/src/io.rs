@@ -60,7 +60,7 @@ impl Writer {
     }
 
     /// Removes the history of an earlier run from `directory`, if there is one.
-    pub fn remove_history(directory: &Path) -> Result<(), Error> {
+    fn remove_history(directory: &Path) -> Result<(), Error> {
         for path in [directory.join(PLAIN_NAME), directory.join(COMPRESSED_NAME)] {
             if path.exists() {
                 std::fs::remove_file(&path).map_err(wrap_error(&path))?;

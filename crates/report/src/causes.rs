@@ -15,15 +15,15 @@ use crate::stages::{Stage, Wait, list_waits};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// Even an omniscient router would not have been on time.
+    /// A path with large enough channels exists, but even an omniscient router would have been late.
     OutsideBound,
     /// The two nodes of the longest wait had no live radio path for most of it.
     NoRadioRoute,
     /// They had a live path, but one is a phone that had just lost a link to a kiosk.
     StaleAddress,
-    /// The payer's search for a route took longest, or found none.
+    /// No channel path is short enough, or the payer's search for one took longest.
     NoChannelPath,
-    /// The routes that the payer knew or tried lacked funds.
+    /// No path has large enough channels, or those that the payer knew or tried lacked funds.
     Liquidity,
     /// What was waited for came late over a live path, or a channel had no free lock slot.
     Queueing,
@@ -59,8 +59,17 @@ impl Diagnosis {
         let nodes = wait.map_or([row.offer.payer, row.offer.payee], |wait| wait.nodes);
         let build =
             |cause| Self { cause, stage: wait.map(|wait| wait.stage), nodes, probe_index: None };
+        if bound.hop_count.is_none() {
+            return build(if bound.has_channel_path {
+                Cause::Liquidity
+            } else {
+                Cause::NoChannelPath
+            });
+        }
         if bound.finish_us.is_none_or(|finish_us| Time::from_us(finish_us) > due_time) {
-            return build(Cause::OutsideBound);
+            // The bound uses only large enough channels, so their lack can also put it out of reach.
+            let lacks_funds = !bound.is_funded && row.get_reason() != Some("node_down");
+            return build(if lacks_funds { Cause::Liquidity } else { Cause::OutsideBound });
         }
         // A payment that was still open at its due time was late, whatever ended it afterwards.
         let early_reason = row.get_reason().filter(|_| end_time < due_time);

@@ -11,12 +11,18 @@ pub enum Error {
     /// A result file cannot be written.
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
+    /// The result files cannot replace the earlier ones.
+    #[error(transparent)]
+    Output(#[from] meshpay_scenario::Error),
     /// The history cannot be read or written.
     #[error(transparent)]
     History(#[from] meshpay_history::Error),
     /// The runner pushed a record that cannot be part of a history.
     #[error("invalid history record: {0}")]
     InvalidRecord(#[from] InvalidRecord),
+    /// As `InvalidRecord`, with the history so far in `directory`.
+    #[error("invalid history record: {cause}; the history is in {}", directory.display())]
+    InvalidRun { cause: InvalidRecord, directory: PathBuf },
 }
 
 impl Error {

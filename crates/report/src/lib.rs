@@ -19,7 +19,7 @@ pub use causes::Cause;
 pub use error::Error;
 pub use figures::*;
 pub use options::{HistoryFormat, RunMeasurements, RunOptions};
-pub use recorder::Recorder;
+pub use recorder::{RESULT_NAMES, Recorder};
 pub use run_checker::{RunChecker, check_directory};
 pub use stages::Stage;
 pub use timeline::format_timeline;

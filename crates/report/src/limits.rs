@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 /// Part of every cache key. Raise it when the bound, the roofline or the generator changes.
-const CACHE_VERSION: u32 = 2;
+const CACHE_VERSION: u32 = 3;
 /// A quicker computation is not worth a file.
 const MIN_CACHED_DURATION: Duration = Duration::from_secs(1);
 /// The most payments of each method whose roofline is computed.
@@ -33,7 +33,7 @@ pub(crate) struct RooflineSample {
 
 #[derive(Serialize, Deserialize)]
 struct CacheEntry {
-    bounds: Vec<(Option<u64>, Option<u8>, bool)>,
+    bounds: Vec<(Option<u64>, Option<u8>, bool, bool)>,
     roofline: Vec<RooflineSample>,
 }
 
@@ -50,8 +50,10 @@ pub(crate) fn load_limits(scenario: &Scenario, cache_directory: Option<&Path>) -
         }
         entry
     });
-    let payments = (entry.bounds.into_iter())
-        .map(|(finish_us, hop_count, is_funded)| PaymentBound { finish_us, hop_count, is_funded });
+    let payments =
+        (entry.bounds.into_iter()).map(|(finish_us, hop_count, has_channel_path, is_funded)| {
+            PaymentBound { finish_us, hop_count, has_channel_path, is_funded }
+        });
     Limits { bound: Bound { payments: payments.collect() }, roofline: entry.roofline }
 }
 
@@ -72,7 +74,11 @@ fn compute_entry(scenario: &Scenario) -> CacheEntry {
     );
     let bounds = compute_bound(scenario).payments.into_iter();
     CacheEntry {
-        bounds: bounds.map(|bound| (bound.finish_us, bound.hop_count, bound.is_funded)).collect(),
+        bounds: bounds
+            .map(|bound| {
+                (bound.finish_us, bound.hop_count, bound.has_channel_path, bound.is_funded)
+            })
+            .collect(),
         roofline: roofline.collect(),
     }
 }

@@ -2,18 +2,28 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use meshpay_checker::{Run, Verdict};
 use meshpay_history::{Entry, Record, Writer};
-use meshpay_scenario::Scenario;
+use meshpay_scenario::{Scenario, StagedOutput};
 
 use crate::figures::{Analysis, StateSamples};
 use crate::limits::{Limits, load_limits};
 use crate::{Error, HistoryFormat, Report, RunChecker, RunMeasurements, RunOptions, html, rows};
+
+/// The files of a result directory. One that has the first is complete.
+pub const RESULT_NAMES: [&str; 6] = [
+    "report.json",
+    "report.html",
+    "results.csv",
+    "final_channels.csv",
+    "history.jsonl",
+    "history.jsonl.gz",
+];
 
 const BATCH_RECORD_COUNT: usize = 4096;
 /// A runner that is this many batches ahead of the checker waits for it.
@@ -23,7 +33,7 @@ const QUEUE_BATCH_COUNT: usize = 64;
 pub struct Recorder {
     scenario: Arc<Scenario>,
     options: RunOptions,
-    directory: PathBuf,
+    output: StagedOutput,
     samples: StateSamples,
     batch: Vec<Record>,
     sender: SyncSender<Vec<Record>>,
@@ -32,23 +42,19 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Creates `directory`, removes an earlier run's result files from it, and starts computing
-    /// the scenario's bound.
+    /// Creates `directory` and starts computing the scenario's bound. An earlier run's result files
+    /// stay until [`Recorder::finish`] succeeds.
     pub fn start(
         scenario: Arc<Scenario>,
         options: RunOptions,
         directory: &Path,
     ) -> Result<Self, Error> {
-        std::fs::create_dir_all(directory).map_err(Error::wrap_io(directory))?;
-        for name in ["results.csv", "final_channels.csv", "report.json", "report.html"] {
-            let path = directory.join(name);
-            if path.exists() {
-                std::fs::remove_file(&path).map_err(Error::wrap_io(&path))?;
-            }
-        }
+        let output = StagedOutput::create(directory)?;
         let writer = match options.history_format {
-            HistoryFormat::Omitted => Writer::remove_history(directory).map(|()| None),
-            format => Writer::create(directory, format == HistoryFormat::Compressed).map(Some),
+            HistoryFormat::Omitted => Ok(None),
+            format => {
+                Writer::create(output.get_path(), format == HistoryFormat::Compressed).map(Some)
+            }
         }?;
         let (sender, receiver) = sync_channel::<Vec<Record>>(QUEUE_BATCH_COUNT);
         let inputs = (Arc::clone(&scenario), options.clone());
@@ -63,7 +69,7 @@ impl Recorder {
             samples: StateSamples::new(&scenario),
             scenario,
             options,
-            directory: directory.to_owned(),
+            output,
             batch: Vec::new(),
             sender,
             checker_thread,
@@ -87,24 +93,31 @@ impl Recorder {
     pub fn finish(mut self, measurements: RunMeasurements) -> Result<Report, Error> {
         self.send_batch();
         drop(self.sender);
-        let (verdict, run) = join_thread(self.checker_thread)?;
+        let (verdict, run) = match join_thread(self.checker_thread) {
+            Err(Error::InvalidRecord(cause))
+                if self.options.history_format != HistoryFormat::Omitted =>
+            {
+                return Err(Error::InvalidRun { cause, directory: self.output.keep_files() });
+            }
+            result => result?,
+        };
         let limits = join_thread(self.limits_thread);
         let verdict = if self.options.is_checked { verdict } else { Verdict::default() };
         let analysis = Analysis::new(&self.scenario, &run, &limits);
         let report = analysis.build_report(verdict, self.samples, measurements);
 
-        write_file(&self.directory, "results.csv", |file| rows::write_results(&analysis, file))?;
+        let directory = self.output.get_path();
+        write_file(directory, "results.csv", |file| rows::write_results(&analysis, file))?;
         if self.options.is_checked {
-            write_file(&self.directory, "final_channels.csv", |file| {
-                rows::write_channels(&run, file)
-            })?;
+            write_file(directory, "final_channels.csv", |file| rows::write_channels(&run, file))?;
         }
-        write_file(&self.directory, "report.json", |file| {
+        write_file(directory, "report.json", |file| {
             serde_json::to_writer_pretty(&mut *file, &report)?;
             writeln!(file)
         })?;
         let page = html::render_page(&analysis, &report);
-        write_file(&self.directory, "report.html", |file| file.write_all(page.as_bytes()))?;
+        write_file(directory, "report.html", |file| file.write_all(page.as_bytes()))?;
+        self.output.commit(&RESULT_NAMES)?;
         Ok(report)
     }
 

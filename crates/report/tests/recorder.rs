@@ -225,6 +225,21 @@ fn cause_follows_the_radio_during_the_longest_wait() {
 }
 
 #[test]
+fn payment_without_a_large_enough_path_is_not_blamed_on_the_radio() {
+    for (payee, amount_cents, expected) in
+        [(1, 100_001, Cause::Liquidity), (2, AMOUNT, Cause::NoChannelPath)]
+    {
+        let mut fixture = Fixture::new(&[[0, 1, 0, 600], [0, 2, 0, 600]]);
+        let index = fixture.offer_payment(100.0, Method::Invoice);
+        let offer = &mut fixture.scenario.payments[0];
+        (offer.payee, offer.amount_cents) = (payee, amount_cents);
+        fixture.push_reply(130.0, index, Failed, Some("no_route"));
+        let report = fixture.record_run().unwrap();
+        assert_eq!(report.payments.counter.not_on_time_by_cause, BTreeMap::from([(expected, 1)]));
+    }
+}
+
+#[test]
 fn live_mesh_path_is_a_contact_for_the_mesh_share_only() {
     for (path_end_s, expected) in [(210, 1.0), (230, 0.0)] {
         let mut fixture = Fixture::new(&[[0, 2, 200, path_end_s], [1, 2, 0, 600]]);
@@ -363,13 +378,15 @@ fn stored_history_gives_the_same_verdict_and_a_timeline() {
 }
 
 #[test]
-fn invalid_record_fails_the_run_and_names_its_line() {
+fn invalid_record_fails_the_run_and_leaves_the_earlier_results() {
     let mut fixture = Fixture::new(&[]);
     fixture.record_run().unwrap();
+    let old_files = ["report.json", "history.jsonl"].map(|name| fixture.read_file(name));
     fixture.push(1.0, Entry::Restart { node: 9 });
-    assert!(matches!(fixture.record_run(), Err(Error::InvalidRecord(_))));
-    assert!(!fixture.directory.path().join("report.json").exists());
-    let message = check_directory(fixture.directory.path()).err().unwrap().to_string();
+    let Err(Error::InvalidRun { directory, .. }) = fixture.record_run() else { panic!("no error") };
+    assert_eq!(["report.json", "history.jsonl"].map(|name| fixture.read_file(name)), old_files);
+    assert!(!directory.join("report.json").exists());
+    let message = check_directory(&directory).err().unwrap().to_string();
     assert!(
         message.ends_with("history.jsonl, line 6: node 9 is not below node_count"),
         "{message}"

@@ -26,6 +26,8 @@ pub struct PaymentBound {
     pub finish_us: Option<u64>,
     /// The length of the shortest path over channels whose totals cover the amount.
     pub hop_count: Option<u8>,
+    /// Whether any path is short enough, whatever its channels' totals.
+    pub has_channel_path: bool,
     /// Whether the payment succeeds in the liquidity replay.
     pub is_funded: bool,
 }

@@ -30,6 +30,16 @@ impl<'a> Cell<'a> {
         )
     }
 
+    /// Returns an error if the text is a number with two readings.
+    pub fn check_ambiguity(self) -> Result<(), String> {
+        match self.notation.parse_number(self.text) {
+            Reading::Ambiguous { decimal, grouped } => {
+                Err(self.describe_ambiguity(decimal, grouped))
+            }
+            Reading::Unique(_) | Reading::Invalid => Ok(()),
+        }
+    }
+
     pub fn parse_number(self) -> Result<f64, String> {
         match self.notation.parse_number(self.text) {
             Reading::Unique(number) => Ok(number),

@@ -12,9 +12,11 @@ mod faults;
 mod generator;
 mod graph;
 mod import;
+mod keys;
 mod load;
 mod model;
 mod notation;
+mod output;
 mod settings;
 mod statistics;
 mod table;
@@ -30,12 +32,13 @@ pub use contacts::{Contact, Contacts, merge_contacts};
 pub use error::Error;
 pub use faults::{Fault, FaultKind, FaultTimeline, SkewChange};
 pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};
-pub use import::{ImportOptions, TraceFormat, WorkloadOptions, import_trace};
+pub use import::{Import, ImportOptions, Presence, TraceFormat, WorkloadOptions, import_trace};
 pub use meshpay_base::NodeKind;
 pub use model::{
     Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, Payment, Position, Scenario,
     Waypoint,
 };
+pub use output::StagedOutput;
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};
 pub use statistics::{ContactStatistics, PaymentStatistics};
 pub use table::{Row, read_table};

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::cell::Cell;
 use crate::generator::GENERATOR_VERSION;
+use crate::keys::check_keys;
 use crate::settings::GeneratorSection;
 use crate::table::{Row, read_table};
 use crate::text::read_text;
@@ -113,6 +114,7 @@ fn load_generator(directory: &Path, node_count: usize) -> Result<Contacts, Error
 }
 
 fn load_settings(path: &Path) -> Result<Settings, Error> {
+    check_keys(&load_toml(path)?).map_err(|message| Error::from_file(path, message))?;
     let settings: Settings = load_toml(path)?;
     settings.validate().map_err(|message| Error::from_file(path, message))?;
     Ok(settings)

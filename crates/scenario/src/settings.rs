@@ -4,12 +4,14 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::GeneratorOptions;
-use crate::time::{SECOND_US, serde_milliseconds, serde_seconds};
+use crate::time::{SECOND_US, format_seconds, serde_milliseconds, serde_seconds};
 
 /// The format version that this crate reads and writes.
 const FORMAT_VERSION: u32 = 1;
+/// Nodes are simulated before the storm as during it, and have long settled after this time.
+pub(crate) const MAX_PRE_STORM_S: u64 = 86_400;
 
-/// The parameters of a run. Unknown keys are ignored.
+/// The parameters of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// The scenario's name in reports.
@@ -110,6 +112,12 @@ impl Settings {
         ];
         if let Some((key, _)) = positive_values.iter().find(|(_, value)| *value == 0) {
             return Err(format!("{key} is 0; expected a positive value"));
+        }
+        if self.pre_storm_us > MAX_PRE_STORM_S * SECOND_US {
+            let pre_storm_s = format_seconds(self.pre_storm_us);
+            return Err(format!(
+                "pre_storm_s is {pre_storm_s}; expected at most {MAX_PRE_STORM_S}"
+            ));
         }
         if !(0.0..=1.0).contains(&link.loss_rate) {
             return Err(format!("link.loss_rate is {}; expected 0 to 1", link.loss_rate));

@@ -1,5 +1,6 @@
 //! Reads CSV files as programs and spreadsheets save them.
 
+use std::io::{Read, Take};
 use std::path::Path;
 
 use csv::StringRecord;
@@ -11,6 +12,9 @@ use crate::text::{count_lines, quote_text, read_text};
 
 const DELIMITERS: [u8; 3] = *b",;\t";
 
+/// Limits the memory of one record, which is up to 32 times its text.
+const MAX_RECORD_BYTES: u64 = 256 << 10;
+
 /// How many non-blank rows are searched for the header.
 const MAX_HEADER_ROW_COUNT: usize = 100;
 
@@ -20,12 +24,13 @@ pub fn read_table(
     path: &Path,
     required: &[&str],
     optional: &[&str],
-    handle_row: impl FnMut(&Row) -> Result<(), String>,
+    mut handle_row: impl FnMut(&Row) -> Result<(), String>,
 ) -> Result<(), Error> {
     let count_matches = |header: &Header| {
         required.iter().filter(|name| header.find_column(&[name]).is_some()).count()
     };
-    Table::new(path, &read_text(path)?, count_matches)?.read_rows(required, optional, handle_row)
+    Table::new(path, &read_text(path)?, count_matches)?
+        .read_rows(required, optional, |row| handle_row(row?))
 }
 
 /// Returns whether `cells` hold at least two numbers, which a title or a header does not.
@@ -38,14 +43,14 @@ pub(crate) fn is_data_row<'a>(cells: impl IntoIterator<Item = &'a str>) -> bool 
 pub(crate) struct Records<'a> {
     path: &'a Path,
     text: &'a str,
-    reader: csv::Reader<&'a [u8]>,
+    reader: csv::Reader<Take<&'a [u8]>>,
 }
 
 impl<'a> Records<'a> {
     pub fn new(path: &'a Path, text: &'a str, delimiter: u8) -> Self {
         let mut builder = csv::ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
-        Self { path, text, reader: builder.from_reader(text.as_bytes()) }
+        Self { path, text, reader: builder.from_reader(text.as_bytes().take(0)) }
     }
 
     /// Calls `handle_record` for each remaining record, and adds the line to its error.
@@ -62,12 +67,19 @@ impl<'a> Records<'a> {
 
     /// Returns false at the end of the text.
     fn read_record(&mut self, record: &mut StringRecord) -> Result<bool, Error> {
-        while self.reader.read_record(record).map_err(|cause| Error::from_io(self.path, cause))? {
-            if !record.iter().all(is_blank) {
-                return Ok(true);
+        loop {
+            self.reader.get_mut().set_limit(MAX_RECORD_BYTES);
+            let result = self.reader.read_record(record);
+            let has_record = result.map_err(|cause| Error::from_io(self.path, cause))?;
+            if self.reader.get_ref().limit() == 0 {
+                let message =
+                    format!("a row of more than {MAX_RECORD_BYTES} bytes; check its quotes");
+                return Err(self.create_error(record, message));
+            }
+            if !has_record || !record.iter().all(is_blank) {
+                return Ok(has_record);
             }
         }
-        Ok(false)
     }
 
     /// The reported position of `record` lies before any line ends that the reader skipped, such
@@ -97,8 +109,8 @@ impl Header {
 }
 
 /// Turns `Start (s)` and `start s` into `start_s`.
-fn normalize_name(name: &str) -> String {
-    let words = name.split(|it: char| it.is_whitespace() || "-()[]".contains(it));
+pub(crate) fn normalize_name(name: &str) -> String {
+    let words = name.split(|it: char| it.is_whitespace() || "-()[]#".contains(it));
     words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_").to_lowercase()
 }
 
@@ -117,7 +129,7 @@ impl<'a> Table<'a> {
         text: &'a str,
         count_matches: impl Fn(&Header) -> usize,
     ) -> Result<Self, Error> {
-        let (mut candidates, mut record) = (Vec::new(), StringRecord::new());
+        let (mut best, mut record) = (None, StringRecord::new());
         for delimiter in DELIMITERS {
             let mut records = Records::new(path, text, delimiter);
             for row_index in 0..MAX_HEADER_ROW_COUNT {
@@ -125,29 +137,36 @@ impl<'a> Table<'a> {
                     break;
                 }
                 let names = record.iter().map(normalize_name).collect();
-                candidates.push(Header { delimiter, row_index, names });
+                let header = Header { delimiter, row_index, names };
+                let match_count = count_matches(&header);
+                if best.as_ref().is_none_or(|(best_count, _)| match_count > *best_count) {
+                    best = Some((match_count, header));
+                }
             }
         }
-        let header = candidates.into_iter().rev().max_by_key(count_matches);
-        let header =
-            header.ok_or_else(|| Error::from_file(path, "empty; expected a header row"))?;
+        let (_, header) =
+            best.ok_or_else(|| Error::from_file(path, "empty; expected a header row"))?;
         Ok(Self { path, text, header })
     }
 
-    /// Calls `handle_row` for each non-blank row; see [`read_table`].
+    /// Calls `handle_row` for each non-blank row, or with the error of one that has too many
+    /// cells; see [`read_table`].
     pub fn read_rows(
         &self,
         required: &[&str],
         optional: &[&str],
-        mut handle_row: impl FnMut(&Row) -> Result<(), String>,
+        mut handle_row: impl FnMut(Result<&Row, String>) -> Result<(), String>,
     ) -> Result<(), Error> {
         let columns = &self.find_columns(required, optional)?;
         let (notation, column_count) = (self.detect_notation(columns)?, self.header.names.len());
         self.skip_header()?.read_remaining(|record| {
             if record.iter().skip(column_count).any(|cell| !is_blank(cell)) {
-                return Err(format!("{} cells, but the header has {column_count}", record.len()));
+                return handle_row(Err(format!(
+                    "{} cells, but the header has {column_count}",
+                    record.len()
+                )));
             }
-            handle_row(&Row { record, columns, notation })
+            handle_row(Ok(&Row { record, columns, notation }))
         })
     }
 

@@ -9,7 +9,11 @@ use flate2::read::MultiGzDecoder;
 use crate::Error;
 
 /// The largest input file after decompression.
-const MAX_FILE_BYTES: u64 = 2 << 30;
+const MAX_FILE_BYTES: u64 = 4 << 30;
+/// Beyond `ALWAYS_ALLOWED_BYTES`, a gzip file may expand this many times. Real tables and traces
+/// expand less than 30 times.
+const MAX_EXPANSION_RATIO: u64 = 100;
+const ALWAYS_ALLOWED_BYTES: u64 = 32 << 20;
 
 /// The most characters of a cell that an error message repeats.
 const MAX_QUOTED_CHARACTER_COUNT: usize = 60;
@@ -19,13 +23,32 @@ const MAX_QUOTED_CHARACTER_COUNT: usize = 60;
 pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
     let file = File::open(path).map_err(|cause| Error::from_io(path, cause))?;
     let is_compressed = path.extension().is_some_and(|end| end.eq_ignore_ascii_case("gz"));
+    let metadata = file.metadata().map_err(|cause| Error::from_io(path, cause))?;
+    let mut max_bytes = MAX_FILE_BYTES;
+    if is_compressed && metadata.is_file() {
+        let expanded_bytes = metadata.len().saturating_mul(MAX_EXPANSION_RATIO);
+        max_bytes = expanded_bytes.clamp(ALWAYS_ALLOWED_BYTES, MAX_FILE_BYTES);
+    }
+    let create_size_error = || {
+        let message = if max_bytes < MAX_FILE_BYTES {
+            format!(
+                "expands more than {MAX_EXPANSION_RATIO} times; if that is right, decompress it first"
+            )
+        } else {
+            format!("larger than {MAX_FILE_BYTES} bytes")
+        };
+        Error::from_file(path, message)
+    };
+    if metadata.len() > max_bytes {
+        return Err(create_size_error());
+    }
     let reader: Box<dyn Read> =
         if is_compressed { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
     let mut bytes = Vec::new();
-    let result = reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes);
+    let result = reader.take(max_bytes + 1).read_to_end(&mut bytes);
     result.map_err(|cause| Error::from_io(path, cause))?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::from_file(path, format!("larger than {MAX_FILE_BYTES} bytes")));
+    if bytes.len() as u64 > max_bytes {
+        return Err(create_size_error());
     }
     let mut text = String::from_utf8(bytes).map_err(|error| {
         let valid_bytes = &error.as_bytes()[..error.utf8_error().valid_up_to()];

@@ -15,17 +15,25 @@ use crate::load::{
 use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, Method, Node, Payment, Position, Scenario,
-    format_seconds,
+    StagedOutput, format_seconds,
 };
+
+const TABLE_NAMES: [&str; 6] = ["nodes", "channels", "contacts", "payments", "faults", "waypoints"];
 
 /// Tables with more rows than this are written as `NAME.csv.gz`.
 const MAX_PLAIN_ROW_COUNT: usize = 100_000;
 
 impl Scenario {
-    /// Writes the scenario into `directory`, which is created if needed. Replaces the files of a
-    /// scenario that is already there.
+    /// Writes the scenario into `directory`, which is created if needed. A scenario that is
+    /// already there stays whole until the new one is complete.
     pub fn write(&self, directory: &Path) -> Result<(), Error> {
-        fs::create_dir_all(directory).map_err(|cause| Error::from_io(directory, cause))?;
+        let output = StagedOutput::create(directory)?;
+        self.write_files(output.get_path())?;
+        let tables = TABLE_NAMES.iter().flat_map(|name| get_table_paths(Path::new(""), name));
+        output.commit(&[SETTINGS_FILE_NAME.into()].into_iter().chain(tables).collect::<Vec<_>>())
+    }
+
+    fn write_files(&self, directory: &Path) -> Result<(), Error> {
         let nodes = self.nodes.iter().enumerate();
         let waypoints = nodes.clone().flat_map(|(id, node)| {
             node.waypoints.iter().map(move |waypoint| {
@@ -44,8 +52,6 @@ impl Scenario {
                 CONTACT_COLUMNS,
                 contacts.iter().map(format_contact),
             )?;
-        } else {
-            remove_table(directory, "contacts")?;
         }
         let payments = self.payments.iter().map(format_payment);
         write_table(directory, "payments", PAYMENT_COLUMNS, payments)?;
@@ -74,7 +80,7 @@ fn write_table<const N: usize>(
     let first_rows: Vec<_> = rows.by_ref().take(MAX_PLAIN_ROW_COUNT + 1).collect();
     let is_compressed = first_rows.len() > MAX_PLAIN_ROW_COUNT;
     let rows = first_rows.into_iter().chain(rows);
-    let [plain_path, compressed_path] = remove_table(directory, name)?;
+    let [plain_path, compressed_path] = get_table_paths(directory, name);
     let path = if is_compressed { compressed_path } else { plain_path };
     let result = File::create(&path).and_then(|file| {
         if is_compressed {
@@ -84,15 +90,6 @@ fn write_table<const N: usize>(
         }
     });
     result.map(drop).map_err(|cause| Error::from_io(&path, cause))
-}
-
-/// Removes both forms of a table, and returns their paths.
-fn remove_table(directory: &Path, name: &str) -> Result<[std::path::PathBuf; 2], Error> {
-    let paths = get_table_paths(directory, name);
-    for path in paths.iter().filter(|path| path.exists()) {
-        fs::remove_file(path).map_err(|cause| Error::from_io(path, cause))?;
-    }
-    Ok(paths)
 }
 
 fn write_rows<W: Write, const N: usize>(

@@ -176,6 +176,24 @@ fn spreadsheet_and_windows_files_load_like_clean_ones() {
 fn errors_name_the_file_line_and_value() {
     let cases = [
         ("scenario.toml", "= 100", "= -1", "line 2"),
+        (
+            "scenario.toml",
+            "latency_ms = 2.5",
+            "loss = 0.5",
+            "unknown key loss in [link]; the nearest known key is loss_rate",
+        ),
+        ("scenario.toml", "latency_ms = 2.5", "rate_kbps = 1", "the nearest known key is rate_bps"),
+        (
+            "scenario.toml",
+            "latency_ms = 2.5",
+            "[fees]\nbase = 1",
+            "the nearest known key is base_cents",
+        ),
+        ("scenario.toml", "latency_ms = 2.5", "max_hops = 1", "move it above the first table"),
+        ("scenario.toml", "unknown = 1", "loss_rate = 0.5", "move it below [link]"),
+        ("scenario.toml", "unknown = 1", "prestorm_s = 0", "did you mean pre_storm_s?"),
+        ("scenario.toml", "[link]", "[links]", "did you mean link?"),
+        ("scenario.toml", "unknown = 1", "pre_storm_s = 1e9", "expected at most 86400"),
         ("scenario.toml", "unknown = 1", "version = 2", "version is 2"),
         ("scenario.toml", "latency_ms = 2.5", "loss_rate = 1.5", "link.loss_rate is 1.5"),
         ("scenario.toml", "latency_ms", "mtu_bytes", "2.5 is not an unsigned integer"),
@@ -243,4 +261,32 @@ proptest! {
     fn seconds_survive_formatting(time_us in 0..=MAX_TIME_US) {
         prop_assert_eq!(convert_seconds(format_seconds(time_us).parse().unwrap()), Some(time_us));
     }
+}
+
+#[test]
+fn staged_output_replaces_only_its_own_names_and_only_on_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let list_files = || {
+        let paths = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let mut texts: Vec<_> = paths.map(|path| std::fs::read_to_string(path).unwrap()).collect();
+        texts.sort();
+        texts
+    };
+    for name in ["first", "second", "foreign"] {
+        std::fs::write(directory.path().join(name), format!("old {name}")).unwrap();
+    }
+    let stage_first = || {
+        let output = StagedOutput::create(directory.path()).unwrap();
+        std::fs::write(output.get_path().join("first"), "new first").unwrap();
+        output
+    };
+    drop(stage_first());
+    assert_eq!(list_files(), ["old first", "old foreign", "old second"]);
+
+    std::fs::write(stage_first().keep_files().join("second"), "abandoned second").unwrap();
+    let output = stage_first();
+    let error = StagedOutput::create(directory.path()).err().unwrap();
+    assert!(error.to_string().ends_with("is in use by another run"), "{error}");
+    output.commit(&["first", "second"]).unwrap();
+    assert_eq!(list_files(), ["new first", "old foreign"]);
 }

@@ -185,9 +185,11 @@ fn smallest_towns_load_and_options_out_of_range_are_named() {
         scenario.write(directory.path()).unwrap();
         assert_eq!(Scenario::load(directory.path()).unwrap(), scenario);
     }
-    for (node_count, duration_s, expected) in
-        [(19, 60.0, "node_count is 19"), (300, f64::NAN, "duration_s is NaN")]
-    {
+    for (node_count, duration_s, expected) in [
+        (19, 60.0, "node_count is 19"),
+        (300, f64::NAN, "duration_s is NaN"),
+        (1_000_000, 3600.0, "give about 1.9e8 contacts"),
+    ] {
         let error = generate_scenario(&create_options(Preset::Village, node_count, duration_s))
             .unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");

@@ -60,6 +60,10 @@ fn create_options(format: TraceFormat) -> ImportOptions {
 }
 
 fn import_text(text: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Scenario, Error> {
+    import_with_notes(text, options).map(|import| import.scenario)
+}
+
+fn import_with_notes(text: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Import, Error> {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("trace.txt");
     std::fs::write(&path, text).unwrap();
@@ -134,7 +138,7 @@ fn options_select_the_window_and_the_workload() {
 fn errors_name_the_line_and_the_cause() {
     let cases = [
         (OneConn, "1 CONN 1 2 up\n2 CONN 1 2 sideways", "line 2: state is \"sideways\""),
-        (OneConn, "1 CONN p1 c1 up", "line 1: b is \"1\""),
+        (OneConn, "1 CONN p1 c1 up", "has 1 nodes"),
         (OneMovement, "0 a 0 0\n", "line 1: 4 fields"),
         (Bonnmotion, "0 0 0\r\n0 0 0 5 1\r\n", "line 2: 5 numbers"),
         (Bonnmotion, "9 0 0 8 0 0", "expected ascending times"),
@@ -147,6 +151,12 @@ fn errors_name_the_line_and_the_cause() {
         (Sociopatterns, "0 10.5 20 9 0 0", "line 1: i is \"10.5\"; expected a node id"),
         (Sociopatterns, "time_step,user1_id,user2_id\n1,2,3", "use --format csv"),
         (Bonnmotion, "20 1 2\n40 1 2", "as in a SocioPatterns file"),
+        (
+            Sociopatterns,
+            "row,when,day,who,whom\n0,20,1,7,9",
+            "does not say which columns are t, i and j",
+        ),
+        (Sociopatterns, "who,whom,time\n7,9,20", "does not say which columns are t, i and j"),
         (Sociopatterns, "", "has 0 nodes"),
         (Csv, "from,to\n1,2", "must name the columns start_s,end_s,node_a,node_b or"),
         (Csv, "start,end,a,b\n1700000000,1700000005,1,2", "pass --start-s"),
@@ -155,6 +165,131 @@ fn errors_name_the_line_and_the_cause() {
         let message = import_text(text, &ImportOptions::new(format)).unwrap_err().to_string();
         assert!(message.contains("trace.txt") && message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn sociopatterns_columns_are_found_by_name() {
+    for text in [
+        ",contact_time,day,id1,id2\n0,20,1,7,9\n1,40,1,9,7\n",
+        "\"t\" \"i\" \"j\"\n\"1\" 20 7 9\n\"2\" 40 9 7\n",
+        "\tid1\tid2\ttime\n0\t7\t9\t20\n1\t9\t7\t40\n",
+        "# timestamp,user_a,user_b,rssi\n20,7,9,-80\n20,7,-1,0\n40,9,7,-71\n",
+        "when who whom\n20 7 9\n40 9 7\n",
+    ] {
+        let scenario = import_text(text, &ImportOptions::new(Sociopatterns)).unwrap();
+        assert_eq!(format_contacts(&scenario), ["7-9 0..40"], "{text}");
+        assert_eq!(scenario.nodes.len(), 2, "{text}");
+    }
+    let numbered: String = (0..20).map(|index| format!("{index},{},7,9\n", 20 * index)).collect();
+    let error = import_text(numbered, &ImportOptions::new(Sociopatterns)).unwrap_err();
+    assert!(error.to_string().contains("counts the rows"), "{error}");
+}
+
+#[test]
+fn few_odd_rows_are_skipped_and_counted() {
+    let cases = [
+        (Sociopatterns, "", "20 1 2\n", "x 8 9\n40 1\n", "20 1 1\n", "1-2 0..20"),
+        (
+            Csv,
+            "start,end,a,b\n",
+            "0,20,1,2\n",
+            "9,3,8,9\n0,5,8,9,extra\n",
+            "0,9,1,NA\n",
+            "1-2 0..20",
+        ),
+        (
+            OneConn,
+            "20 CONN 1 2 down\n",
+            "0 CONN 1 2 up\n",
+            "99 CONN 8 9 u\n99\n",
+            "1 CONN 2 2 up\n",
+            "1-2 0..20",
+        ),
+        (Csv, "t,id,x,y\n20,2,0,0\n", "0,1,5,0\n", "NA,8,0,0\n9,9,,0\n", "3,,,\n", "1-2 0..20"),
+    ];
+    for (format, header, good_row, malformed_rows, vacant_row, expected) in cases {
+        let build_text = |good_count| {
+            [header, &good_row.repeat(good_count), malformed_rows, vacant_row].concat()
+        };
+        let import = import_with_notes(build_text(20), &create_options(format)).unwrap();
+        assert_eq!(format_contacts(&import.scenario), [expected]);
+        assert_eq!(
+            (import.scenario.nodes.len(), import.scenario.settings.duration_us),
+            (2, 20 * SECOND_US)
+        );
+        let [malformed, vacant] = &import.notes[..] else { panic!("{:?}", import.notes) };
+        assert!(
+            malformed.starts_with("Skipped 2 of 2") && malformed.contains(", line 2"),
+            "{malformed}"
+        );
+        assert!(vacant.starts_with("Skipped 1 of 2"), "{vacant}");
+        assert!(import_text(build_text(10), &create_options(format)).is_err());
+    }
+    let ambiguous = ["20;1;2\n".repeat(20), "32.520;1;2\n".into()].concat();
+    let error = import_text(ambiguous, &create_options(Sociopatterns)).unwrap_err();
+    assert!(error.to_string().contains("line 21: t is \"32.520\", which could be"), "{error}");
+}
+
+#[test]
+fn sightings_last_one_scan_interval() {
+    let cases = [
+        (
+            "0,240,1,2\n600,600,1,2\n900,1260,1,2",
+            None,
+            &["1-2 0..360", "1-2 600..720", "1-2 900..1380"][..],
+            "interval of 120 s",
+        ),
+        (
+            "0,241,1,2\n600,600,1,2\n900,1260,1,2",
+            None,
+            &["1-2 0..241", "1-2 900..1260"],
+            "Skipped 1 of 3",
+        ),
+        ("0,241,1,2\n600,600,1,2", Some(100.0), &["1-2 0..341", "1-2 600..700"], ""),
+        ("0,240,1,2\n600,600,1,2", Some(0.0), &["1-2 0..240"], "Skipped 1 of 2"),
+    ];
+    for (rows, step_s, expected, expected_note) in cases {
+        let options = ImportOptions { step_s, ..ImportOptions::new(Csv) };
+        let import = import_with_notes(format!("start,end,a,b\n{rows}"), &options).unwrap();
+        assert_eq!(format_contacts(&import.scenario), expected);
+        assert!(import.notes.concat().contains(expected_note), "{:?}", import.notes);
+    }
+}
+
+#[test]
+fn sampled_vehicles_exist_only_between_their_first_and_last_record() {
+    // Vehicles 1 and 2 are recorded each second beside node 0, which is only placed.
+    let mut ns2 = "$node_(0) set X_ 0\n".to_owned();
+    let mut csv = "timestep_time;vehicle_id;vehicle_x;vehicle_y\n0;0;0;0\n".to_owned();
+    for (id, times_s) in [(1, 0..=10), (2, 30..=40)] {
+        for time_s in times_s {
+            writeln!(ns2, "$ns_ at {time_s} \"$node_({id}) setdest 0 0 0.00\"").unwrap();
+            writeln!(csv, "{time_s};{id};0;0").unwrap();
+        }
+    }
+    for (format, text) in [(Ns2, ns2), (Csv, csv)] {
+        let import = import_with_notes(&text, &create_options(format)).unwrap();
+        assert_eq!(format_contacts(&import.scenario), ["0-1 0..10", "0-2 30..40"]);
+        assert!(import.notes[0].starts_with("2 of 3 nodes have no contacts before"));
+        let options = ImportOptions { presence: Presence::Always, ..create_options(format) };
+        let contacts = format_contacts(&import_text(&text, &options).unwrap());
+        assert_eq!(contacts, ["0-1 0..40", "0-2 0..40", "1-2 0..40"]);
+    }
+}
+
+#[test]
+fn huge_inputs_are_refused_before_they_are_parsed() {
+    use std::io::Write as _;
+
+    let options = ImportOptions::new(Csv);
+    let error = import_text(",".repeat(1 << 20), &options).unwrap_err();
+    assert!(error.to_string().contains("line 1: a row of more than 262144 bytes"), "{error}");
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+    encoder.write_all(&vec![b','; 1 << 20]).unwrap();
+    let file = tempfile::Builder::new().suffix(".csv.gz").tempfile().unwrap();
+    std::fs::write(&file, encoder.finish().unwrap().repeat(200)).unwrap();
+    let error = import_trace(file.path(), &options).unwrap_err();
+    assert!(error.to_string().contains("expands more than 100 times"), "{error}");
 }
 
 proptest! {

@@ -68,6 +68,11 @@ const formatDuration = (milliseconds) =>
 /** @param {number} node */
 const describeNode = (node) =>
   town.names[node] || `${kiosks.has(node) ? "kiosk" : "phone"} ${node}`;
+/** The node's id if its name contains that, and otherwise its name, such as a trace's own id. @param {number} node */
+const labelNode = (node) => {
+  const name = town.names[node] ?? "";
+  return name === "" || name.match(/\d+$/)?.[0] === String(node) ? String(node) : name.slice(0, 20);
+};
 /** @param {Point} point @returns {Point} */
 const projectPoint = ([x, y]) => [view.x + x * view.scale, view.y - y * view.scale];
 const listFiltered = () =>
@@ -189,8 +194,9 @@ function drawFrame() {
     drawDot(context, [x, y], 4, getColour("text"));
     // The payer and the payee of a counter payment stand together.
     const labelY = y + (Number(node) === payment.payee ? 17 : -8);
-    context.strokeText(role + node, x + 6, labelY);
-    context.fillText(role + node, x + 6, labelY);
+    const label = role + labelNode(Number(node));
+    context.strokeText(label, x + 6, labelY);
+    context.fillText(label, x + 6, labelY);
   }
 }
 
@@ -227,7 +233,8 @@ function selectPayment(selected) {
   for (const [stage, attempt, sender, receiver, startMs, endMs] of waits) {
     const row = waitTable.insertRow();
     const duration = endMs === null ? "never" : formatDuration(endMs - startMs);
-    for (const text of [attempt ? `#${attempt}` : "", stage, `${sender} → ${receiver}`, duration]) {
+    const ends = `${labelNode(sender)} → ${labelNode(receiver)}`;
+    for (const text of [attempt ? `#${attempt}` : "", stage, ends, duration]) {
       row.insertCell().textContent = text;
     }
   }

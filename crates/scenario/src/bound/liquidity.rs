@@ -4,7 +4,7 @@ use super::PaymentBound;
 use crate::Scenario;
 use crate::graph::{ChannelGraph, PathFinder};
 
-/// Returns each payment's `hop_count` and `is_funded`. Fees are not charged.
+/// Returns each payment's `hop_count`, `has_channel_path` and `is_funded`. Fees are not charged.
 pub(super) fn replay_payments(scenario: &Scenario) -> Vec<PaymentBound> {
     let Scenario { settings, channels, payments, .. } = scenario;
     let graph = ChannelGraph::new(scenario.nodes.len(), channels);
@@ -22,6 +22,8 @@ pub(super) fn replay_payments(scenario: &Scenario) -> Vec<PaymentBound> {
         let is_large_enough = |edge: usize| channels[edge / 2].get_total_cents() >= amount_cents;
         let shortest_path = finder.find_path(ends, settings.max_hop_count, is_large_enough);
         result.hop_count = shortest_path.map(|path| path.len() as u8);
+        result.has_channel_path = result.hop_count.is_some()
+            || finder.find_hop_count(ends, settings.max_hop_count).is_some();
         let is_funded = |edge: usize| balances_cents[edge] >= amount_cents;
         let funded_path = finder.find_path(ends, settings.max_hop_count, is_funded);
         result.is_funded = funded_path.is_some();

@@ -106,7 +106,8 @@ impl Layout {
             kiosks.truncate(count);
         }
         kiosks.sort_unstable();
-        kiosks.into_iter().map(|(_, id)| id).collect()
+        // Collecting by value would keep the capacity of all `ids` in every result.
+        kiosks.iter().map(|(_, id)| *id).collect()
     }
 }
 

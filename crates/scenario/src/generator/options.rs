@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::movement::TRADING_S;
 use super::preset::{DailyCycle, Preset, REFERENCE_NODE_COUNT};
 use crate::economy::{COUNTER_SHARE, NODES_PER_KIOSK};
+use crate::settings::MAX_PRE_STORM_S;
 use crate::{Error, MAX_NODE_COUNT};
 
 /// Changes whenever the same options give different contacts.
@@ -24,6 +25,14 @@ const MIN_NODE_COUNT: usize = 20;
 const MAX_DURATION_S: f64 = 100.0 * DAY_S;
 /// Limits the memory of the itineraries; `ten-days` at full size has 1.5 million node-hours.
 const MAX_NODE_HOUR_COUNT: f64 = 5e6;
+/// Keeps `contacts.csv` below the size that can be loaded.
+const MAX_STORED_CONTACT_COUNT: f64 = 1e8;
+/// The cost of generating, measured on one core of an AMD EPYC: contacts, which are fewer with
+/// nights, and the search for every resident's nearest kiosks.
+const CONTACTS_PER_NODE_HOUR: f64 = 190.0;
+const CONTACTS_PER_NODE_HOUR_WITH_NIGHTS: f64 = 90.0;
+const SECONDS_PER_CONTACT: f64 = 6e-6;
+const SECONDS_PER_SQUARED_NODE_COUNT: f64 = 3e-9;
 const MAX_EVENT_COUNT: f64 = 5e7;
 
 /// A fault kind without its value.
@@ -161,22 +170,47 @@ impl GeneratorOptions {
         self.funding_scale * self.preset.get_parameters().funding_factor
     }
 
+    /// Returns roughly how many contacts the scenario stores.
+    pub fn estimate_contact_count(&self) -> f64 {
+        let rate = match self.preset.get_parameters().daily_cycle {
+            _ if self.preset == Preset::TenDays => 0.0,
+            DailyCycle::Constant => CONTACTS_PER_NODE_HOUR,
+            DailyCycle::MorningPeak | DailyCycle::EvenDay => CONTACTS_PER_NODE_HOUR_WITH_NIGHTS,
+        };
+        rate * self.get_node_count() as f64 * self.get_schedule_duration_s() / HOUR_S
+    }
+
+    /// Returns roughly how many seconds of one core generating takes.
+    pub fn estimate_cpu_time_s(&self) -> f64 {
+        SECONDS_PER_CONTACT * self.estimate_contact_count()
+            + SECONDS_PER_SQUARED_NODE_COUNT * (self.get_node_count() as f64).powi(2)
+    }
+
     pub(super) fn create_rng(&self, stream: Stream) -> ChaCha8Rng {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
         rng.set_stream(stream as u64);
         rng
     }
 
-    pub(crate) fn validate(&self) -> Result<(), Error> {
+    /// Returns an error that names the first option out of range.
+    pub fn validate(&self) -> Result<(), Error> {
         let node_count = self.get_node_count() as f64;
         let hour_count = self.get_payment_duration_s() / HOUR_S;
         check_seed(self.seed)?;
         check_range("node_count", node_count, MIN_NODE_COUNT as f64, MAX_NODE_COUNT as f64)?;
         let max_duration_s = MAX_DURATION_S.min(MAX_NODE_HOUR_COUNT / node_count * HOUR_S);
         check_range("duration_s", self.get_payment_duration_s(), 1.0, max_duration_s)?;
+        let contact_count = self.estimate_contact_count();
+        if contact_count > MAX_STORED_CONTACT_COUNT {
+            return Err(Error::InvalidOption(format!(
+                "node_count {node_count} and duration_s {} give about {contact_count:.1e} contacts; \
+                 expected at most {MAX_STORED_CONTACT_COUNT:e}",
+                self.get_payment_duration_s()
+            )));
+        }
         let max_rate = MAX_EVENT_COUNT / hour_count.max(1.0);
         check_range("payments_per_hour", self.get_payments_per_hour(), 0.0, max_rate)?;
-        check_range("pre_storm_s", self.pre_storm_s.unwrap_or(0.0), 0.0, DAY_S)?;
+        check_range("pre_storm_s", self.pre_storm_s.unwrap_or(0.0), 0.0, MAX_PRE_STORM_S as f64)?;
         check_range("max_clock_error_s", self.max_clock_error_s, 0.0, MAX_DURATION_S)?;
         check_range("funding_scale", self.funding_scale, 0.001, 10_000.0)?;
         check_range("fault_rate", self.fault_rate, 0.0, max_rate / node_count)?;

@@ -15,13 +15,20 @@ const SAMPLE_STEP_S: f64 = 300.0;
 /// The accepted names of four columns.
 type Layout = [&'static [&'static str]; 4];
 
-pub(super) const TIME_NAMES: &[&str] = &["time_s", "time", "t"];
-pub(super) const FIRST_NODE_NAMES: &[&str] = &["node_a", "a", "i", "node1", "id1", "user1_id"];
-pub(super) const SECOND_NODE_NAMES: &[&str] = &["node_b", "b", "j", "node2", "id2", "user2_id"];
+pub(super) const TIME_NAMES: &[&str] =
+    &["time_s", "time", "t", "timestamp", "contact_time", "timestep_time"];
+pub(super) const FIRST_NODE_NAMES: &[&str] =
+    &["node_a", "a", "i", "node1", "node_1", "id1", "id_1", "user1_id", "user_a", "source"];
+pub(super) const SECOND_NODE_NAMES: &[&str] =
+    &["node_b", "b", "j", "node2", "node_2", "id2", "id_2", "user2_id", "user_b", "target"];
 const INTERVAL_LAYOUT: Layout =
     [&["start_s", "start"], &["end_s", "end"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
-const WAYPOINT_LAYOUT: Layout =
-    [TIME_NAMES, &["node", "id", "node_id"], &["x_m", "x"], &["y_m", "y"]];
+const WAYPOINT_LAYOUT: Layout = [
+    TIME_NAMES,
+    &["node", "id", "node_id", "vehicle_id", "person_id"],
+    &["x_m", "x", "vehicle_x", "person_x"],
+    &["y_m", "y", "vehicle_y", "person_y"],
+];
 const SAMPLE_LAYOUT: Layout =
     [&["time_step"], &["distance_m"], FIRST_NODE_NAMES, SECOND_NODE_NAMES];
 
@@ -51,7 +58,9 @@ pub(super) fn parse_csv(
         {
             let columns = [first, second, third, fourth];
             return table.read_rows(&columns, &[], |row| {
-                parse_row(columns.map(|name| row.get_cell(name)), options, trace)
+                let cells = row.map(|row| columns.map(|name| row.get_cell(name)));
+                let result = cells.clone().and_then(|cells| parse_row(cells, options, trace));
+                trace.rows.count_row(result, cells.as_ref().map_or(&[], |cells| cells))
             });
         }
     }
@@ -71,8 +80,10 @@ fn parse_interval(
     if times_us[1] < times_us[0] {
         return Err(end.describe_error(format!("at least {} ({})", start.name, start.text)));
     }
-    let nodes = trace.add_pair([first, second])?;
-    trace.add_interval(times_us, nodes);
+    trace.has_sightings = true;
+    if let Some(nodes) = trace.add_pair([first, second])? {
+        trace.add_interval(times_us, nodes);
+    }
     Ok(())
 }
 
@@ -81,9 +92,14 @@ fn parse_waypoint(
     _: &ImportOptions,
     trace: &mut Trace,
 ) -> Result<(), String> {
+    let time_us = parse_time_us(time)?;
+    if [node, x, y].iter().all(|cell| cell.text.is_empty()) {
+        trace.rows.vacant_count += 1;
+        return Ok(());
+    }
     let position_m = [parse_coordinate_m(x)?, parse_coordinate_m(y)?, 0.0];
     let node = trace.add_node(node)?;
-    trace.add_point(node, Point { time_us: parse_time_us(time)?, position_m });
+    trace.add_point(node, Point { time_us, position_m });
     Ok(())
 }
 
@@ -95,6 +111,9 @@ fn parse_sample(
 ) -> Result<(), String> {
     let (step_s, steps_per_day) =
         (options.step_s.unwrap_or(SAMPLE_STEP_S), u64::from(options.steps_per_day));
+    if step_s == 0.0 {
+        return Err("--step-s is 0; a proximity sample needs a positive step".into());
+    }
     if step_s * steps_per_day as f64 > DAY_S {
         return Err(format!(
             "{steps_per_day} steps of {step_s} s exceed a day; lower --steps-per-day"
@@ -107,9 +126,10 @@ fn parse_sample(
         .ok_or_else(|| step.describe_error("1 or more"))?;
     let day_us = round_time_us((index / steps_per_day) as f64 * DAY_S);
     let start_us = day_us + (index % steps_per_day) as i64 * round_time_us(step_s);
+    let is_in_range = distance.parse_number()? <= options.range_m.unwrap_or(f64::MAX);
     let (end_us, nodes) = (start_us + round_time_us(step_s), trace.add_pair([first, second])?);
     trace.extend_span(end_us);
-    if distance.parse_number()? <= options.range_m.unwrap_or(f64::MAX) {
+    if let Some(nodes) = nodes.filter(|_| is_in_range) {
         trace.add_interval([start_us, end_us], nodes);
     }
     Ok(())

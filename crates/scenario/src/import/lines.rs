@@ -30,6 +30,18 @@ pub(super) fn read_lines<'a>(
     Ok(())
 }
 
+/// Parses the line `fields` with `parse_fields`, and counts it as a row of `trace`.
+pub(super) fn parse_row(
+    trace: &mut Trace,
+    fields: &[&str],
+    parse_fields: impl FnOnce(&mut Trace) -> Result<(), String>,
+) -> Result<(), String> {
+    let result = parse_fields(trace);
+    let suspects = if result.is_err() { fields } else { &[] };
+    let cells: Vec<_> = suspects.iter().map(|text| Cell::new("a field", text)).collect();
+    trace.rows.count_row(result, &cells)
+}
+
 /// Pairs the leading `fields` with their `names`. At most `max_count` fields are allowed.
 fn name_fields<'a, const N: usize>(
     fields: &[&'a str],
@@ -54,7 +66,11 @@ fn parse_point(time: &str, coordinates: &[&str]) -> Result<Point, String> {
 /// Drops the group prefix of an id such as `p12`.
 fn strip_prefix(cell: Cell) -> Cell {
     let digits = cell.text.trim_start_matches(|character: char| !character.is_ascii_digit());
-    if digits.parse::<u64>().is_ok() { Cell { text: digits, ..cell } } else { cell }
+    if digits.parse::<u64>().is_ok() && !cell.text.starts_with('-') {
+        Cell { text: digits, ..cell }
+    } else {
+        cell
+    }
 }
 
 /// Parses `time CONN a b up|down [interface]`, and skips other events. A repeated `up` and a `down`
@@ -65,18 +81,21 @@ pub(super) fn parse_one_connections(
     trace: &mut Trace,
 ) -> Result<(), Error> {
     let (mut events, mut last_us) = (Vec::new(), 0);
+    trace.has_sightings = true;
     read_lines(path, text, &[], |fields| {
-        let [time, action] = name_fields(fields, ["time", "action"], usize::MAX)?;
-        let time_us = parse_time_us(time)?;
-        last_us = trace.extend_span(time_us);
-        if action.text.eq_ignore_ascii_case("CONN") {
-            let [_, _, first, second, state] =
-                name_fields(fields, ["time", "CONN", "a", "b", "state"], 6)?;
-            let nodes = trace.add_pair([first, second].map(strip_prefix))?;
-            let is_up = state.parse_choice(&[("up", true), ("down", false)])?;
-            events.push((time_us, (nodes, fields.get(5).copied()), is_up));
-        }
-        Ok(())
+        parse_row(trace, fields, |trace| {
+            let [time, action] = name_fields(fields, ["time", "action"], usize::MAX)?;
+            let time_us = parse_time_us(time)?;
+            if action.text.eq_ignore_ascii_case("CONN") {
+                let [_, _, first, second, state] =
+                    name_fields(fields, ["time", "CONN", "a", "b", "state"], 6)?;
+                let is_up = state.parse_choice(&[("up", true), ("down", false)])?;
+                let nodes = trace.add_pair([first, second].map(strip_prefix))?;
+                events.extend(nodes.map(|nodes| (time_us, (nodes, fields.get(5).copied()), is_up)));
+            }
+            last_us = trace.extend_span(time_us);
+            Ok(())
+        })
     })?;
     events.sort_by_key(|(time_us, _, _)| *time_us);
     let mut start_times_us = BTreeMap::new();
@@ -104,10 +123,13 @@ pub(super) fn parse_one_movement(path: &Path, text: &str, trace: &mut Trace) -> 
             }
             return Ok(());
         }
-        let [time, id, _, _] = name_fields(fields, ["time", "id", "x", "y"], 5)?;
-        let node = trace.add_node(id)?;
-        trace.add_point(node, parse_point(time.text, &fields[2..])?);
-        Ok(())
+        parse_row(trace, fields, |trace| {
+            let [time, id, _, _] = name_fields(fields, ["time", "id", "x", "y"], 5)?;
+            let point = parse_point(time.text, &fields[2..])?;
+            let node = trace.add_node(id)?;
+            trace.add_point(node, point);
+            Ok(())
+        })
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use super::lines::read_lines;
+use super::lines::{parse_row, read_lines};
 use super::proximity::{Point, find_leg, multiply_vectors, subtract_vectors};
 use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
 use crate::Error;
@@ -20,28 +20,33 @@ enum Command {
 pub(super) fn parse_ns2(path: &Path, text: &str, trace: &mut Trace) -> Result<(), Error> {
     let mut commands: BTreeMap<_, Vec<_>> = BTreeMap::new();
     read_lines(path, text, &['"', ';'], |fields| {
-        let (time_us, fields) = match fields {
-            ["$ns_" | "$ns", "at", text, rest @ ..] => {
-                (Some(parse_time_us(Cell::new("time", text))?), rest)
-            }
-            _ => (None, fields),
-        };
-        let (target, arguments) = match fields {
-            ["$god_", ..] | ["set", "god_", ..] => return Ok(()),
-            [target, arguments @ ..] => (*target, arguments),
-            [] => ("", fields),
-        };
-        let id = target
-            .trim_start_matches('\\')
-            .strip_prefix("$node_(")
-            .and_then(|rest| rest.strip_suffix(')'));
-        let id = id.ok_or_else(|| Cell::new("the target", target).describe_error("$node_(ID)"))?;
-        let node = trace.add_node(Cell::new("the node id", id))?;
-        commands.entry(node).or_default().push((time_us, parse_command(arguments)?));
-        Ok(())
+        parse_row(trace, fields, |trace| {
+            let (time_us, fields) = match fields {
+                ["$ns_" | "$ns", "at", text, rest @ ..] => {
+                    (Some(parse_time_us(Cell::new("time", text))?), rest)
+                }
+                _ => (None, fields),
+            };
+            let (target, arguments) = match fields {
+                ["$god_", ..] | ["set", "god_", ..] => return Ok(()),
+                [target, arguments @ ..] => (*target, arguments),
+                [] => ("", fields),
+            };
+            let id = target
+                .trim_start_matches('\\')
+                .strip_prefix("$node_(")
+                .and_then(|rest| rest.strip_suffix(')'));
+            let id =
+                id.ok_or_else(|| Cell::new("the target", target).describe_error("$node_(ID)"))?;
+            let command = parse_command(arguments)?;
+            let node = trace.add_node(Cell::new("the node id", id))?;
+            commands.entry(node).or_default().push((time_us, command));
+            Ok(())
+        })
     })?;
     for (node, mut commands) in commands {
         commands.sort_by_key(|(time_us, _)| *time_us);
+        trace.record_times_us.push(commands.iter().filter_map(|(time_us, _)| *time_us).collect());
         let mut points = vec![Point { time_us: 0, position_m: [0.0; 3] }];
         for (time_us, command) in commands {
             apply_command(&mut points, time_us.unwrap_or(0).max(0), &command);

@@ -52,9 +52,11 @@ pub(super) fn find_leg(points: &[Point], time_us: i64) -> Leg {
     Leg { start: Point { time_us, position_m }, end_us, velocity_m_per_us }
 }
 
-/// Returns the unmerged contacts in `0..duration_us` of nodes with the given sorted `points`.
+/// Returns the unmerged contacts in `0..duration_us` of nodes with the given sorted `points`, each
+/// of which exists only in its period of `presence_periods_us`.
 pub(super) fn compute_contacts(
     points: &[Vec<Point>],
+    presence_periods_us: &[[i64; 2]],
     range_m: f64,
     duration_us: i64,
 ) -> Result<Vec<Contact>, String> {
@@ -67,8 +69,14 @@ pub(super) fn compute_contacts(
     let candidate_count = AtomicUsize::new(0);
     let slices = (0..slice_count as i64).into_par_iter().map(|slice| {
         let times_us = [slice, slice + 1].map(|slice| (slice * slice_us).min(duration_us));
-        let boxes = (0..).zip(points).map(|(node, points): (NodeId, _)| {
-            GeomWithData::new(compute_box(points, times_us, range_m / 2.0), node)
+        let clip_times = |[start_us, end_us]: [i64; 2], node: NodeId| {
+            let [first_us, last_us] = presence_periods_us[node as usize];
+            [start_us.max(first_us), end_us.min(last_us)]
+        };
+        let boxes = (0..).zip(points).filter_map(|(node, points): (NodeId, _)| {
+            let times_us = clip_times(times_us, node);
+            (times_us[0] < times_us[1])
+                .then(|| GeomWithData::new(compute_box(points, times_us, range_m / 2.0), node))
         });
         let tree = RTree::bulk_load(boxes.collect());
         let mut contacts = Vec::new();
@@ -82,6 +90,7 @@ pub(super) fn compute_contacts(
                 ));
             }
             for peer in peers {
+                let times_us = clip_times(clip_times(times_us, first.data), peer);
                 add_pair_contacts(points, [first.data, peer], times_us, range_m, &mut contacts);
             }
         }

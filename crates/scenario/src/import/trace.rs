@@ -1,17 +1,21 @@
 //! What the parsers collect, in the trace's own node names and times.
 
 use super::names::NodeNames;
+use super::odd_rows::RowCounts;
 use super::proximity::{self, Point};
+use super::sampling::{Presence, infer_scan_interval_us, is_sampled, list_recorded_periods_us};
 use super::{ImportOptions, TraceFormat};
 use crate::cell::Cell;
 use crate::{
     Contact, Contacts, MAX_TIME_US, Node, NodeId, NodeKind, Position, SECOND_US, Scenario,
-    Settings, Waypoint, merge_contacts,
+    Settings, Waypoint, format_seconds, merge_contacts,
 };
 
 /// The largest trace time either way. It admits Unix times, and is exact to a microsecond.
 pub(super) const MAX_TIME_S: f64 = 4e9;
 const MAX_COORDINATE_M: f64 = 1e9;
+/// What publishers write where no node was seen.
+const PLACEHOLDER_IDS: [&str; 9] = ["-1", "-2", "NA", "N/A", "#N/A", "NaN", "nan", "NULL", "null"];
 
 /// Rounds seconds within a few times [`MAX_TIME_S`] to microseconds.
 pub(super) fn round_time_us(time_s: f64) -> i64 {
@@ -30,9 +34,14 @@ pub(super) fn parse_coordinate_m(cell: Cell) -> Result<f64, String> {
 /// Either contact intervals or movement.
 #[derive(Default)]
 pub(super) struct Trace {
+    pub rows: RowCounts,
+    /// Whether `intervals` give the first and the last sighting, which may be the same.
+    pub has_sightings: bool,
     names: NodeNames,
     intervals: Vec<([i64; 2], [NodeId; 2])>,
     points: Vec<Vec<Point>>,
+    /// Per node, the times of its records, where those are not the times of its `points`.
+    pub record_times_us: Vec<Vec<i64>>,
     /// The earliest and the latest time seen.
     span_us: Option<[i64; 2]>,
 }
@@ -47,13 +56,19 @@ impl Trace {
         self.names.add_node(cell)
     }
 
-    /// Returns the indices of two different nodes.
-    pub fn add_pair(&mut self, cells: [Cell; 2]) -> Result<[NodeId; 2], String> {
-        let (first, second) = (self.add_node(cells[0])?, self.add_node(cells[1])?);
-        if first == second {
-            return Err(cells[1].describe_error(format!("a node other than {}", cells[0].name)));
+    /// Returns the indices of two different nodes, or counts the row as vacant.
+    pub fn add_pair(&mut self, cells: [Cell; 2]) -> Result<Option<[NodeId; 2]>, String> {
+        if let Some(cell) = cells.iter().find(|cell| cell.text.is_empty()) {
+            return Err(cell.describe_error("a node id"));
         }
-        Ok([first.min(second), first.max(second)])
+        if !cells.iter().any(|cell| PLACEHOLDER_IDS.contains(&cell.text)) {
+            let (first, second) = (self.add_node(cells[0])?, self.add_node(cells[1])?);
+            if first != second {
+                return Ok(Some([first.min(second), first.max(second)]));
+            }
+        }
+        self.rows.vacant_count += 1;
+        Ok(None)
     }
 
     /// Extends the trace's time span to `time_us`, and returns the span's end.
@@ -81,8 +96,16 @@ impl Trace {
         mut self,
         name: &str,
         options: &ImportOptions,
+        notes: &mut Vec<String>,
     ) -> Result<Scenario, String> {
+        if self.has_sightings {
+            notes.extend(self.extend_sightings(options));
+        }
         let (origin_us, duration_us) = self.select_window(options)?;
+        self.points.iter_mut().for_each(|points| points.sort_by_key(|point| point.time_us));
+        let periods_us: Vec<_> = (self.list_presence_periods_us(options, notes).iter())
+            .map(|period_us| period_us.map(|time_us| time_us.saturating_sub(origin_us)))
+            .collect();
         let names = self.names.sort_names();
         let mut ids = vec![0; names.len()];
         let mut nodes = Vec::new();
@@ -90,13 +113,13 @@ impl Trace {
             ids[index] = id;
             let mut node = Node { name: name.clone(), ..Node::new(NodeKind::Phone) };
             if let Some(points) = self.points.get_mut(index) {
-                points.sort_by_key(|point| point.time_us);
                 points.iter_mut().for_each(|point| point.time_us -= origin_us);
                 node.waypoints = clip_points(points, duration_us);
             }
             nodes.push(node);
         }
-        let mut contacts = self.collect_contacts(origin_us, duration_us, options.range_m)?;
+        let mut contacts =
+            self.collect_contacts(origin_us, duration_us, &periods_us, options.range_m)?;
         for contact in &mut contacts {
             contact.node_a = ids[contact.node_a as usize];
             contact.node_b = ids[contact.node_b as usize];
@@ -104,6 +127,62 @@ impl Trace {
         let mut scenario = Scenario::new(Settings::new(name, duration_us as u64), nodes);
         scenario.contacts = Contacts::Stored(merge_contacts(contacts));
         Ok(scenario)
+    }
+
+    /// Lets each sighting last one scan interval. Returns a note unless the options state it.
+    fn extend_sightings(&mut self, options: &ImportOptions) -> Option<String> {
+        let lengths_us: Vec<_> =
+            self.intervals.iter().map(|([start, end], _)| end - start).collect();
+        let (zero_count, count) =
+            (lengths_us.iter().filter(|it| **it == 0).count(), lengths_us.len());
+        let stated_us = options.step_s.map(round_time_us);
+        let step_us = stated_us.or_else(|| infer_scan_interval_us(&lengths_us)).unwrap_or(0);
+        self.intervals.iter_mut().for_each(|([_, end_us], _)| *end_us += step_us);
+        if let Some(end_us) = self.intervals.iter().map(|([_, end_us], _)| *end_us).max() {
+            self.extend_span(end_us);
+        }
+        if step_us == 0 && zero_count > 0 {
+            return Some(format!(
+                "Skipped {zero_count} of {count} contacts that have no length. If they are single \
+                 sightings, pass the scan interval as --step-s"
+            ));
+        }
+        (step_us > 0 && stated_us.is_none()).then(|| {
+            format!(
+                "{zero_count} of {count} contacts are single sightings, so each contact was extended \
+                 by the scan interval of {} s. Pass --step-s for another one, or 0 for none",
+                format_seconds(step_us as u64)
+            )
+        })
+    }
+
+    /// Returns when each node of a movement trace exists, in trace time.
+    fn list_presence_periods_us(
+        &mut self,
+        options: &ImportOptions,
+        notes: &mut Vec<String>,
+    ) -> Vec<[i64; 2]> {
+        const ALWAYS_US: [i64; 2] = [i64::MIN, i64::MAX];
+        let mut times_us = std::mem::take(&mut self.record_times_us);
+        let unlisted_points = self.points.iter().skip(times_us.len());
+        times_us.extend(unlisted_points.map(|points| points.iter().map(|it| it.time_us).collect()));
+        let is_recorded = match options.presence {
+            Presence::Auto => options.format != TraceFormat::Bonnmotion && is_sampled(&times_us),
+            presence => presence == Presence::Recorded,
+        };
+        if !is_recorded {
+            return vec![ALWAYS_US; times_us.len()];
+        }
+        let periods_us = list_recorded_periods_us(&times_us);
+        let count = periods_us.iter().filter(|period_us| **period_us != ALWAYS_US).count();
+        if count > 0 && options.presence == Presence::Auto {
+            notes.push(format!(
+                "{count} of {} nodes have no contacts before their first record or after their \
+                 last. If they stand still there, pass --presence always",
+                periods_us.len()
+            ));
+        }
+        periods_us
     }
 
     /// Returns the trace time of time 0, and the scenario's duration.
@@ -135,11 +214,17 @@ impl Trace {
         &self,
         origin_us: i64,
         duration_us: i64,
+        presence_periods_us: &[[i64; 2]],
         range_m: Option<f64>,
     ) -> Result<Vec<Contact>, String> {
         if !self.points.is_empty() {
             let range_m = range_m.ok_or("holds movement, so --range-m is required")?;
-            return proximity::compute_contacts(&self.points, range_m, duration_us);
+            return proximity::compute_contacts(
+                &self.points,
+                presence_periods_us,
+                range_m,
+                duration_us,
+            );
         }
         let contacts = self.intervals.iter().map(|&(times_us, [node_a, node_b])| {
             let [start_us, end_us] =
