@@ -27,6 +27,8 @@ pub struct Model {
     /// Each script runs in order, and interleaves freely with everything else.
     scripts: Vec<Vec<Request>>,
     faults: Vec<Fault>,
+    /// Whether several nodes may lose their disks. Money is then outside the guarantee.
+    allows_several_losses: bool,
 }
 
 /// The result of a search.
@@ -34,7 +36,8 @@ pub struct Model {
 pub struct Report {
     pub state_count: usize,
     pub max_depth: usize,
-    /// Whether some execution pays a lock, so that the search was not trivial.
+    /// Whether some execution pays a lock, so that the search was not trivial. It also holds for
+    /// a model that must move no money.
     pub has_paid_execution: bool,
     pub counterexample: Option<Counterexample>,
 }
@@ -148,7 +151,9 @@ impl stateright::Model for Search {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(PROMISES, |_, state: &State| state.world.check_promises().is_ok()),
-            Property::sometimes(PAID, |_, state: &State| state.world.has_paid_lock()),
+            Property::sometimes(PAID, |search: &Self, state: &State| {
+                search.model.allows_several_losses || state.world.has_paid_lock()
+            }),
         ]
     }
 }

@@ -15,7 +15,8 @@ const TWO_HOPS: &[usize] = &[0, 1, 2];
 impl Model {
     fn new(name: &'static str, node_count: usize, fault_count: u8, faults: &[Fault]) -> Self {
         let (setup, faults) = (Setup::build_line(node_count), faults.to_vec());
-        Self { name, fault_count, setup, prepare: |_| {}, scripts: Vec::new(), faults }
+        let (scripts, allows_several_losses) = (Vec::new(), false);
+        Self { name, fault_count, setup, prepare: |_| {}, scripts, faults, allows_several_losses }
     }
 
     fn with_channels(self, channels: &[[usize; 2]]) -> Self {
@@ -90,6 +91,17 @@ fn list_disk_models() -> Vec<Model> {
             Pay(&[1, 0], 20),
             BackUp(1),
         ]),
+        // Both ends sign a second fence for one version, and must still converge.
+        Model {
+            allows_several_losses: true,
+            ..Model::new("double-fork", 2, 2, &[DiskLoss(&[0, 1])])
+        }
+        .with_preparation(|world| {
+            world.back_up(0);
+            world.wipe(0);
+            world.wipe(1);
+        })
+        .with_script(&[BackUp(1)]),
         Model::new("invoice", 3, 1, &[Reboot, DiskLoss(&[1])])
             .with_preparation(|world| {
                 world.create_invoice(1, 10);

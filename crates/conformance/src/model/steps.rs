@@ -167,10 +167,10 @@ impl Search {
                 steps.extend(honest_nodes.flat_map(list_steps));
             }
             Fault::DiskLoss(nodes) => {
-                for &node in nodes
-                    .iter()
-                    .filter(|node| state.damaged_node.is_none_or(|other| other == **node))
-                {
+                for &node in nodes.iter().filter(|node| {
+                    self.model.allows_several_losses
+                        || state.damaged_node.is_none_or(|other| other == **node)
+                }) {
                     list_boots(world, node, BootDisk::Empty, steps);
                     if world.has_backup(node) {
                         list_boots(world, node, BootDisk::Backup, steps);

@@ -58,6 +58,8 @@ pub(crate) enum Transmission {
     None,
     Update,
     Snapshot,
+    /// A snapshot that asks for the peer's, because the two copies may have forked.
+    Comparison,
 }
 
 /// A lock as far as this end knows.
@@ -395,7 +397,7 @@ impl Channel {
                 token: tokens.map(|(token, _)| token),
                 echo: tokens.map(|(_, echo)| echo),
                 snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot(requested_indices))),
-                needs_snapshot: !self.is_resumed,
+                needs_snapshot: !self.is_resumed || transmission == Transmission::Comparison,
                 clock: None,
             }),
         })

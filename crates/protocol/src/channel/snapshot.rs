@@ -7,7 +7,7 @@
 use super::replica::{Merge, Replica, ReplicaRecord, UpdateError};
 use crate::limits::FUNDING_BATCH_SIZE;
 use crate::message::Snapshot;
-use crate::state::{Side, SignedState};
+use crate::state::{OperationList, Side, SignedState};
 
 /// The result of merging a peer's snapshot.
 pub(crate) enum SnapshotMerge {
@@ -46,7 +46,7 @@ impl Replica {
             let (received, held) = (update.version, evidence.state.version);
             return Err(UpdateError::UnexpectedVersion { received, held });
         }
-        let must_adopt = update.version > self.state.version || self.has_signed_two_lists(evidence);
+        let must_adopt = update.version > self.state.version || self.loses_fork(snapshot);
         let mut state = evidence.state.clone();
         for side in Side::BOTH {
             state.sides[side].funding.fill_from(&self.download[side]);
@@ -71,16 +71,28 @@ impl Replica {
             self.download = download;
             return Ok(SnapshotMerge::Incomplete { has_progress });
         }
-        // The peer signed two lists, so it adopts this end's copy.
+        // The peer loses the fork, so it adopts this end's copy.
         Ok(SnapshotMerge::Complete(Merge::default()))
     }
 
-    /// Whether `signed`, which bears this end's signature and leads to a different state of the
-    /// committed version, shows that this end is the one that forked.
-    fn has_signed_two_lists(&self, signed: &SignedState) -> bool {
-        let own = &self.record;
-        own.last_list.is_some()
-            && (signed.list != own.last_list
-                || signed.state.to_digest() != own.evidence.state.to_digest())
+    /// Whether this end gives way to `snapshot`, a different copy of the committed version (C3). The
+    /// end that signed twice does. If both did, after both lost their disks, side B does.
+    fn loses_fork(&self, snapshot: &Snapshot) -> bool {
+        let own = (&self.record.evidence, self.record.last_list.as_ref());
+        let peer = (&snapshot.evidence, snapshot.update.last_list.as_ref());
+        has_signed_twice(own, peer.0) && (self.side == Side::B || !has_signed_twice(peer, own.0))
+    }
+}
+
+/// Whether an end whose copy follows from `evidence` and its own `last_list` contradicted that copy
+/// with `signed`, which bears its signature and leads to the same version.
+fn has_signed_twice(
+    (evidence, last_list): (&SignedState, Option<&OperationList>),
+    signed: &SignedState,
+) -> bool {
+    let has_other_state = signed.state.to_digest() != evidence.state.to_digest();
+    match last_list {
+        Some(_) => has_other_state || signed.list.as_ref() != last_list,
+        None => has_other_state && signed.list.is_none(),
     }
 }

@@ -1,6 +1,8 @@
 //! Funding locks, and the vouchers and claims that spend them (V1, V6).
 
 mod set;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

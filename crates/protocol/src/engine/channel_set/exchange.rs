@@ -42,6 +42,7 @@ impl ChannelSet {
             return None;
         }
         let Ok(merge) = channel.replica.merge_update(update) else {
+            channel.request_transmission(Transmission::Comparison);
             services.reject_message();
             return None;
         };
