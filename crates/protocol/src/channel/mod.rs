@@ -94,8 +94,8 @@ pub(crate) struct Channel {
     /// its resume, because a node with an old disk learns only later which locks need that.
     pub needs_fence: bool,
     pub funding_queue: FundingQueue,
-    /// When the flush must look at `funding_queue` again.
-    pub funding_deadline: Option<Instant>,
+    /// When the flush must look at the queues again.
+    pub flush_deadline: Option<Instant>,
     /// The funding locks that have a record in the store.
     pub stored_funding: [FundingSet; 2],
     /// For each side, the first funding lock that the peer lacks for its resume.
@@ -132,7 +132,7 @@ impl Channel {
             resolutions: BTreeMap::new(),
             needs_fence: true,
             funding_queue: FundingQueue::default(),
-            funding_deadline: None,
+            flush_deadline: None,
             requested_indices: [None; 2],
         }
     }

@@ -35,15 +35,18 @@ pub(super) struct ChannelSet {
     channels: BTreeMap<ChannelId, Channel>,
     /// The channels with each peer, by generation.
     generations: BTreeMap<Address, BTreeMap<u32, ChannelId>>,
-    /// The channels that the next flush looks at. A channel with queued locks stays in it.
+    /// The channels that the next flush looks at. A channel whose queued locks wait for a slot stays
+    /// in it, since an update of another channel can free one (C4).
     touched: BTreeSet<ChannelId>,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing.
     is_complete: bool,
     /// Whether something was queued since the last flush that only the ledger can execute.
     has_ledger_work: bool,
     funding_index: FundingIndex,
-    /// The channels by their `funding_deadline`.
-    funding_timers: BTreeSet<(Instant, ChannelId)>,
+    /// The channels that hold an unresolved ordinary lock, or were touched since the last flush.
+    busy: BTreeSet<ChannelId>,
+    /// The channels by their `flush_deadline`.
+    timers: BTreeSet<(Instant, ChannelId)>,
 }
 
 impl Index<ChannelId> for ChannelSet {
@@ -62,6 +65,11 @@ impl ChannelSet {
     /// Every channel, closed ones too.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Channel> {
         self.channels.values()
+    }
+
+    /// At least the channels with an unresolved ordinary lock, and no idle one after a flush.
+    pub fn iter_busy(&self) -> impl Iterator<Item = &Channel> {
+        self.busy.iter().map(|id| &self.channels[id])
     }
 
     /// The channels with `peer`, oldest first.
@@ -150,6 +158,7 @@ impl ChannelSet {
     /// The channel `id`, marked for the next flush.
     fn touch(&mut self, id: ChannelId) -> &mut Channel {
         self.touched.insert(id);
+        self.busy.insert(id);
         self.channels.get_mut(&id).expect("channels are never removed")
     }
 }

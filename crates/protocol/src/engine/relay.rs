@@ -18,8 +18,6 @@ use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
 pub(super) struct Relay {
     /// The nodes that were asked for a channel that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
-    /// The same for funding locks.
-    funding_peers: BTreeSet<Address>,
 }
 
 impl Relay {
@@ -43,43 +41,60 @@ impl Relay {
         }
     }
 
-    /// Resolves the relayed locks whose outcome shows in the next channel's state, where no event
-    /// told of it: after a boot, or after a close. It never forwards one (S4).
-    pub fn reconcile_locks(&mut self, scope: &mut Scope<'_>) {
-        let mut unknown_peers = BTreeSet::new();
+    /// Resolves the relayed locks of both kinds whose outcome shows in the next channel's state,
+    /// where no event told of it: after a boot, a resume or a close of the channels `ids`. It never
+    /// forwards one (S4).
+    pub fn reconcile_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
+        let is_known = |peer: &Address| {
+            !matches!(scope.channels.classify_absence(*peer), Absence::NeedsChannel)
+        };
+        let mut peers = BTreeSet::from_iter(self.queried_peers.extract_if(.., is_known));
+        peers.extend(ids.iter().map(|id| scope.channels[*id].peer_address));
         for (reference, lock) in list_relayed_locks(scope.channels) {
-            let peer = lock.route[0].node;
-            let is_forward = |other: &Lock| {
-                other.reference == Some(reference) && other.condition == lock.condition
-            };
-            let forward =
-                scope.channels.iter_with(peer).find_map(|next| next.find_outgoing(is_forward));
-            match forward.map(|proof| proof.cloned()) {
-                Some(Some(proof)) => {
-                    scope.channels.resolve_lock(reference, &lock, Resolution::Settle(proof))
-                }
-                Some(None) => {}
-                None if scope.channels.is_old_copy(reference.channel) => {}
-                None => match scope.channels.classify_absence(peer) {
-                    Absence::Proven => {
-                        scope.channels.release_lock(reference, &lock, ReleaseCause::Restarted)
-                    }
-                    Absence::NeedsChannel => {
-                        unknown_peers.insert(peer);
-                    }
-                    Absence::Undecided => {}
-                },
+            let previous = scope.channels[reference.channel].peer_address;
+            if peers.contains(&previous) || peers.contains(&lock.route[0].node) {
+                self.reconcile_lock(scope, reference, &lock);
             }
         }
-        let queried_peers = std::mem::replace(&mut self.queried_peers, unknown_peers.clone());
-        for peer in unknown_peers.difference(&queried_peers) {
-            self.send_channel_query(scope.services, *peer);
+        let funding = peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
+        for location in Vec::from_iter(funding) {
+            self.reconcile_funding_lock(scope, location);
         }
     }
 
-    /// Asks `peer` for its channels with this node, as long as a lock waits for the answer.
+    fn reconcile_lock(&mut self, scope: &mut Scope<'_>, reference: LockReference, lock: &Lock) {
+        let peer = lock.route[0].node;
+        let is_forward =
+            |other: &Lock| other.reference == Some(reference) && other.condition == lock.condition;
+        let forward =
+            scope.channels.iter_with(peer).find_map(|next| next.find_outgoing(is_forward));
+        match forward.map(|proof| proof.cloned()) {
+            Some(Some(proof)) => {
+                scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
+            }
+            None if self.prove_absence(scope, reference.channel, peer) => {
+                scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a lock on channel `source`, of which no channel with `peer` shows a forward, is open
+    /// and can have none (P8). Asks `peer` if a channel with it may be unknown (S9).
+    fn prove_absence(&mut self, scope: &mut Scope<'_>, source: ChannelId, peer: Address) -> bool {
+        if scope.channels.is_old_copy(source) {
+            return false;
+        }
+        let absence = scope.channels.classify_absence(peer);
+        if matches!(absence, Absence::NeedsChannel) && self.queried_peers.insert(peer) {
+            self.send_channel_query(scope.services, peer);
+        }
+        matches!(absence, Absence::Proven)
+    }
+
+    /// Asks `peer` for its channels with this node, until it or the ledger has told them.
     pub fn send_channel_query(&self, services: &mut Services, peer: Address) -> bool {
-        let is_needed = self.queried_peers.contains(&peer) || self.funding_peers.contains(&peer);
+        let is_needed = self.queried_peers.contains(&peer);
         if is_needed {
             services.send_channel_query(peer, Some(Topic::ChannelQuery(peer)));
         }
@@ -126,7 +141,7 @@ fn has_loop(scope: &Scope<'_>, source: ChannelId, route: &[Hop]) -> bool {
 
 /// Every open incoming lock that names a next hop and has no resolution yet.
 fn list_relayed_locks(channels: &ChannelSet) -> Vec<(LockReference, Arc<Lock>)> {
-    let locks = channels.iter().flat_map(|channel| {
+    let locks = channels.iter_busy().flat_map(|channel| {
         let open = channel.iter_locks(channel.peer_side()).filter(|known| {
             known.proof.is_none()
                 && !known.lock.route.is_empty()

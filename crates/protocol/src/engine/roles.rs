@@ -47,7 +47,7 @@ impl Roles {
             self.reconcile_own_locks(scope, id)?;
         }
         if is_recovery || has_new_fence {
-            self.reconcile_relayed_locks(scope, &[id]);
+            self.relay.reconcile_locks(scope, &[id]);
         }
         self.payee.finish_resolved_locks(scope, id)
     }
@@ -112,6 +112,7 @@ impl Roles {
 
     /// Gives up the queued locks that can no longer be signed.
     pub fn withdraw_unviable_locks(&mut self, scope: &mut Scope<'_>) {
+        scope.channels.touch_due_channels(scope.now.monotonic);
         for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
             self.handle_release(scope, &lock, ReleaseReason::new(cause, lock.route.len() + 1));
         }
@@ -132,14 +133,8 @@ impl Roles {
         for id in ids {
             self.reconcile_own_locks(scope, *id)?;
         }
-        self.reconcile_relayed_locks(scope, ids);
+        self.relay.reconcile_locks(scope, ids);
         Ok(())
-    }
-
-    fn reconcile_relayed_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
-        self.relay.reconcile_locks(scope);
-        let peers = ids.iter().map(|id| scope.channels[*id].peer_address).collect();
-        self.relay.reconcile_funding_locks(scope, peers);
     }
 
     /// Reconciles the locks on channel `id` of which this node is the payer or the payee.

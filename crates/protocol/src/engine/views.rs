@@ -40,7 +40,7 @@ impl Engine {
                 && (lock.open_own_terms(&self.services.identity))
                     .is_some_and(|terms| terms.payment_id == payment.order.id)
         };
-        let locks = self.channels.iter().flat_map(Channel::iter_unresolved_locks);
+        let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
         locks.filter(|lock| is_of_payment(lock)).map(|lock| lock.amount).sum()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
 use meshpay_history::StateCause;
@@ -10,22 +11,39 @@ use super::timing::write_times;
 use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, Transmission};
 use crate::engine::{Context, Defect, Effect, Outgoing, Services, Topic};
+use crate::funding::FundingLock;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::state::Operation;
 use crate::terms::Proof;
 
+/// How often a channel with deferred claims checks whether its peer has become reachable.
+const REACHABILITY_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
 impl ChannelSet {
+    /// Touches the channels whose `flush_deadline` has come.
+    pub fn touch_due_channels(&mut self, now: Instant) {
+        let due = self.timers.iter().take_while(|(deadline, _)| *deadline <= now);
+        self.touched.extend(due.map(|(_, id)| *id));
+    }
+
     /// Removes the queued locks that have expired, or that their channel can no longer add.
     pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, ReleaseCause)> {
         let touched = self.touched.clone();
         touched.into_iter().flat_map(|id| self.touch(id).take_unviable_locks(now)).collect()
     }
 
+    /// The same as [`take_unviable_locks`](Self::take_unviable_locks) for funding locks.
+    pub fn take_unviable_funding_locks(
+        &mut self,
+        now: Instant,
+    ) -> Vec<(Arc<FundingLock>, ReleaseCause)> {
+        let touched = self.touched.clone();
+        touched.into_iter().flat_map(|id| self.touch(id).take_unviable_funding_locks(now)).collect()
+    }
+
     /// When the first queued lock expires, or deferred claims may be due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let queued = self.touched.iter().flat_map(|id| &self[*id].queued_locks);
-        let funding = self.funding_timers.first().map(|(deadline, _)| *deadline);
-        queued.map(|queued| queued.expires_at).chain(funding).min()
+        self.timers.first().map(|(deadline, _)| *deadline)
     }
 
     /// Signs each touched channel once.
@@ -35,11 +53,31 @@ impl ChannelSet {
         }
         for id in std::mem::take(&mut self.touched) {
             self.propose_list(services, context, id);
-            self.set_funding_timer(context.now.monotonic, id);
             self.flush_channel(services, context.now, id);
-            if self[id].queued_locks.is_empty() {
-                self.touched.remove(&id);
-            }
+            self.schedule_channel(context.now.monotonic, id);
+        }
+    }
+
+    /// Records what the flushed channel `id` waits for, so that no input visits an idle channel.
+    fn schedule_channel(&mut self, now: Instant, id: ChannelId) {
+        let channel = self.touch(id);
+        let needs_slot = channel.can_propose() && !channel.queued_locks.is_empty();
+        let is_busy = channel.iter_unresolved_locks().next().is_some()
+            || channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
+        let is_deferring = channel.can_propose() && channel.funding_queue.has_claims();
+        let poll_at = is_deferring.then(|| now + REACHABILITY_POLL_INTERVAL);
+        let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);
+        let funding = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
+        let deadline = ordinary.chain(funding).chain(poll_at).min();
+        if let Some(previous) = std::mem::replace(&mut channel.flush_deadline, deadline) {
+            self.timers.remove(&(previous, id));
+        }
+        self.timers.extend(deadline.map(|deadline| (deadline, id)));
+        if !needs_slot {
+            self.touched.remove(&id);
+        }
+        if !is_busy {
+            self.busy.remove(&id);
         }
     }
 

@@ -16,8 +16,6 @@ use crate::state::{Operation, OperationList, Side};
 
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
-/// How often a channel with deferred claims checks whether its peer has become reachable.
-const REACHABILITY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A funding lock in a committed state, or in the ledger's outcome of a closed channel.
 #[derive(Clone, Copy, Debug)]
@@ -229,33 +227,5 @@ impl ChannelSet {
         });
         list.extend(droppable.map(|(index, _)| Operation::Drop { index }));
         self.touch(id).funding_queue.drop_cursor = next_cursor;
-    }
-
-    /// Sets when the flush must next look at the funding queue of channel `id`.
-    pub(super) fn set_funding_timer(&mut self, now: Instant, id: ChannelId) {
-        let channel = self.channels.get_mut(&id).expect("channels are never removed");
-        let is_deferring = channel.funding_queue.has_claims() && channel.can_propose();
-        let poll_at = is_deferring.then(|| now + REACHABILITY_POLL_INTERVAL);
-        let expiries = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
-        let deadline = poll_at.into_iter().chain(expiries).min();
-        if let Some(previous) = std::mem::replace(&mut channel.funding_deadline, deadline) {
-            self.funding_timers.remove(&(previous, id));
-        }
-        self.funding_timers.extend(deadline.map(|deadline| (deadline, id)));
-    }
-
-    /// Removes the queued funding locks that have expired, or that their channel can no longer add.
-    pub fn take_unviable_funding_locks(
-        &mut self,
-        now: Instant,
-    ) -> Vec<(Arc<FundingLock>, ReleaseCause)> {
-        let due = self.funding_timers.iter().take_while(|(deadline, _)| *deadline <= now);
-        self.touched.extend(due.map(|(_, id)| *id));
-        let mut removed = Vec::new();
-        for id in &self.touched {
-            let channel = self.channels.get_mut(id).expect("channels are never removed");
-            removed.extend(channel.take_unviable_funding_locks(now));
-        }
-        removed
     }
 }

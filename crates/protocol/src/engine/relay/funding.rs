@@ -1,13 +1,9 @@
 //! Ties each forwarded funding lock to its incoming one (V1, V6, V8).
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-
-use meshpay_base::Address;
 
 use super::{Relay, check_forward};
 use crate::channel::{FundingEvent, FundingStep};
-use crate::engine::channel_set::Absence;
 use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
 use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause, ReleaseReason};
@@ -37,25 +33,13 @@ impl Relay {
         }
     }
 
-    /// Reconciles the incoming locks that continue with one of `peers`, whose channels have changed
-    /// without events, or with a peer whose channel was unknown.
-    pub fn reconcile_funding_locks(&mut self, scope: &mut Scope<'_>, mut peers: BTreeSet<Address>) {
-        for peer in self.funding_peers.clone() {
-            if !matches!(scope.channels.classify_absence(peer), Absence::NeedsChannel) {
-                self.funding_peers.remove(&peer);
-                peers.insert(peer);
-            }
-        }
-        let locations =
-            peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
-        for location in Vec::from_iter(locations) {
-            self.reconcile_funding_lock(scope, location);
-        }
-    }
-
     /// Redeems or ends the incoming lock at `location` as the next channel's state shows. It never
     /// forwards the lock (S4).
-    fn reconcile_funding_lock(&mut self, scope: &mut Scope<'_>, location: LockReference) {
+    pub(super) fn reconcile_funding_lock(
+        &mut self,
+        scope: &mut Scope<'_>,
+        location: LockReference,
+    ) {
         let channel = &scope.channels[location.channel];
         let incoming = channel.get_funding_set(channel.peer_side()).get_open(location.index);
         let Some(lock) = incoming.map(|entry| entry.lock.clone()) else { return };
@@ -71,15 +55,8 @@ impl Relay {
         }
         let is_uncommitted = (scope.channels.iter_with(peer))
             .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
-        if is_uncommitted || scope.channels.is_old_copy(location.channel) {
-            return;
-        }
-        match scope.channels.classify_absence(peer) {
-            Absence::Proven => refuse(scope, location, &lock, ReleaseCause::Restarted),
-            Absence::NeedsChannel if self.funding_peers.insert(peer) => {
-                self.send_channel_query(scope.services, peer);
-            }
-            Absence::NeedsChannel | Absence::Undecided => {}
+        if !is_uncommitted && self.prove_absence(scope, location.channel, peer) {
+            refuse(scope, location, &lock, ReleaseCause::Restarted);
         }
     }
 }
