@@ -1,17 +1,17 @@
 //! Validates records and files them in a [`Run`].
 
+mod node_events;
+
 use std::collections::HashMap;
 
 use meshpay_base::Address;
 use meshpay_history::{
-    ChannelName, Entry, FaultKind, Fingerprint, Header, LockChange, NodeEvent, NodeId, OpenLock,
-    PaymentName, Record, StateCause, Time,
+    ChannelName, Entry, FaultKind, Fingerprint, Header, NodeId, PaymentName, Record, Time,
 };
 
 use crate::run::{Node, append_interval, sort_pair};
-use crate::states::{self, State};
 use crate::verdict::Findings;
-use crate::{Answer, Attempt, Channel, Lock, Outcome, Request, Run, Verdict, View, rules};
+use crate::{Answer, Channel, Request, Run, Verdict, View, receipt, rules, states};
 
 /// The most nodes in a history.
 pub const MAX_NODE_COUNT: u32 = 1_000_000;
@@ -67,6 +67,9 @@ impl Checker {
             payments: Default::default(),
             attempts: Vec::new(),
             locks: Vec::new(),
+            reservations: Vec::new(),
+            funding_locks: Vec::new(),
+            reservation_indices: HashMap::new(),
             drain_time: None,
             channel_indices: HashMap::new(),
             locks_by_hash: HashMap::new(),
@@ -107,8 +110,10 @@ impl Checker {
             }
             Entry::Reply { index, status, ref reason, fee, ref receipt } => {
                 let (reason, receipt) = (reason.clone(), receipt.clone());
-                let answer = Answer { time, status, reason, fee, receipt };
-                self.run.payments.entry(index).or_default().answers.push(answer);
+                let payment = self.run.payments.entry(index).or_default();
+                payment.receipt_hash =
+                    payment.receipt_hash.or_else(|| receipt::read_hash(receipt.as_deref()?));
+                payment.answers.push(Answer { time, status, reason, fee, receipt });
             }
             Entry::Paid { index, amount } => {
                 self.run.payments.entry(index).or_default().paid.get_or_insert((time, amount));
@@ -156,7 +161,13 @@ impl Checker {
         for (attempt_index, attempt) in run.attempts.iter_mut().enumerate() {
             attempt.payment_index = payment_indices.get(&(attempt.payer, attempt.name)).copied();
             if let Some(index) = attempt.payment_index {
-                run.payments.entry(index).or_default().attempts.push(attempt_index);
+                let payment = run.payments.entry(index).or_default();
+                payment.attempts.push(attempt_index);
+                if let (Some(voucher), Some(request)) = (attempt.voucher, payment.request) {
+                    let reservation = &mut run.reservations[voucher.reservation_index];
+                    reservation.payment_indices.insert(index);
+                    attempt.fee = reservation.compute_max_fee(request.amount);
+                }
             }
         }
         for lock in &run.locks {
@@ -208,6 +219,7 @@ impl Checker {
             payouts: None,
             ends: Default::default(),
             lock_indices: Vec::new(),
+            funding_lock_indices: Vec::new(),
             exclusions: Vec::new(),
             forced_close_time: None,
             final_view_time: None,
@@ -231,163 +243,6 @@ impl Checker {
             }
         }
         Ok(())
-    }
-
-    fn handle_node_event(&mut self, node: NodeId, event: &NodeEvent) -> Result {
-        let time = self.time;
-        let is_dishonest = self.get_node_mut(node)?.is_dishonest;
-        match *event {
-            NodeEvent::FundingLock { .. } => {}
-            NodeEvent::State { .. } | NodeEvent::Lock { .. } if is_dishonest => {}
-            NodeEvent::State { .. } | NodeEvent::Lock { .. } => {
-                self.handle_channel_event(node, event)?;
-            }
-            NodeEvent::Attempt { payment, hash, ref route, fee } => {
-                // A dishonest router may name a node that does not exist.
-                let route =
-                    route.iter().filter_map(|hop| self.node_ids.get(hop)).copied().collect();
-                let attempt = self.get_attempt_mut(node, payment, hash);
-                (attempt.route, attempt.fee) = (route, fee);
-            }
-            NodeEvent::AttemptFailed { payment, hash, hop_index, ref cause } => {
-                let failure = (time, hop_index, cause.clone());
-                self.get_attempt_mut(node, payment, hash).failure.get_or_insert(failure);
-            }
-            NodeEvent::Committed { payment, hash } => {
-                self.get_attempt_mut(node, payment, hash).commit_time.get_or_insert(time);
-            }
-            NodeEvent::Accepted { payer, payment, hash } => {
-                if let Ok(payer) = self.get_node_id(payer) {
-                    self.get_attempt_mut(payer, payment, hash).accept_time.get_or_insert(time);
-                }
-            }
-            NodeEvent::SecretReceived { payer, payment, hash } => {
-                if let Ok(payer) = self.get_node_id(payer) {
-                    self.get_attempt_mut(payer, payment, hash).secret_time.get_or_insert(time);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_channel_event(&mut self, node: NodeId, event: &NodeEvent) -> Result {
-        let (NodeEvent::State { channel, peer, .. } | NodeEvent::Lock { channel, peer, .. }) =
-            event
-        else {
-            return Ok(());
-        };
-        let channel_index = self.get_channel_index(node, self.get_node_id(*peer)?)?;
-        self.channel_names.insert(*channel, channel_index);
-        match *event {
-            NodeEvent::State {
-                cause,
-                version,
-                state_hash,
-                own_balance,
-                peer_balance,
-                ref open_locks,
-                pending_list,
-                ..
-            } => {
-                let side = self.run.channels[channel_index].get_side(node);
-                let state = State {
-                    version,
-                    hash: state_hash,
-                    balances: order_by_side(side, own_balance, peer_balance),
-                    locked_cents: open_locks.iter().map(|lock| u128::from(lock.amount)).sum(),
-                    pending_list,
-                };
-                let report = states::Report { time: self.time, channel_index, side, cause, state };
-                states::handle_state(&mut self.run, &mut self.findings, &report);
-                if cause != StateCause::Loaded {
-                    let indices = open_locks
-                        .iter()
-                        .map(|lock| self.get_lock_index(channel_index, node, lock));
-                    let indices = indices.collect();
-                    states::handle_open_locks(&mut self.run, &mut self.findings, &report, indices);
-                }
-            }
-            NodeEvent::Lock {
-                outgoing, index, hash, amount, reference, change, ref cause, ..
-            } => {
-                let lock = OpenLock { outgoing, index, hash, amount };
-                let lock_index = self.get_lock_index(channel_index, node, &lock);
-                let lock = &mut self.run.locks[lock_index];
-                lock.reference = lock.reference.or(reference);
-                lock.release_cause = lock.release_cause.take().or_else(|| cause.clone());
-                match change {
-                    LockChange::Settled => self.resolve_lock(lock_index, node, Outcome::Settled),
-                    LockChange::Released => self.resolve_lock(lock_index, node, Outcome::Released),
-                    LockChange::Signed | LockChange::Added | LockChange::Recovered => {}
-                }
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn resolve_lock(&mut self, lock_index: usize, node: NodeId, outcome: Outcome) {
-        let resolution = (self.time, outcome);
-        states::handle_resolution(&mut self.run, &mut self.findings, lock_index, node, resolution);
-    }
-
-    /// Finds or adds the lock that `node` describes as `lock`.
-    fn get_lock_index(&mut self, channel_index: usize, node: NodeId, lock: &OpenLock) -> usize {
-        let Run { channels, locks, locks_by_hash, .. } = &mut self.run;
-        let channel = &mut channels[channel_index];
-        let peer = channel.nodes[1 - channel.get_side(node)];
-        let [offerer, receiver] = order_by_side(usize::from(!lock.outgoing), node, peer);
-        let indices = locks_by_hash.entry(lock.hash).or_default();
-        let is_same = |other: &Lock| {
-            (other.offerer, other.receiver, other.index, other.amount)
-                == (offerer, receiver, lock.index, lock.amount)
-        };
-        if let Some(&index) = indices.iter().rev().find(|&&index| is_same(&locks[index])) {
-            return index;
-        }
-        indices.push(locks.len());
-        channel.lock_indices.push(locks.len());
-        locks.push(Lock {
-            offerer,
-            receiver,
-            index: lock.index,
-            hash: lock.hash,
-            amount: lock.amount,
-            sign_time: self.time,
-            ends: Default::default(),
-            outcome: Outcome::Void,
-            release_cause: None,
-            channel_index,
-            reference: None,
-        });
-        locks.len() - 1
-    }
-
-    fn get_attempt_mut(
-        &mut self,
-        payer: NodeId,
-        name: PaymentName,
-        hash: Fingerprint,
-    ) -> &mut Attempt {
-        let Run { attempts, attempts_by_hash, .. } = &mut self.run;
-        let index = *self.attempt_indices.entry((payer, name, hash)).or_insert_with(|| {
-            attempts_by_hash.entry(hash).or_insert(attempts.len());
-            attempts.push(Attempt {
-                payer,
-                hash,
-                payment_index: None,
-                start_time: self.time,
-                route: Vec::new(),
-                fee: 0,
-                failure: None,
-                accept_time: None,
-                commit_time: None,
-                secret_time: None,
-                name,
-            });
-            attempts.len() - 1
-        });
-        &mut attempts[index]
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use meshpay_history::{NodeId, PaymentStatus, Time};
 
 use crate::verdict::Subject;
-use crate::{Attempt, Channel, Finding, Lock, Payment, Request, Rule, Run};
+use crate::{Attempt, Channel, Finding, Lock, Payment, Request, Reservation, Rule, Run};
 
 /// The rules that hold whichever disks are lost.
 const UNCONDITIONAL_RULES: [Rule; 4] =
@@ -50,6 +50,15 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
                 let channel_fault = attempts.find_map(|it| find_attempt_fault(run, it, time));
                 (Some(index), party_fault.or(channel_fault))
             }
+            Subject::FundingLock(index) => {
+                let reservation = &run.reservations[run.funding_locks[index].reservation_index];
+                (None, find_path_fault(run, reservation, Time::MAX))
+            }
+            Subject::Reservation(index) => {
+                let reservation = &run.reservations[index];
+                let end_fault = list_end_faults(run, reservation).into_iter().next();
+                (None, end_fault.or_else(|| find_path_fault(run, reservation, Time::MAX)))
+            }
             Subject::Lock(index) => {
                 let lock = &run.locks[index];
                 let payment_index = run.find_attempt(lock).and_then(|it| it.payment_index);
@@ -68,7 +77,8 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
 }
 
 /// Returns a fault of `node`, if its faults together put at least `shortfall_cents` at risk: a
-/// channel's total for each return to an older state, and the cost of each of `payments`.
+/// channel's total for each return to an older state, the cost of each of `payments`, and a virtual
+/// channel's capacity for each fault of its ends.
 fn find_shortfall_fault(
     run: &Run,
     node: NodeId,
@@ -85,7 +95,13 @@ fn find_shortfall_fault(
         let amount = payment.request.map_or(0, |request| request.amount);
         (u128::from(amount) + u128::from(fee), fault)
     });
-    let (risks, faults): (Vec<u128>, Vec<String>) = channel_risks.chain(payment_risks).unzip();
+    let is_end = |it: &&Reservation| [it.funder, it.get_beneficiary()].contains(&Some(node));
+    let reservation_risks = run.reservations.iter().filter(is_end).flat_map(|reservation| {
+        let risk = u128::from(reservation.capacity) + u128::from(reservation.fee);
+        list_end_faults(run, reservation).into_iter().map(move |fault| (risk, fault))
+    });
+    let (risks, faults): (Vec<u128>, Vec<String>) =
+        channel_risks.chain(payment_risks).chain(reservation_risks).unzip();
     faults.into_iter().next().filter(|_| shortfall_cents <= risks.iter().sum())
 }
 
@@ -111,7 +127,46 @@ fn find_lock_fault(run: &Run, lock: &Lock, time: Time) -> Option<String> {
 }
 
 fn find_attempt_fault(run: &Run, attempt: &Attempt, time: Time) -> Option<String> {
-    run.iter_locks(attempt.hash).find_map(|lock| find_lock_fault(run, lock, time))
+    match attempt.voucher {
+        Some(voucher) => find_path_fault(run, &run.reservations[voucher.reservation_index], time),
+        None => run.iter_locks(attempt.hash).find_map(|lock| find_lock_fault(run, lock, time)),
+    }
+}
+
+/// Returns a fault of a channel on the path of `reservation`, up to `time`, that one of its funding
+/// locks outlasted.
+fn find_path_fault(run: &Run, reservation: &Reservation, time: Time) -> Option<String> {
+    let close_time = run.iter_funding_locks(reservation).map(|lock| lock.close_time).max()?;
+    let senders = reservation.funder.iter().chain(&reservation.route);
+    senders.zip(&reservation.route).find_map(|(&sender, &receiver)| {
+        run.find_channel(sender, receiver)?.find_fault(time.min(close_time))
+    })
+}
+
+/// Lists the disk losses of the beneficiary that may have cost it claims: those during the life of
+/// `reservation`, unless the funder is cooperative and keeps its disk, and so keeps them too.
+fn list_end_faults(run: &Run, reservation: &Reservation) -> Vec<String> {
+    let (Some(funder), Some(beneficiary)) = (reservation.funder, reservation.get_beneficiary())
+    else {
+        return Vec::new();
+    };
+    let funder_fault = match run.get_node(funder).find_disk_loss(reservation.start_time) {
+        Some(time) => format!("lost its disk at {time}"),
+        None if !run.is_cooperative(funder) => "is dishonest or absent".to_owned(),
+        None => return Vec::new(),
+    };
+    let close_times = run.iter_funding_locks(reservation).map(|lock| lock.close_time);
+    let payments = reservation.payment_indices.iter().map(|index| &run.payments[index]);
+    let end_time = close_times.chain(payments.map(|it| get_last_change(run, it))).max();
+    let life = reservation.start_time..=end_time.unwrap_or(reservation.start_time);
+    let loss_times =
+        run.get_node(beneficiary).disk_loss_times.iter().filter(|it| life.contains(it));
+    let describe_fault = |time| {
+        format!(
+            "beneficiary {beneficiary} lost its disk at {time}, and funder {funder} {funder_fault}"
+        )
+    };
+    loss_times.map(describe_fault).collect()
 }
 
 /// Returns the fault, from the request up to `time`, after which neither the payer nor an honest

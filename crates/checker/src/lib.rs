@@ -6,6 +6,7 @@
 
 mod checker;
 mod exchange;
+mod funding;
 mod guarantee;
 mod receipt;
 mod rules;
@@ -14,6 +15,7 @@ mod states;
 mod verdict;
 
 pub use checker::{Checker, InvalidRecord, MAX_NODE_COUNT};
+pub use funding::{FundingLock, Reservation, Voucher};
 pub use rules::lock_bound::{OverdueAttempt, list_overdue_attempts};
 pub use run::{Answer, Attempt, Channel, Lock, LockEnd, Outcome, Payment, Request, Run, View};
 pub use verdict::{Finding, LockFigures, PromiseVerdict, Rule, Verdict};

@@ -3,7 +3,7 @@
 use bech32::Bech32m;
 use bech32::primitives::decode::CheckedHrpstring;
 use ed25519_dalek::{Signature, VerifyingKey};
-use meshpay_history::{PaymentName, PublicKey};
+use meshpay_history::{Fingerprint, PaymentName, PublicKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -44,6 +44,11 @@ fn decode_receipt(text: &str) -> Result<Receipt, String> {
         return Err(format!("expected prefix {TEXT_PREFIX} and version {TEXT_VERSION}"));
     }
     Ok(receipt)
+}
+
+/// Returns the hash of the attempt that the receipt `text` names, without verifying it.
+pub(crate) fn read_hash(text: &str) -> Option<Fingerprint> {
+    decode_receipt(text).ok()?.terms.hash.first_chunk().copied().map(Fingerprint)
 }
 
 /// Checks that `text` is the payee's signature of the terms of `request`. The error says why not.

@@ -6,6 +6,7 @@ use meshpay_history::{
     ChannelName, Fingerprint, Header, NodeId, PaymentName, PaymentStatus, PublicKey, Time,
 };
 
+use crate::funding::{FundingLock, Reservation, Voucher};
 use crate::guarantee::Exclusion;
 use crate::states::EndState;
 
@@ -26,10 +27,15 @@ pub struct Run {
     pub attempts: Vec<Attempt>,
     /// In order of first mention.
     pub locks: Vec<Lock>,
+    /// The virtual channels, in order of first mention.
+    pub reservations: Vec<Reservation>,
+    /// In order of first mention.
+    pub funding_locks: Vec<FundingLock>,
     /// When the drain started.
     pub drain_time: Option<Time>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) channel_indices: HashMap<(NodeId, NodeId), usize>,
+    pub(crate) reservation_indices: HashMap<Fingerprint, usize>,
     pub(crate) locks_by_hash: HashMap<Fingerprint, Vec<usize>>,
     /// The first attempt with each hash. Only a dishonest payer repeats one.
     pub(crate) attempts_by_hash: HashMap<Fingerprint, usize>,
@@ -84,10 +90,23 @@ impl Run {
         chain
     }
 
-    /// Returns the attempt of `payment` that has a settled lock.
+    /// Returns the attempt that paid `payment`: a voucher that did, or one with a settled lock.
     pub fn find_settled_attempt<'a>(&'a self, payment: &'a Payment) -> Option<&'a Attempt> {
-        self.iter_attempts(payment).find(|attempt| {
-            self.iter_locks(attempt.hash).any(|lock| lock.outcome == Outcome::Settled)
+        self.find_paid_voucher(payment).or_else(|| {
+            self.iter_attempts(payment).find(|attempt| {
+                self.iter_locks(attempt.hash).any(|lock| lock.outcome == Outcome::Settled)
+            })
+        })
+    }
+
+    /// Returns the voucher attempt that the receipt of `payment` names or, if the payer has none,
+    /// whose secret the payee took.
+    pub fn find_paid_voucher<'a>(&'a self, payment: &'a Payment) -> Option<&'a Attempt> {
+        self.iter_attempts(payment).filter(|attempt| attempt.voucher.is_some()).find(|attempt| {
+            match payment.receipt_hash {
+                Some(hash) => hash == attempt.hash,
+                None => payment.paid.is_some() && attempt.secret_time.is_some(),
+            }
         })
     }
 
@@ -205,6 +224,7 @@ pub struct Channel {
     pub payouts: Option<[u64; 2]>,
     pub(crate) ends: [EndState; 2],
     pub(crate) lock_indices: Vec<usize>,
+    pub(crate) funding_lock_indices: Vec<usize>,
     /// The faults that put the channel outside the guarantee, in time order.
     pub(crate) exclusions: Vec<Exclusion>,
     /// When a client first asked for a unilateral close during the storm.
@@ -245,6 +265,8 @@ pub struct Payment {
     pub paid: Option<(Time, u64)>,
     /// Indices into [`Run::attempts`].
     pub attempts: Vec<usize>,
+    /// The attempt that the first receipt names.
+    pub(crate) receipt_hash: Option<Fingerprint>,
 }
 
 impl Request {
@@ -330,6 +352,8 @@ pub struct Attempt {
     pub commit_time: Option<Time>,
     /// When the payee received the secret.
     pub secret_time: Option<Time>,
+    /// Present if the attempt used a virtual channel, whose path is then `route`. It has no locks.
+    pub voucher: Option<Voucher>,
     pub(crate) name: PaymentName,
 }
 

@@ -71,6 +71,8 @@ pub(crate) struct EndState {
     lead: Option<(Time, u64)>,
     /// When the end lost its disk, or loaded a version that it had not reported; sorted.
     gap_times: Vec<Time>,
+    /// How often the end has resumed. It reports every open funding lock after each time.
+    pub resume_count: u32,
     /// When the end could have signed a list and had none pending; disjoint and sorted.
     pub idle_intervals: Vec<(Time, Time)>,
 }
@@ -97,6 +99,7 @@ impl EndState {
 
     fn push_state(&mut self, &Report { time, state, cause, .. }: &Report) {
         let version = state.version;
+        self.resume_count += u32::from(cause == StateCause::Resumed);
         self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());
         if cause == StateCause::Loaded && version > self.versions.last().map_or(0, |it| it.version)
         {

@@ -27,6 +27,8 @@ pub enum Rule {
     FinalStatus,
     /// A payment that a client saw saved or paid is settled from payer to payee, in full.
     SavedIsSettled,
+    /// The claim of a funding lock never falls or exceeds the capacity, and an ended lock is final.
+    RisingClaim,
     /// A failed payment costs nothing, and no payment is paid twice.
     PaidAtMostOnce,
     /// The locks of an attempt share one outcome, at both ends and for good.
@@ -59,7 +61,7 @@ impl Rule {
     /// Returns the number of the promise that the rule belongs to.
     pub fn get_promise(self) -> u8 {
         match self {
-            Self::ValidReceipt | Self::FinalStatus | Self::SavedIsSettled => 1,
+            Self::ValidReceipt | Self::FinalStatus | Self::SavedIsSettled | Self::RisingClaim => 1,
             Self::PaidAtMostOnce
             | Self::AtomicOutcome
             | Self::RelayCovered
@@ -86,6 +88,8 @@ pub(crate) enum Subject {
     },
     Channel(usize),
     Lock(usize),
+    FundingLock(usize),
+    Reservation(usize),
     Payment(u32),
 }
 

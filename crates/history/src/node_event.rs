@@ -76,6 +76,11 @@ pub enum NodeEvent {
     },
     /// The payer started an attempt. `route` runs from the first hop to the payee.
     Attempt { payment: PaymentName, hash: Fingerprint, route: Vec<Address>, fee: u64 },
+    /// The funder started a virtual channel. `route` runs from the first hop to the beneficiary, and
+    /// `fee` is what the relays earn if the whole capacity is spent.
+    Reservation { reservation: Fingerprint, route: Vec<Address>, capacity: u64, fee: u64 },
+    /// The payer started an attempt with a voucher for `total` on a virtual channel.
+    Voucher { payment: PaymentName, hash: Fingerprint, reservation: Fingerprint, total: u64 },
     /// The payer learned that an attempt failed on the channel that leads to `route[hop_index]`.
     AttemptFailed { payment: PaymentName, hash: Fingerprint, hop_index: u8, cause: String },
     /// The payee accepted an attempt.

@@ -127,6 +127,7 @@ pub enum Entry {
         peer: NodeId,
         own_balance: u64,
         peer_balance: u64,
+        /// Funding locks count too.
         open_lock_count: u32,
     },
     /// What the ledger paid for a closed channel.

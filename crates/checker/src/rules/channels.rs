@@ -87,13 +87,15 @@ fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
     if view != peer_view {
         return Some(format!("the final views differ: {view:?} and {peer_view:?}"));
     }
-    let expected = [0, 1].map(|side| compute_balance(channel, &run.locks, side));
+    let expected = [0, 1].map(|side| compute_balance(run, channel, side));
     if view.balances.map(i128::from) != expected {
         let balances = view.balances;
         return Some(format!("the balances are {balances:?}; its locks add up to {expected:?}"));
     }
     let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
-    let open_count = locks.filter(|lock| lock.outcome == Outcome::Open).count();
+    let funding_locks = channel.funding_lock_indices.iter().map(|&index| &run.funding_locks[index]);
+    let open_count = locks.filter(|lock| lock.outcome == Outcome::Open).count()
+        + funding_locks.filter(|lock| lock.is_open()).count();
     if view.open_lock_count as usize != open_count {
         let count = view.open_lock_count;
         return Some(format!("the views have {count} open locks; its states have {open_count}"));

@@ -21,7 +21,7 @@ pub(super) fn decide_outcomes(run: &mut Run, findings: &mut Findings) {
                 None => unreported_indices.push(index),
             }
         }
-        infer_outcomes(&run.channels[channel_index], &mut run.locks, &unreported_indices);
+        infer_outcomes(run, channel_index, &unreported_indices);
     }
 }
 
@@ -73,14 +73,16 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
     Some(Outcome::Void)
 }
 
-/// Chooses outcomes for `unreported_indices` that explain the final balance of `channel`. If none
+/// Chooses outcomes for `unreported_indices` that explain the final balance of the channel. If none
 /// do, the final agreement rule reports the difference.
-fn infer_outcomes(channel: &Channel, locks: &mut [Lock], unreported_indices: &[usize]) {
+fn infer_outcomes(run: &mut Run, channel_index: usize, unreported_indices: &[usize]) {
+    let channel = &run.channels[channel_index];
     let Some(view) = channel.final_views.iter().flatten().next() else { return };
     if unreported_indices.is_empty() || unreported_indices.len() > MAX_INFERRED_LOCK_COUNT {
         return;
     }
-    let difference = i128::from(view.balances[0]) - compute_balance(channel, locks, 0);
+    let difference = i128::from(view.balances[0]) - compute_balance(run, channel, 0);
+    let locks = &mut run.locks;
     let is_selected = |mask: u32, position: usize| mask >> position & 1 == 1;
     let settled_mask = (0..1 << unreported_indices.len()).find(|&mask| {
         let selected = unreported_indices.iter().enumerate().filter(|(p, _)| is_selected(mask, *p));
@@ -103,7 +105,16 @@ fn get_settled_change(channel: &Channel, lock: &Lock, side: usize) -> i128 {
 }
 
 /// Returns the balance at `side` that follows from the opening and the locks' outcomes.
-pub(super) fn compute_balance(channel: &Channel, locks: &[Lock], side: usize) -> i128 {
+pub(super) fn compute_balance(run: &Run, channel: &Channel, side: usize) -> i128 {
+    let locks = &run.locks;
+    let funding_changes = channel.funding_lock_indices.iter().map(|&index| {
+        let lock = &run.funding_locks[index];
+        match lock.nodes[1] == channel.nodes[side] {
+            true => i128::from(lock.compute_payout()),
+            false if lock.is_open() => -i128::from(lock.amount),
+            false => -i128::from(lock.compute_payout()),
+        }
+    });
     let changes = channel.lock_indices.iter().map(|&index| {
         let change = get_settled_change(channel, &locks[index], side);
         match locks[index].outcome {
@@ -112,7 +123,7 @@ pub(super) fn compute_balance(channel: &Channel, locks: &[Lock], side: usize) ->
             Outcome::Released | Outcome::Void => 0,
         }
     });
-    i128::from(channel.opening_balances[side]) + changes.sum::<i128>()
+    i128::from(channel.opening_balances[side]) + changes.chain(funding_changes).sum::<i128>()
 }
 
 /// Checks that honest relays lose nothing, and that attempts among honest nodes are atomic.

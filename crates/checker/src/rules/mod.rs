@@ -1,6 +1,7 @@
 //! The rules that need the whole history.
 
 mod channels;
+mod funding;
 pub(crate) mod lock_bound;
 mod locks;
 mod money;
@@ -24,6 +25,8 @@ pub(crate) fn judge_run(
     findings.check_rule(Rule::FinishedAfterDrain, context, run.drain_time.is_some(), || {
         "the history has no drain record, so the run is incomplete".to_owned()
     });
+    funding::decide_totals(run, &mut findings);
+    funding::check_reservations(run, channel_names, &mut findings);
     locks::decide_outcomes(run, &mut findings);
     locks::check_relays(run, channel_names, &mut findings);
     channels::check_channels(run, &mut findings, end_time);

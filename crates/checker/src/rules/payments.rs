@@ -176,7 +176,11 @@ impl Case<'_> {
 
     /// Returns whether something that lets a committed payment fail had happened by `time`.
     fn may_fail_after_commit(&self, time: Time) -> bool {
-        let loss_time = self.run.get_node(self.request.payer).find_disk_loss(self.request.time);
+        // A restored funder may pay on a virtual channel that it had closed before (V7).
+        let vouchers = self.iter_attempts().filter_map(|attempt| attempt.voucher);
+        let start_times = vouchers.map(|it| self.run.reservations[it.reservation_index].start_time);
+        let start_time = start_times.fold(self.request.time, Time::min);
+        let loss_time = self.run.get_node(self.request.payer).find_disk_loss(start_time);
         !self.is_honest()
             || loss_time.is_some_and(|loss_time| loss_time <= time)
             || self.iter_attempts().any(|attempt| self.has_missed_grace_period(attempt))
@@ -209,7 +213,8 @@ impl Case<'_> {
             (lock.offerer, lock.outcome, lock.reference) == (request.payer, Outcome::Settled, None)
         };
         let debits: Vec<_> = self.iter_locks().filter(is_debit).collect();
-        let max_count = usize::from(!self.has_status(PaymentStatus::Failed));
+        let is_virtual = run.find_paid_voucher(payment).is_some();
+        let max_count = usize::from(!self.has_status(PaymentStatus::Failed) && !is_virtual);
         findings.check_rule(Rule::PaidAtMostOnce, context, debits.len() <= max_count, || {
             let count = debits.len();
             format!(
@@ -217,7 +222,10 @@ impl Case<'_> {
                 request.payer
             )
         });
-        let Some(answer) = payment.find_answer(PaymentStatus::Saved) else { return };
+        // The rules on virtual channels add up what their vouchers paid.
+        let Some(answer) = payment.find_answer(PaymentStatus::Saved).filter(|_| !is_virtual) else {
+            return;
+        };
         if let (Some(debit), Some(fee)) = (debits.first(), answer.fee) {
             let expected = request.amount.saturating_add(fee);
             findings.check_rule(Rule::PaidAtMostOnce, context, debit.amount == expected, || {
@@ -250,6 +258,9 @@ impl Case<'_> {
             None if is_saved => request.amount,
             None => return,
         };
+        if run.find_paid_voucher(payment).is_some() {
+            return;
+        }
         let is_credited = self.iter_locks().any(|lock| {
             run.may_be_paid(lock) && lock.receiver == request.payee && lock.amount >= amount
         });

@@ -18,14 +18,14 @@ pub const FEE: u64 = 1;
 pub const BALANCE: u64 = 1000;
 pub const DEADLINE_S: f64 = 30.0;
 pub const DRAIN_S: f64 = 1000.0;
-const PAYMENT: PaymentName = PaymentName([7; 16]);
-const HASH: Fingerprint = Fingerprint([9; 8]);
+pub const PAYMENT: PaymentName = PaymentName([7; 16]);
+pub const HASH: Fingerprint = Fingerprint([9; 8]);
 
 pub fn to_time(seconds: f64) -> Time {
     Time((seconds * 1e6).round() as i64)
 }
 
-fn get_identity(node: NodeId) -> Identity {
+pub fn get_identity(node: NodeId) -> Identity {
     Identity::from_seed(&[node as u8; 32])
 }
 
@@ -51,6 +51,8 @@ pub struct End {
     pub balances: [u64; 2],
     pub locked_cents: Option<u64>,
     pub pending_list: Option<u8>,
+    /// What an open funding lock still holds.
+    pub reserved_cents: Option<u64>,
 }
 
 pub struct History {
@@ -78,8 +80,13 @@ impl History {
             // Only the test of this timeout lets a node sign before its exchange.
             signing_us: to_time(DRAIN_S).to_us(),
         };
-        let end =
-            End { version: 0, balances: [BALANCE; 2], locked_cents: None, pending_list: None };
+        let end = End {
+            version: 0,
+            balances: [BALANCE; 2],
+            locked_cents: None,
+            pending_list: None,
+            reserved_cents: None,
+        };
         let mut history = Self { header, records: Vec::new(), ends: [[end; 2]; 2], time: Time(0) };
         for node in 0..3 {
             let (address, key) = (get_identity(node).address(), get_identity(node).key());
@@ -197,7 +204,8 @@ impl History {
     }
 
     pub fn report_state(&mut self, hop: u32, side: u32, cause: StateCause) -> &mut Self {
-        let End { version, balances, locked_cents, pending_list } = *self.get_end(hop, side);
+        let End { version, balances, locked_cents, pending_list, reserved_cents } =
+            *self.get_end(hop, side);
         let lock = locked_cents.map(|amount| OpenLock {
             outgoing: side == 0,
             index: 0,
@@ -205,7 +213,7 @@ impl History {
             amount,
         });
         let event = NodeEvent::State {
-            reserved_cents: 0,
+            reserved_cents: reserved_cents.unwrap_or(0),
             channel: ChannelName([hop as u8; 8]),
             peer: get_identity(hop + 1 - side).address(),
             cause,
@@ -280,13 +288,13 @@ impl History {
         self.set_time(DRAIN_S).push(Entry::Drain);
         for hop in 0..2 {
             for side in 0..2 {
-                let End { balances, locked_cents, .. } = *self.get_end(hop, side);
+                let End { balances, locked_cents, reserved_cents, .. } = *self.get_end(hop, side);
                 self.push(Entry::FinalView {
                     node: hop + side,
                     peer: hop + 1 - side,
                     own_balance: balances[side as usize],
                     peer_balance: balances[1 - side as usize],
-                    open_lock_count: locked_cents.is_some().into(),
+                    open_lock_count: locked_cents.or(reserved_cents).is_some().into(),
                 });
             }
             self.push_payout(hop, self.ends[hop as usize][0].balances[1]);

@@ -1,6 +1,7 @@
 //! Each rule against a history that breaks it, and against the nearest history that does not.
 
 mod channels;
+mod funding;
 mod history;
 mod input;
 mod lock_bound;

@@ -141,7 +141,8 @@ impl Town<'_> {
     pub(super) fn record_final_views(&mut self, time_us: i64, node: NodeId, views: &[ChannelView]) {
         for view in views {
             let Some(&peer) = self.nodes_by_key.get(&view.peer) else { continue };
-            if !view.locks.is_empty() {
+            let open_lock_count = (view.locks.len() + view.funding.lock_count) as u32;
+            if open_lock_count > 0 {
                 self.locked_channels.extend([[node, peer], [peer, node]]);
             }
             let entry = Entry::FinalView {
@@ -149,7 +150,7 @@ impl Town<'_> {
                 peer,
                 own_balance: view.own_balance.0,
                 peer_balance: view.peer_balance.0,
-                open_lock_count: view.locks.len() as u32,
+                open_lock_count,
             };
             self.push_record_at(time_us, entry);
         }

@@ -1,0 +1,175 @@
+//! Virtual channels: one payment with a voucher, on a reservation over the relay.
+
+use meshpay_checker::Rule::*;
+use meshpay_history::FundingLockChange::{self, Added, Ended, Recovered, Redeemed};
+use meshpay_history::PaymentStatus::Failed;
+use meshpay_history::{
+    ChannelName, Entry, FaultKind, Fingerprint, LockChange, NodeEvent, StateCause,
+};
+
+use crate::history::*;
+
+const RESERVATION: Fingerprint = Fingerprint([5; 8]);
+const CAPACITY: u64 = 5 * AMOUNT;
+/// The amounts of the funding locks, by hop.
+const AMOUNTS: [u64; 2] = [5 * (AMOUNT + FEE), CAPACITY];
+
+impl History {
+    /// Starts with both funding locks open, and a voucher in place of the attempt.
+    fn new_reserved() -> Self {
+        let mut history = Self::new(&[]);
+        history.records.pop();
+        let route = [RELAY, PAYEE].map(|node| get_identity(node).address()).to_vec();
+        let (reservation, capacity, fee) = (RESERVATION, CAPACITY, 5 * FEE);
+        let event = NodeEvent::Reservation { reservation, route, capacity, fee };
+        history.push(Entry::Node { node: PAYER, event });
+        history.change_funding_lock(0, 0, Added).change_funding_lock(1, 0, Added);
+        let event = NodeEvent::Voucher { payment: PAYMENT, hash: HASH, reservation, total: AMOUNT };
+        history.push(Entry::Node { node: PAYER, event });
+        history
+    }
+
+    fn report_funding_lock(
+        &mut self,
+        hop: u32,
+        side: u32,
+        total: u64,
+        change: FundingLockChange,
+    ) -> &mut Self {
+        let event = NodeEvent::FundingLock {
+            channel: ChannelName([hop as u8; 8]),
+            peer: get_identity(hop + 1 - side).address(),
+            outgoing: side == 0,
+            index: 1,
+            reservation: RESERVATION,
+            amount: AMOUNTS[hop as usize],
+            capacity: CAPACITY,
+            total,
+            reference: (hop == 1).then_some((ChannelName([0; 8]), 1)),
+            change,
+        };
+        self.push(Entry::Node { node: hop + side, event })
+    }
+
+    /// Moves both ends of `hop` to a version in which the funding lock has a claim of `total`.
+    fn change_funding_lock(
+        &mut self,
+        hop: u32,
+        total: u64,
+        change: FundingLockChange,
+    ) -> &mut Self {
+        let amount = AMOUNTS[hop as usize];
+        let payout = amount * total / CAPACITY;
+        for side in [1, 0] {
+            let end = self.get_end(hop, side);
+            end.reserved_cents = (change != Ended).then_some(amount - payout);
+            end.balances = [BALANCE - payout - end.reserved_cents.unwrap_or(0), BALANCE + payout];
+            self.report_funding_lock(hop, side, total, change).advance_end(hop, side);
+        }
+        self
+    }
+
+    /// Ends the last hop's lock and then the first hop's with `totals`, and closes the channels.
+    fn end_reservation(&mut self, totals: [u64; 2]) -> &mut Self {
+        self.change_funding_lock(1, totals[1], Ended).change_funding_lock(0, totals[0], Ended);
+        self.close_channels()
+    }
+}
+
+#[test]
+fn redeemed_voucher_keeps_every_promise() {
+    let mut history = History::new_reserved();
+    history.save_payment().change_funding_lock(1, AMOUNT, Redeemed);
+    let verdict = history.end_reservation([AMOUNT; 2]).assert_violations(&[]);
+    assert_eq!(verdict.check_counts[&RisingClaim], 10);
+}
+
+#[test]
+fn saved_voucher_that_no_lock_pays_is_a_violation() {
+    let mut history = History::new_reserved();
+    history
+        .save_payment()
+        .end_reservation([0; 2])
+        .assert_violations(&[SavedIsSettled, NodeBalance]);
+}
+
+#[test]
+fn failed_voucher_that_is_paid_is_a_violation() {
+    let mut history = History::new_reserved();
+    history.push_reply(Failed, None).end_reservation([AMOUNT; 2]);
+    history.assert_violations(&[PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn relay_that_ends_its_incoming_lock_with_a_lower_claim_is_poorer() {
+    let mut history = History::new_reserved();
+    history.save_payment().end_reservation([0, AMOUNT]);
+    history.assert_violations(&[AtomicOutcome, RelayCovered, NodeBalance]);
+}
+
+#[test]
+fn payment_by_both_a_voucher_and_a_route_is_a_violation() {
+    let mut history = History::new_reserved();
+    history.save_payment().change_funding_lock(1, AMOUNT, Ended);
+    history.change_funding_lock(0, AMOUNT, Ended).add_lock(0, AMOUNT + FEE).add_lock(1, AMOUNT);
+    history.resolve_lock(1, LockChange::Settled).resolve_lock(0, LockChange::Settled);
+    history.close_channels().assert_violations(&[PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn claim_never_falls_with_the_disks_intact() {
+    let mut history = History::new_reserved();
+    history.change_funding_lock(1, 2 * AMOUNT, Redeemed).save_payment();
+    history.end_reservation([AMOUNT; 2]).assert_violations(&[RisingClaim]);
+}
+
+#[test]
+fn funding_lock_must_end_in_the_drain() {
+    let mut history = History::new_reserved();
+    history.push_reply(Failed, None).close_channels().assert_violations(&[LockBound]);
+}
+
+#[test]
+fn funding_lock_must_survive_a_resume() {
+    for (is_recovered, expected) in [(true, &[LockBound][..]), (false, &[NothingForgotten])] {
+        let mut history = History::new_reserved();
+        history.push_reply(Failed, None).change_funding_lock(1, 0, Ended);
+        for side in 0..2 {
+            history.restart_node(side, FaultKind::Reboot);
+            if !is_recovered {
+                let end = history.get_end(0, side);
+                (end.version, end.balances, end.reserved_cents) = (2, [BALANCE; 2], None);
+            }
+            history.report_state(0, side, StateCause::Resumed);
+            if is_recovered {
+                history.report_funding_lock(0, side, 0, Recovered);
+            }
+        }
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn lost_claim_is_excused_only_if_both_ends_lost_their_disks_in_time() {
+    let violations = &[SavedIsSettled, NodeBalance][..];
+    for (nodes, is_late, expected) in [
+        (&[PAYER, PAYEE][..], false, &[][..]),
+        (&[PAYEE], false, violations),
+        (&[PAYER, PAYEE], true, violations),
+    ] {
+        let mut history = History::new_reserved();
+        history.save_payment();
+        if is_late {
+            history.end_reservation([0; 2]).set_time(DRAIN_S + 1.0);
+        }
+        for &node in nodes {
+            let (hop, side) = (node / 2, node / 2);
+            history.restart_node(node, FaultKind::EmptyDisk);
+            history.report_state(hop, side, StateCause::Resumed);
+        }
+        if !is_late {
+            history.end_reservation([0; 2]);
+        }
+        history.assert_violations(expected);
+    }
+}
