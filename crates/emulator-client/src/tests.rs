@@ -24,9 +24,15 @@ fn poll_request(client: &mut Client, now: Instant) -> Option<Packet<Request>> {
 fn connect_client() -> Client {
     let mut client = Client::new(NODE, SESSION, Instant(0));
     poll_request(&mut client, Instant(0)).unwrap();
-    let link_up = Notice::LinkUp { link: 3, is_radio: true, mtu_bytes: 512 };
+    let link_up =
+        Notice::LinkUp { link: 3, is_radio: true, mtu_bytes: 512, rate_bps: Some(90_000) };
     client.handle_datagram(Instant(0), &encode_notices(SESSION, vec![link_up])).unwrap();
-    let expected = Event::LinkUp { link: LinkId(3), kind: LinkKind::Radio, mtu_bytes: 512 };
+    let expected = Event::LinkUp {
+        link: LinkId(3),
+        kind: LinkKind::Radio,
+        mtu_bytes: 512,
+        rate_bps: Some(90_000),
+    };
     assert_eq!(client.poll_event(), Some(expected));
     poll_request(&mut client, Instant(0)).unwrap();
     client
@@ -83,8 +89,8 @@ fn timeout_repeats_one_segment_until_it_is_acknowledged() {
 #[test]
 fn other_version_is_refused() {
     let mut datagram = encode_notices(SESSION, Vec::new());
-    datagram[0] = 2;
-    assert_eq!(connect_client().handle_datagram(Instant(0), &datagram), Err(Error::Version(2)));
+    datagram[0] = 1;
+    assert_eq!(connect_client().handle_datagram(Instant(0), &datagram), Err(Error::Version(1)));
 }
 
 fn build_config() -> ProptestConfig {

@@ -5,6 +5,7 @@
 //! `None` whenever [`LinkModel::get_next_deadline`] has passed.
 
 mod link;
+mod radio;
 mod topology;
 mod traffic;
 mod transmit;
@@ -20,11 +21,12 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 
 use self::link::LinkTable;
+use self::radio::compute_airtime_us;
 use self::topology::{Change, NodeState, Pair, PairState};
 pub use self::traffic::FrameCounts;
 use self::traffic::TrafficCounters;
+use self::transmit::Transfer;
 pub use self::transmit::{Impairments, SendError};
-use self::transmit::{Transfer, compute_airtime_us};
 use crate::time_queue::TimeQueue;
 
 /// The one-way delay of an internet link.
@@ -55,6 +57,8 @@ pub enum LinkEventKind {
         kind: LinkKind,
         /// The largest frame payload.
         mtu_bytes: u32,
+        /// The most that a radio link carries, in both directions together.
+        rate_bps: Option<u64>,
     },
     /// The link's end was detected. No further event names this link.
     Down,
@@ -66,7 +70,9 @@ pub enum LinkEventKind {
 
 /// The state of every link of a run.
 pub struct LinkModel<'a> {
-    settings: LinkSettings,
+    scenario: &'a Scenario,
+    /// The settings of every device's radio, and of the backbone's.
+    settings: [LinkSettings; 2],
     impairments: Impairments,
     random: Xoshiro256PlusPlus,
     schedule: Peekable<Box<dyn Iterator<Item = Contact> + Send + 'a>>,
@@ -86,7 +92,8 @@ impl<'a> LinkModel<'a> {
     pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
         let settings = &scenario.settings;
         let mut model = Self {
-            settings: settings.link,
+            scenario,
+            settings: settings.list_radios(),
             impairments: Impairments::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             schedule: scenario.iter_contacts().peekable(),
@@ -134,9 +141,11 @@ impl<'a> LinkModel<'a> {
 
     /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
     pub fn get_min_delay_us(&self) -> i64 {
-        let airtime_us =
-            compute_airtime_us(self.settings.frame_overhead_bytes.into(), self.settings.rate_bps);
-        (self.settings.latency_us.cast_signed() + airtime_us).min(INTERNET_LATENCY_US)
+        let delays_us = self.settings.iter().map(|settings| {
+            settings.latency_us.cast_signed()
+                + compute_airtime_us(settings.frame_overhead_bytes.into(), settings.rate_bps)
+        });
+        delays_us.fold(INTERNET_LATENCY_US, i64::min)
     }
 
     /// Returns the earliest time at which [`Self::poll_event`] may have an event.

@@ -2,7 +2,9 @@
 
 use meshpay_base::{LinkId, LinkKind, NodeKind};
 use meshpay_emulator::model::{Impairments, LinkEvent, LinkEventKind, LinkModel, SendError};
-use meshpay_scenario::{Channel, Contact, Contacts, Node, NodeId, Scenario, Settings};
+use meshpay_scenario::{
+    Channel, Contact, Contacts, LinkSettings, Node, NodeId, Scenario, Settings,
+};
 
 const MS: i64 = 1000;
 /// With 20 bytes of frame overhead, this payload takes 16 ms at 250 kbit/s.
@@ -125,6 +127,73 @@ fn device_rate_caps_sent_and_received_bits_of_all_links() {
     send_payload(&mut model, 0, 2, events[2].link).unwrap();
     let events = collect_events(&mut model, 1000);
     assert_eq!(describe_events(&events, 0), [(16, "drained"), (42, "frame")]);
+}
+
+#[test]
+fn capped_device_serves_its_links_in_turn() {
+    let mut scenario = build_scenario(&[(0, 9000, 0, 1), (0, 9000, 0, 2)]);
+    scenario.settings.link.device_rate_bps = Some(250_000);
+    let mut model = start_model(&scenario);
+    let events = collect_events(&mut model, 0);
+    (0..4).for_each(|_| send_payload(&mut model, 0, 0, events[0].link).unwrap());
+    assert_eq!(send_payload(&mut model, 0, 0, events[0].link), Err(SendError::QueueFull));
+    (0..2).for_each(|_| send_payload(&mut model, 0, 0, events[2].link).unwrap());
+    let events = collect_events(&mut model, 1000);
+    assert_eq!(describe_events(&events, 1), [26, 58, 90, 106].map(|time_ms| (time_ms, "frame")));
+    assert_eq!(describe_events(&events, 2), [42, 74].map(|time_ms| (time_ms, "frame")));
+}
+
+#[test]
+fn frame_waits_for_the_next_connection_event() {
+    for device_rate_bps in [None, Some(250_000)] {
+        let mut scenario = build_scenario(&[(0, 90_000, 0, 1)]);
+        scenario.settings.link.connection_interval_us = 50_000;
+        scenario.settings.link.device_rate_bps = device_rate_bps;
+        let mut model = start_model(&scenario);
+        let link = collect_events(&mut model, 0)[0].link;
+        let arrivals_ms = (0..50).map(|index| {
+            send_payload(&mut model, 201 * index, 0, link).unwrap();
+            let arrival_ms =
+                describe_events(&collect_events(&mut model, 201 * index + 200), 1)[0].0;
+            (arrival_ms % 50, arrival_ms - 201 * index)
+        });
+        let (mut phases_ms, mut delays_ms): (Vec<_>, Vec<_>) = arrivals_ms.unzip();
+        phases_ms.dedup();
+        delays_ms.sort_unstable();
+        assert_eq!((phases_ms.len(), delays_ms), (1, (26..76).collect()));
+    }
+}
+
+#[test]
+fn links_between_kiosks_use_the_backbone_radio() {
+    let mut scenario = build_scenario(&[(1000, 9000, 0, 1), (1000, 9000, 0, 2)]);
+    scenario.nodes[..2].fill(Node::new(NodeKind::Kiosk));
+    scenario.settings.link.device_rate_bps = Some(125_000);
+    scenario.settings.backbone_link = Some(LinkSettings {
+        rate_bps: 2_000_000,
+        device_rate_bps: Some(2_000_000),
+        mtu_bytes: 1200,
+        latency_us: 3000,
+        setup_us: 100_000,
+        ..scenario.settings.link
+    });
+    let mut model = start_model(&scenario);
+    let events = collect_events(&mut model, 2000);
+    let build_up = |mtu_bytes, rate_bps| LinkEventKind::Up {
+        kind: LinkKind::Radio,
+        mtu_bytes,
+        rate_bps: Some(rate_bps),
+    };
+    assert_eq!((events[0].time_us, &events[0].kind), (1100 * MS, &build_up(1200, 2_000_000)));
+    assert_eq!((events[2].time_us, &events[2].kind), (2000 * MS, &build_up(512, 125_000)));
+    for event in [&events[2], &events[0]] {
+        send_payload(&mut model, 2000, 0, event.link).unwrap();
+    }
+    let events = collect_events(&mut model, 3000);
+    assert_eq!(
+        [1, 2].map(|node| describe_events(&events, node)),
+        [[(2005, "frame")], [(2042, "frame")]]
+    );
 }
 
 #[test]

@@ -14,8 +14,9 @@ pub struct RequestId(pub u64);
 /// Something that happened to a node.
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// A link started to carry frames of at most `mtu_bytes`.
-    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize },
+    /// A link started to carry frames of at most `mtu_bytes`. `rate_bps` is the most that it
+    /// carries in both directions together, if the driver knows.
+    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize, rate_bps: Option<u64> },
     /// A link ended.
     LinkDown { link: LinkId },
     /// A frame arrived.

@@ -129,9 +129,12 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         match input {
-            Input::LinkUp { link, kind, mtu_bytes } => {
+            Input::LinkUp { link, kind, mtu_bytes, rate_bps } => {
                 self.links.insert(link);
                 self.mesh.handle_link_up(instant, link, kind, mtu_bytes);
+                if let Some(rate_bps) = rate_bps {
+                    self.mesh.set_link_rate(link, rate_bps);
+                }
             }
             Input::LinkDown { link } => {
                 self.links.remove(&link);

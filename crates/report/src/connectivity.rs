@@ -141,7 +141,7 @@ pub(crate) fn run_probes(scenario: &Scenario, probes: &mut [Probe]) {
         active.extend(std::iter::from_fn(|| waiting.pop_if(|i| probes[*i].start_us <= time_us)));
         while let Some(contact) = contacts.next_if(|contact| contact.start_us <= time_us) {
             let nodes = [contact.node_a, contact.node_b];
-            for interval in faults.iter_link_intervals(contact, scenario.settings.link.setup_us) {
+            for interval in faults.iter_link_intervals(contact, scenario.get_setup_us(contact)) {
                 if interval.end_us <= time_us {
                     topology.record_link_end(nodes, interval.end_us);
                 } else {

@@ -74,6 +74,7 @@ impl RunOptions {
         let reply_tolerance_us = (settings.disk.fsync_us.saturating_mul(2))
             .saturating_add(if self.time_tolerance_us == 0 { 0 } else { SECOND_US })
             .saturating_add(self.time_tolerance_us);
+        let [link, backbone] = &settings.list_radios();
         Header {
             version: FORMAT_VERSION,
             scenario: settings.name.clone(),
@@ -83,16 +84,17 @@ impl RunOptions {
             duration: Time::from_us(settings.duration_us),
             time_tolerance_us: self.time_tolerance_us,
             reply_tolerance_us,
-            exchange_us: compute_exchange_us(scenario),
+            exchange_us: compute_exchange_us(scenario, link)
+                .max(compute_exchange_us(scenario, backbone)),
             signing_us: EXCHANGE_SLACK_US.saturating_add(reply_tolerance_us),
-            exchange_us_per_lock: compute_lock_us(&settings.link),
+            exchange_us_per_lock: compute_lock_us(link).max(compute_lock_us(backbone)),
         }
     }
 }
 
 /// Returns how long `link` takes to serialize `byte_count` bytes of payload.
 fn compute_airtime_us(link: &LinkSettings, byte_count: f64) -> f64 {
-    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
+    let rate_bps = link.get_max_rate_bps();
     let frame_count = (byte_count / f64::from(link.mtu_bytes)).ceil();
     8e6 * (byte_count + frame_count * f64::from(link.frame_overhead_bytes)) / rate_bps as f64
 }
@@ -103,9 +105,9 @@ fn compute_lock_us(link: &LinkSettings) -> u64 {
 }
 
 /// Returns the shortest direct contact in which an exchange on an idle link is sure to complete.
-fn compute_exchange_us(scenario: &Scenario) -> u64 {
-    let link = &scenario.settings.link;
-    let try_us = compute_airtime_us(link, EXCHANGE_MESSAGE_BYTES) + 2.0 * link.latency_us as f64;
+fn compute_exchange_us(scenario: &Scenario, link: &LinkSettings) -> u64 {
+    let try_us = compute_airtime_us(link, EXCHANGE_MESSAGE_BYTES)
+        + 2.0 * (link.latency_us + link.connection_interval_us) as f64;
     // A try fails if the frame or its acknowledgement is lost.
     let failure_rate = 1.0 - (1.0 - link.loss_rate).powi(2);
     let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / failure_rate.ln()).abs().ceil().max(1.0);

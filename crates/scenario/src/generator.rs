@@ -9,6 +9,7 @@ mod faults;
 mod grid;
 mod habits;
 mod layout;
+mod link_settings;
 mod links;
 mod market;
 mod movement;
@@ -29,8 +30,8 @@ pub use self::preset::Preset;
 use self::radio::ContactStream;
 use crate::graph::ChannelGraph;
 use crate::{
-    Channel, Contact, Contacts, Error, LinkSettings, Node, NodeId, NodeKind, SECOND_US, Scenario,
-    Settings, merge_contacts,
+    Channel, Contact, Contacts, Error, Node, NodeId, NodeKind, SECOND_US, Scenario, Settings,
+    merge_contacts,
 };
 
 /// What contacts and payments are derived from.
@@ -113,16 +114,9 @@ fn build_settings(options: &GeneratorOptions) -> Settings {
     if let Some(pre_storm_s) = options.pre_storm_s {
         settings.pre_storm_us = (pre_storm_s * SECOND_US as f64) as u64;
     }
-    if options.preset == Preset::HarshRadio {
-        settings.link = LinkSettings {
-            setup_us: 5 * SECOND_US,
-            loss_detect_us: 5 * SECOND_US,
-            mtu_bytes: 182,
-            loss_rate: 0.05,
-            device_rate_bps: Some(500_000),
-            ..LinkSettings::default()
-        };
-    }
+    settings.link = link_settings::select_link(options);
+    settings.backbone_link =
+        options.has_wifi_backbone.then(|| link_settings::build_wifi(settings.link));
     settings
 }
 

@@ -2,6 +2,8 @@
 
 use toml::{Table, Value};
 
+use crate::settings::BACKBONE_KEY;
+
 const TOP_LEVEL_KEYS: &[&str] =
     &["name", "duration_s", "version", "seed", "max_hops", "pre_storm_s", "link", "disk", "fees"];
 
@@ -15,9 +17,11 @@ const CLOSED_TABLES: [(&str, &[&str]); 3] = [
             "frame_overhead_bytes",
             "mtu_bytes",
             "latency_ms",
+            "connection_interval_ms",
             "setup_ms",
             "loss_detect_ms",
             "loss_rate",
+            BACKBONE_KEY,
         ],
     ),
     ("disk", &["fsync_ms"]),
@@ -31,6 +35,9 @@ pub(crate) fn check_keys(document: &Table) -> Result<(), String> {
         let name = key.escape_debug();
         if let Some((_, known_keys)) = CLOSED_TABLES.iter().find(|(table, _)| table == key) {
             check_table(key, value, known_keys)?;
+            if let Some(backbone) = value.get(BACKBONE_KEY) {
+                check_table("link.backbone", backbone, &known_keys[..known_keys.len() - 1])?;
+            }
         } else if let Some(table) = find_table(key) {
             return Err(format!("{name} is at the top level; move it below [{table}]"));
         } else if let Some(known_key) = TOP_LEVEL_KEYS
@@ -61,7 +68,7 @@ fn check_table(path: &str, value: &Value, known_keys: &[&str]) -> Result<(), Str
     };
     let advice = if TOP_LEVEL_KEYS.contains(&key.as_str()) {
         "move it above the first table".to_owned()
-    } else if let Some(table) = find_table(key) {
+    } else if let Some(table) = find_table(key).filter(|table| !path.starts_with(table)) {
         format!("move it below [{table}]")
     } else {
         let compute_similarity = |known_key: &str| strsim::jaro_winkler(key, known_key);

@@ -114,9 +114,14 @@ fn load_generator(directory: &Path, node_count: usize) -> Result<Contacts, Error
 }
 
 fn load_settings(path: &Path) -> Result<Settings, Error> {
-    check_keys(&load_toml(path)?).map_err(|message| Error::from_file(path, message))?;
-    let settings: Settings = load_toml(path)?;
-    settings.validate().map_err(|message| Error::from_file(path, message))?;
+    let wrap_error = |message| Error::from_file(path, message);
+    let mut document = load_toml(path)?;
+    check_keys(&document).map_err(wrap_error)?;
+    let mut settings: Settings = load_toml(path)?;
+    if let Some(toml::Value::Table(link_table)) = document.remove("link") {
+        settings.read_backbone(link_table).map_err(wrap_error)?;
+    }
+    settings.validate().map_err(wrap_error)?;
     Ok(settings)
 }
 

@@ -56,6 +56,18 @@ impl Scenario {
         }
     }
 
+    /// Returns whether the link of `nodes` uses the radio of `[link.backbone]`.
+    pub fn is_backbone_link(&self, nodes: [NodeId; 2]) -> bool {
+        self.settings.backbone_link.is_some()
+            && nodes.iter().all(|node| self.nodes[*node as usize].kind == NodeKind::Kiosk)
+    }
+
+    /// Returns the set-up time of the link of `contact`.
+    pub fn get_setup_us(&self, contact: Contact) -> u64 {
+        let is_backbone = self.is_backbone_link([contact.node_a, contact.node_b]);
+        self.settings.list_radios()[usize::from(is_backbone)].setup_us
+    }
+
     /// Combines overlapping faults into per-node intervals.
     pub fn build_fault_timeline(&self) -> FaultTimeline {
         FaultTimeline::new(self.nodes.len(), &self.faults)

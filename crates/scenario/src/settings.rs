@@ -11,6 +11,8 @@ const FORMAT_VERSION: u32 = 1;
 /// Nodes are simulated before the storm as during it, and have long settled after this time.
 pub(crate) const MAX_PRE_STORM_S: u64 = 86_400;
 
+pub(crate) const BACKBONE_KEY: &str = "backbone";
+
 /// The parameters of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
@@ -35,6 +37,9 @@ pub struct Settings {
     /// The radio model.
     #[serde(default)]
     pub link: LinkSettings,
+    /// `[link.backbone]`, completed from `link`: the separate radio of links between two kiosks.
+    #[serde(skip)]
+    pub backbone_link: Option<LinkSettings>,
     /// The disk model.
     #[serde(default)]
     pub disk: DiskSettings,
@@ -92,26 +97,52 @@ impl Settings {
             max_hop_count: get_default_max_hop_count(),
             pre_storm_us: get_default_pre_storm_us(),
             link: LinkSettings::default(),
+            backbone_link: None,
             disk: DiskSettings::default(),
             fees: FeeSettings::default(),
         }
     }
 
+    /// Returns the settings of links with a phone, and of links between two kiosks.
+    pub fn list_radios(&self) -> [LinkSettings; 2] {
+        [self.link, self.backbone_link.unwrap_or(self.link)]
+    }
+
+    /// Returns the time within which any link is set up.
+    pub fn get_max_setup_us(&self) -> u64 {
+        self.list_radios().iter().map(|link| link.setup_us).fold(0, u64::max)
+    }
+
+    /// Sets `backbone_link` from `link_table`, which is the whole `[link]` table.
+    pub(crate) fn read_backbone(&mut self, mut link_table: toml::Table) -> Result<(), String> {
+        let Some(backbone) = link_table.remove(BACKBONE_KEY) else { return Ok(()) };
+        let format_error = |error| format!("in [link.backbone]: {error}");
+        link_table.extend(backbone.try_into::<toml::Table>().map_err(format_error)?);
+        self.backbone_link = Some(link_table.try_into().map_err(format_error)?);
+        Ok(())
+    }
+
+    /// Returns the text of `scenario.toml`.
+    pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        let text = toml::to_string(self)?;
+        let Some(backbone) = &self.backbone_link else { return Ok(text) };
+        let mut table = toml::Table::try_from(backbone)?;
+        // An absent key would be inherited from `[link]`.
+        table.entry("connection_interval_ms").or_insert(0.into());
+        Ok(format!("{text}\n[link.{BACKBONE_KEY}]\n{table}"))
+    }
+
     /// Returns a message that names the first key with an unusable value.
     pub(crate) fn validate(&self) -> Result<(), String> {
-        let link = &self.link;
         if self.version != FORMAT_VERSION {
             return Err(format!("version is {}; expected {FORMAT_VERSION}", self.version));
         }
-        let positive_values = [
+        check_positive([
             ("duration_s", self.duration_us),
             ("max_hops", self.max_hop_count.into()),
-            ("link.rate_bps", link.rate_bps),
-            ("link.device_rate_bps", link.device_rate_bps.unwrap_or(1)),
-            ("link.mtu_bytes", link.mtu_bytes.into()),
-        ];
-        if let Some((key, _)) = positive_values.iter().find(|(_, value)| *value == 0) {
-            return Err(format!("{key} is 0; expected a positive value"));
+        ])?;
+        for (table, link) in ["link", "link.backbone"].into_iter().zip(self.list_radios()) {
+            link.validate().map_err(|message| format!("{table}.{message}"))?;
         }
         if self.pre_storm_us > MAX_PRE_STORM_S * SECOND_US {
             let pre_storm_s = format_seconds(self.pre_storm_us);
@@ -119,10 +150,14 @@ impl Settings {
                 "pre_storm_s is {pre_storm_s}; expected at most {MAX_PRE_STORM_S}"
             ));
         }
-        if !(0.0..=1.0).contains(&link.loss_rate) {
-            return Err(format!("link.loss_rate is {}; expected 0 to 1", link.loss_rate));
-        }
         Ok(())
+    }
+}
+
+fn check_positive<const N: usize>(values: [(&str, u64); N]) -> Result<(), String> {
+    match values.iter().find(|(_, value)| *value == 0) {
+        Some((key, _)) => Err(format!("{key} is 0; expected a positive value")),
+        None => Ok(()),
     }
 }
 
@@ -161,6 +196,13 @@ pub struct LinkSettings {
     /// One-way delay after serialization.
     #[serde(rename = "latency_ms", with = "serde_milliseconds")]
     pub latency_us: u64,
+    /// The time between two connection events, for the next of which a frame waits; 0 for none.
+    #[serde(
+        rename = "connection_interval_ms",
+        with = "serde_milliseconds",
+        skip_serializing_if = "is_zero"
+    )]
+    pub connection_interval_us: u64,
     /// The time from a contact's start, or a restart, until the link is up.
     #[serde(rename = "setup_ms", with = "serde_milliseconds")]
     pub setup_us: u64,
@@ -171,6 +213,29 @@ pub struct LinkSettings {
     pub loss_rate: f64,
 }
 
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
+impl LinkSettings {
+    /// Returns the rate of a link whose devices have no other traffic.
+    pub fn get_max_rate_bps(&self) -> u64 {
+        self.rate_bps.min(self.device_rate_bps.unwrap_or(u64::MAX))
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        check_positive([
+            ("rate_bps", self.rate_bps),
+            ("device_rate_bps", self.device_rate_bps.unwrap_or(1)),
+            ("mtu_bytes", self.mtu_bytes.into()),
+        ])?;
+        if !(0.0..=1.0).contains(&self.loss_rate) {
+            return Err(format!("loss_rate is {}; expected 0 to 1", self.loss_rate));
+        }
+        Ok(())
+    }
+}
+
 impl Default for LinkSettings {
     fn default() -> Self {
         Self {
@@ -179,6 +244,7 @@ impl Default for LinkSettings {
             frame_overhead_bytes: 20,
             mtu_bytes: 512,
             latency_us: 10_000,
+            connection_interval_us: 0,
             setup_us: SECOND_US,
             loss_detect_us: 2 * SECOND_US,
             loss_rate: 0.01,

@@ -64,7 +64,7 @@ impl Scenario {
     }
 
     fn format_settings(&self) -> Result<String, toml::ser::Error> {
-        let text = toml::to_string(&self.settings)?;
+        let text = self.settings.to_toml()?;
         let Contacts::Generated(options) = &self.contacts else { return Ok(text) };
         let generator = GeneratorTable { version: GENERATOR_VERSION, options: options.clone() };
         Ok(format!("{text}\n{}", toml::to_string(&GeneratorSection { generator })?))

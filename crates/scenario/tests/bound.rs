@@ -28,7 +28,8 @@ impl<'a> BruteForce<'a> {
                 (contact.start_us..contact.end_us).contains(&(tick * tick_us))
                     && [node_a, node_b].iter().all(|node| !is_down(scenario, *node, tick * tick_us))
             };
-            let setup_ticks = scenario.settings.link.setup_us / tick_us;
+            let setup_ticks =
+                scenario.settings.list_radios()[select_radio(node_a, node_b)].setup_us / tick_us;
             let is_up = |tick: &u64| (tick.saturating_sub(setup_ticks)..=*tick).all(is_connected);
             let ticks: Vec<_> = (0..TICK_COUNT).filter(is_up).collect();
             for run in ticks.chunk_by(|left, right| left + 1 == *right) {
@@ -48,11 +49,12 @@ impl<'a> BruteForce<'a> {
         from: NodeId,
         to: NodeId,
         time_us: u64,
-        flight_us: u64,
+        flights_us: [u64; 2],
     ) -> Option<u64> {
         let mut arrivals_us = BTreeMap::from([(from, time_us)]);
         for _ in 0..NODE_COUNT {
             for (sender, receiver, first_us, last_us) in &self.links {
+                let flight_us = flights_us[select_radio(*sender, *receiver)];
                 let arrival_us =
                     arrivals_us.get(sender).map(|time_us| time_us.max(first_us) + flight_us);
                 if let Some(arrival_us) = arrival_us.filter(|arrival_us| arrival_us <= last_us) {
@@ -84,7 +86,7 @@ impl<'a> BruteForce<'a> {
         &self,
         payment: &Payment,
         commit_us: u64,
-        list_messages: impl Fn(&[NodeId]) -> Vec<(NodeId, u64)>,
+        list_messages: impl Fn(&[NodeId]) -> Vec<(NodeId, [u64; 2])>,
     ) -> Option<u64> {
         let is_payee_down = is_down(self.scenario, payment.payee, payment.time_us);
         if is_down(self.scenario, payment.payer, payment.time_us)
@@ -111,6 +113,11 @@ impl<'a> BruteForce<'a> {
     }
 }
 
+/// Returns 1 for a link between two kiosks, which are the nodes with an even id.
+fn select_radio(first: NodeId, second: NodeId) -> usize {
+    usize::from((first | second).is_multiple_of(2))
+}
+
 fn is_down(scenario: &Scenario, node: NodeId, time_us: u64) -> bool {
     let mut faults = scenario.faults.iter().filter(|fault| fault.node == node);
     faults.any(|fault| (fault.time_us..fault.time_us + fault.duration_us).contains(&time_us))
@@ -134,11 +141,16 @@ prop_compose! {
         payments in vec((draw_pair(), 0..TICK_COUNT / 2, 1..6u64, 0..TICK_COUNT, any::<bool>()), 12),
         faults in vec((0..NODE_COUNT, 0..TICK_COUNT, 1..60u64), 0..5),
         (setup_ticks, latency_ticks, max_hop_count) in (0..4u64, 0..3u64, 1..6u8),
+        backbone_ticks in prop::option::of((0..4u64, 0..3u64)),
     ) -> Scenario {
         let mut scenario = create_scenario(TICK_COUNT * tick_us);
         scenario.settings.max_hop_count = max_hop_count;
         scenario.settings.link.setup_us = setup_ticks * tick_us;
         scenario.settings.link.latency_us = latency_ticks * tick_us;
+        scenario.nodes.iter_mut().step_by(2).for_each(|node| node.kind = NodeKind::Kiosk);
+        scenario.settings.backbone_link = backbone_ticks.map(|(setup_ticks, latency_ticks)| {
+            LinkSettings { setup_us: setup_ticks * tick_us, latency_us: latency_ticks * tick_us, ..LinkSettings::default() }
+        });
         let channels = channels.into_iter().map(|((a, b), left, right)| ((a.min(b), a.max(b)), (left, right)));
         for ((node_a, node_b), (balance_a_cents, balance_b_cents)) in BTreeMap::from_iter(channels) {
             scenario.channels.push(Channel { node_a, node_b, balance_a_cents, balance_b_cents });
@@ -180,7 +192,7 @@ proptest! {
         let solver = BruteForce::new(&scenario, tick_us);
         let bound = compute_bound(&scenario);
         let optima = compute_exact_bound(&scenario, &list_indices(&scenario));
-        let latency_us = scenario.settings.link.latency_us;
+        let latency_us = scenario.settings.list_radios().map(|link| link.latency_us);
         for ((payment, bound), optimum) in scenario.payments.iter().zip(bound.payments).zip(optima) {
             let expected_us = solver.find_duration_us(payment, 0, |path| {
                 path[1..].iter().chain(&path[..1]).map(|node| (*node, latency_us)).collect()
@@ -198,9 +210,11 @@ proptest! {
 
     #[test]
     fn roofline_matches_brute_force(mut scenario in draw_scenario(10_000)) {
-        let link = &mut scenario.settings.link;
-        (link.rate_bps, link.mtu_bytes, link.frame_overhead_bytes) = (80_000, 200, 10);
-        let [lock_us, short_us, settlement_us] = [42_000, 14_000, 24_000].map(|us| us + link.latency_us);
+        for link in [&mut scenario.settings.link].into_iter().chain(&mut scenario.settings.backbone_link) {
+            (link.rate_bps, link.mtu_bytes, link.frame_overhead_bytes) = (80_000, 200, 10);
+        }
+        let radios = scenario.settings.list_radios();
+        let [lock_us, short_us, settlement_us] = [42_000, 14_000, 24_000].map(|us| radios.map(|link| us + link.latency_us));
         let solver = BruteForce::new(&scenario, 10_000);
         let optima = compute_roofline(&scenario, &list_indices(&scenario));
         for (payment, optimum) in scenario.payments.iter().zip(optima) {

@@ -305,3 +305,28 @@ fn each_agency_pays_distinct_strangers_within_two_minutes() {
     }
     assert_eq!(payees.values().map(BTreeSet::len).collect::<Vec<_>>(), [200; 3]);
 }
+
+#[test]
+fn bluetooth_options_select_the_radios_and_the_backbone_inherits_other_keys() {
+    let options = create_options(Preset::Bluetooth, 1260, 3600.0);
+    let typical = generate_scenario(&options).unwrap();
+    assert_market(&typical);
+    let options = GeneratorOptions { is_crowded: true, has_wifi_backbone: true, ..options };
+    let crowded = generate_scenario(&options).unwrap();
+    let describe_link =
+        |link: LinkSettings| (link.rate_bps, link.latency_us + link.connection_interval_us / 2);
+    assert_eq!(typical.settings.list_radios().map(describe_link), [(90_000, 30_000); 2]);
+    assert_eq!(
+        crowded.settings.list_radios().map(describe_link),
+        [(35_000, 70_000), (2_000_000, 3000)]
+    );
+    let directory = tempfile::tempdir().unwrap();
+    crowded.write(directory.path()).unwrap();
+    assert_eq!(Scenario::load(directory.path()).unwrap(), crowded);
+
+    let text =
+        "name = 'x'\nduration_s = 3660\n[link]\nmtu_bytes = 99\n[link.backbone]\nrate_bps = 5\n";
+    std::fs::write(directory.path().join("scenario.toml"), text).unwrap();
+    let [link, backbone] = Scenario::load(directory.path()).unwrap().settings.list_radios();
+    assert_eq!((link.rate_bps, backbone), (250_000, LinkSettings { rate_bps: 5, ..link }));
+}

@@ -99,7 +99,12 @@ pub fn build_node_config(
     scenario: &Scenario,
     settings: &[Setting],
 ) -> Result<NodeConfig, SettingError> {
-    let mtu_bytes = scenario.settings.link.mtu_bytes;
+    let mtu_bytes = scenario
+        .settings
+        .list_radios()
+        .map(|link| link.mtu_bytes)
+        .into_iter()
+        .fold(u32::MAX, u32::min);
     if (mtu_bytes as usize) < MIN_MTU_BYTES {
         return Err(SettingError::MtuTooSmall(mtu_bytes));
     }

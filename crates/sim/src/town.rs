@@ -295,7 +295,7 @@ impl<'a> Town<'a> {
         self.start_phase(Phase::Drain);
         self.push_record(Entry::Drain);
         let now_us = self.engine.get_now_us();
-        let setup_us = self.scenario.settings.link.setup_us.cast_signed();
+        let setup_us = self.scenario.settings.get_max_setup_us().cast_signed();
         for (node_a, node_b) in
             plan::list_drain_pairs(self.scenario, self.clients.iter_open_indices())
         {

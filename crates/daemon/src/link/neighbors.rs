@@ -142,7 +142,7 @@ impl DatagramProtocol for NeighborTable {
         if neighbor.expiry.replace(now + LINK_TIMEOUT).is_none() {
             neighbor.log_change(now, "link up");
             let (kind, mtu_bytes) = (LinkKind::Radio, MTU_BYTES);
-            self.events.push_back(LinkEvent::LinkUp { link, kind, mtu_bytes });
+            self.events.push_back(LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps: None });
         }
         if !datagram.frame.is_empty() {
             self.events.push_back(LinkEvent::Frame { link, bytes: datagram.frame.to_vec() });
@@ -211,8 +211,12 @@ mod tests {
     use super::*;
 
     const LINK: LinkId = LinkId(0);
-    const UP: LinkEvent =
-        LinkEvent::LinkUp { link: LINK, kind: LinkKind::Radio, mtu_bytes: MTU_BYTES };
+    const UP: LinkEvent = LinkEvent::LinkUp {
+        link: LINK,
+        kind: LinkKind::Radio,
+        mtu_bytes: MTU_BYTES,
+        rate_bps: None,
+    };
     const DOWN: LinkEvent = LinkEvent::LinkDown { link: LINK };
 
     fn get_address(index: usize) -> SocketAddr {

@@ -94,8 +94,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         while let Some(event) = self.daemon.links.poll_event() {
             event_count += 1;
             self.give_input(match event {
-                LinkEvent::LinkUp { link, kind, mtu_bytes } => {
-                    Input::LinkUp { link, kind, mtu_bytes }
+                LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps } => {
+                    Input::LinkUp { link, kind, mtu_bytes, rate_bps }
                 }
                 LinkEvent::LinkDown { link } => Input::LinkDown { link },
                 LinkEvent::Drained { link, frame_count } => {

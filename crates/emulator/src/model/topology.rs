@@ -4,7 +4,7 @@ use meshpay_base::{LinkId, LinkKind};
 use meshpay_scenario::NodeId;
 
 use super::link::Link;
-use super::{INTERNET_MTU_BYTES, LinkEvent, LinkEventKind, LinkModel};
+use super::{LinkEvent, LinkEventKind, LinkModel};
 
 /// Two nodes and a medium. It has at most one link at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,8 +34,8 @@ pub(super) struct NodeState {
     suspend_count: u32,
     /// The pairs of this node that have a contact or a link.
     pairs: Vec<Pair>,
-    /// When the device's rate cap has covered every frame queued so far.
-    pub idle_us: i64,
+    /// Per radio, when the device's rate cap has covered every frame serialized so far.
+    pub idle_us: [i64; 2],
 }
 
 /// A scheduled change of the topology.
@@ -167,10 +167,12 @@ impl LinkModel<'_> {
         if let Some(previous_id) = state.link {
             self.remove_link(time_us, previous_id);
         }
-        let Some(id) = self.links.insert(Link::new(pair)) else { return };
+        let radio_index = usize::from(self.scenario.is_backbone_link(pair.nodes));
+        let Some(id) = self.links.insert(Link::new(pair, radio_index)) else { return };
         self.pairs.entry(pair).or_default().link = Some(id);
         let needs_setup = pair.kind == LinkKind::Radio && time_us > 0;
-        let setup_us = if needs_setup { self.settings.setup_us.cast_signed() } else { 0 };
+        let setup_us =
+            if needs_setup { self.settings[radio_index].setup_us.cast_signed() } else { 0 };
         self.schedule_change(time_us + setup_us, Change::SetupDone(id));
     }
 
@@ -179,19 +181,14 @@ impl LinkModel<'_> {
             return;
         };
         link.is_attached = [true; 2];
-        link.usage.open(time_us);
+        let settings = &self.settings[link.radio_index];
+        link.usage.open(time_us, settings.rate_bps);
         let Pair { nodes, kind } = link.pair;
-        let mtu_bytes = self.get_mtu_bytes(kind);
+        let mtu_bytes = link.get_mtu_bytes(&self.settings);
+        let rate_bps = (kind == LinkKind::Radio).then(|| settings.get_max_rate_bps());
         for node in nodes {
-            let kind = LinkEventKind::Up { kind, mtu_bytes };
+            let kind = LinkEventKind::Up { kind, mtu_bytes, rate_bps };
             self.events.push_back(LinkEvent { time_us, node, link: id, kind });
-        }
-    }
-
-    pub(super) fn get_mtu_bytes(&self, kind: LinkKind) -> u32 {
-        match kind {
-            LinkKind::Radio => self.settings.mtu_bytes,
-            LinkKind::Internet => INTERNET_MTU_BYTES,
         }
     }
 
@@ -201,12 +198,14 @@ impl LinkModel<'_> {
             return;
         };
         link.cut_us = time_us;
-        let delay_us = if link.is_measured() { self.settings.loss_detect_us } else { 0 };
+        let delay_us =
+            if link.is_measured() { self.settings[link.radio_index].loss_detect_us } else { 0 };
         self.schedule_change(time_us + delay_us.cast_signed(), Change::LossDetected(id));
     }
 
     fn remove_link(&mut self, time_us: i64, id: LinkId) {
         let Some(link) = self.links.remove(id) else { return };
+        self.frame_counts.lost += link.waiting_frames.len() as u64;
         if link.is_measured() {
             self.traffic.close_link(link.usage, time_us);
         }

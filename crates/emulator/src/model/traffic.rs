@@ -23,12 +23,15 @@ pub(super) struct LinkUsage {
     up_us: Option<i64>,
     /// The first window that is not yet in the histogram.
     window_index: usize,
+    window_capacity_bytes: u64,
     window_bytes: u64,
     window_overhead_bytes: u64,
 }
 
 impl LinkUsage {
-    pub fn open(&mut self, time_us: i64) {
+    pub fn open(&mut self, time_us: i64, rate_bps: u64) {
+        self.window_capacity_bytes =
+            (rate_bps.saturating_mul(TRAFFIC_WINDOW_US / SECOND_US) / 8).max(1);
         self.up_us = Some(time_us);
         self.window_index = get_window_index(time_us);
     }
@@ -41,18 +44,13 @@ impl LinkUsage {
 #[derive(Clone)]
 pub(super) struct TrafficCounters {
     duration_us: i64,
-    window_capacity_bytes: u64,
     summary: Traffic,
 }
 
 impl TrafficCounters {
     pub fn new(scenario: &Scenario) -> Self {
-        let window_seconds = TRAFFIC_WINDOW_US / SECOND_US;
         Self {
             duration_us: scenario.settings.duration_us.cast_signed(),
-            window_capacity_bytes: (scenario.settings.link.rate_bps.saturating_mul(window_seconds)
-                / 8)
-            .max(1),
             summary: Traffic {
                 nodes: vec![NodeTraffic::default(); scenario.nodes.len()],
                 overhead_permille_counts: vec![0; MAX_PERMILLE as usize + 1],
@@ -101,18 +99,15 @@ impl TrafficCounters {
     /// Adds the link's windows before `end_index` to the histogram.
     fn close_windows(&mut self, usage: &mut LinkUsage, end_index: usize) {
         while usage.window_index < end_index {
-            let overhead = self.get_permille(std::mem::take(&mut usage.window_overhead_bytes));
-            self.summary.overhead_permille_counts[overhead] += 1;
+            let overhead_bytes = std::mem::take(&mut usage.window_overhead_bytes);
+            let permille = (overhead_bytes * MAX_PERMILLE).div_ceil(usage.window_capacity_bytes);
+            self.summary.overhead_permille_counts[permille.min(MAX_PERMILLE) as usize] += 1;
             let window = self.get_window(usage.window_index);
             window.link_count += 1;
             window.max_link_bytes =
                 window.max_link_bytes.max(std::mem::take(&mut usage.window_bytes));
             usage.window_index += 1;
         }
-    }
-
-    fn get_permille(&self, byte_count: u64) -> usize {
-        (byte_count * MAX_PERMILLE).div_ceil(self.window_capacity_bytes).min(MAX_PERMILLE) as usize
     }
 
     fn get_window(&mut self, index: usize) -> &mut TrafficWindow {

@@ -1,7 +1,7 @@
-//! The path of a frame: queue, serialization, loss and latency.
+//! The path of a frame: queue, loss and latency.
 
 use meshpay_base::{LinkId, LinkKind};
-use meshpay_scenario::{NodeId, SECOND_US};
+use meshpay_scenario::NodeId;
 use rand::RngExt;
 
 use super::{INTERNET_LATENCY_US, LinkEvent, LinkEventKind, LinkModel};
@@ -36,18 +36,22 @@ pub enum SendError {
     QueueFull,
 }
 
-/// A frame's pending effect on one end of a link.
-pub(super) struct Transfer {
-    link: LinkId,
-    node: NodeId,
-    serialized_us: i64,
-    /// The payload for the receiver, or `None` for the sender's `Drained` event.
-    bytes: Option<Vec<u8>>,
-}
-
-/// Returns how long `byte_count` bytes take at `rate_bps`: at least a microsecond.
-pub(super) fn compute_airtime_us(byte_count: u64, rate_bps: u64) -> i64 {
-    (byte_count * 8 * SECOND_US).div_ceil(rate_bps).max(1).cast_signed()
+/// A frame's pending step.
+#[derive(Clone)]
+pub(super) enum Transfer {
+    /// The link's first waiting frame joins its devices' queues.
+    Turn(LinkId),
+    /// The frame has left the queue of `sender`.
+    Drained {
+        link: LinkId,
+        sender: NodeId,
+    },
+    Arrival {
+        link: LinkId,
+        receiver: NodeId,
+        serialized_us: i64,
+        bytes: Vec<u8>,
+    },
 }
 
 impl LinkModel<'_> {
@@ -65,72 +69,41 @@ impl LinkModel<'_> {
         let link = self.links.get_mut(id).ok_or(SendError::UnknownLink)?;
         let end = link.find_end(node).ok_or(SendError::UnknownLink)?;
         let (pair, is_full) = (link.pair, link.queues[end][0] > now_us);
-        let mtu_bytes = self.get_mtu_bytes(pair.kind);
+        let mtu_bytes = link.get_mtu_bytes(&self.settings);
         if is_full || bytes.len() > mtu_bytes as usize {
             self.frame_counts.dropped += 1;
             let too_large = SendError::TooLarge { byte_count: bytes.len(), mtu_bytes };
             return Err(if is_full { SendError::QueueFull } else { too_large });
         }
         self.frame_counts.sent += 1;
-        let serialized_us = match pair.kind {
-            LinkKind::Radio => {
-                self.reserve_airtime(now_us, id, end, bytes.len(), payment_byte_count)
-            }
-            LinkKind::Internet => now_us,
-        };
-        self.transfers.push(serialized_us, Transfer { link: id, node, serialized_us, bytes: None });
-        let transfer =
-            Transfer { link: id, node: pair.nodes[1 - end], serialized_us, bytes: Some(bytes) };
         match pair.kind {
-            LinkKind::Radio => self.propagate_frame(transfer),
-            LinkKind::Internet => self.transfers.push(now_us + INTERNET_LATENCY_US, transfer),
+            LinkKind::Radio => self.queue_radio_frame(now_us, id, end, bytes, payment_byte_count),
+            LinkKind::Internet => {
+                let receiver = pair.nodes[1 - end];
+                let arrival =
+                    Transfer::Arrival { link: id, receiver, serialized_us: now_us, bytes };
+                self.transfers.push(now_us, Transfer::Drained { link: id, sender: node });
+                self.transfers.push(now_us + INTERNET_LATENCY_US, arrival);
+            }
         }
         Ok(())
     }
 
-    /// Counts a frame and returns when its last bit is sent. The link serves both directions first
-    /// in, first out. A device cap is a second such queue at each end, for sent and received bits.
-    fn reserve_airtime(
+    /// Loses or schedules the arrival `transfer` of a frame whose last bit is sent at `serialized_us`.
+    pub(super) fn propagate_frame(
         &mut self,
-        now_us: i64,
-        id: LinkId,
-        end: usize,
-        payload_byte_count: usize,
-        payment_byte_count: usize,
-    ) -> i64 {
-        let Some(link) = self.links.get_mut(id) else { return now_us };
-        let byte_count = payload_byte_count as u64 + u64::from(self.settings.frame_overhead_bytes);
-        link.idle_us =
-            link.idle_us.max(now_us) + compute_airtime_us(byte_count, self.settings.rate_bps);
-        if let Some(rate_bps) = self.settings.device_rate_bps {
-            let is_in_range = now_us < link.cut_us;
-            for device_end in (0..2).filter(|&other| other == end || is_in_range) {
-                let device = &mut self.nodes[link.pair.nodes[device_end] as usize];
-                device.idle_us =
-                    device.idle_us.max(now_us) + compute_airtime_us(byte_count, rate_bps);
-                link.idle_us = link.idle_us.max(device.idle_us);
-            }
-        }
-        link.queues[end].copy_within(1.., 0);
-        link.queues[end][meshpay_base::LINK_QUEUE_FRAME_COUNT - 1] = link.idle_us;
-        // The frame overhead is divided in the proportion of the payload.
-        let payment_bytes = byte_count * payment_byte_count.min(payload_byte_count) as u64
-            / payload_byte_count.max(1) as u64;
-        let sender = link.pair.nodes[end];
-        self.traffic.count_frame(now_us, sender, &mut link.usage, byte_count, payment_bytes);
-        link.idle_us
-    }
-
-    fn propagate_frame(&mut self, transfer: Transfer) {
-        if self.draw_bool(self.settings.loss_rate) {
+        serialized_us: i64,
+        radio_index: usize,
+        transfer: Transfer,
+    ) {
+        if self.draw_bool(self.settings[radio_index].loss_rate) {
             self.frame_counts.lost += 1;
             return;
         }
-        let mut arrival_us = transfer.serialized_us + self.settings.latency_us.cast_signed();
+        let mut arrival_us = serialized_us + self.settings[radio_index].latency_us.cast_signed();
         if self.draw_bool(self.impairments.duplicate_rate) {
             let duplicate_us = arrival_us + self.draw_extra_delay_us();
-            self.transfers
-                .push(duplicate_us, Transfer { bytes: transfer.bytes.clone(), ..transfer });
+            self.transfers.push(duplicate_us, transfer.clone());
         }
         if self.draw_bool(self.impairments.reorder_rate) {
             arrival_us += self.draw_extra_delay_us();
@@ -152,19 +125,23 @@ impl LinkModel<'_> {
         time_us: i64,
         transfer: Transfer,
     ) -> Option<LinkEvent> {
-        let Transfer { link: id, node, serialized_us, bytes } = transfer;
-        let link = self.links.get_mut(id).filter(|link| link.find_end(node).is_some());
-        let kind = match (link, bytes) {
-            (Some(_), None) => LinkEventKind::Drained,
-            (None, None) => return None,
-            (Some(link), Some(bytes)) if serialized_us <= link.cut_us => {
-                LinkEventKind::Frame(bytes)
+        match transfer {
+            Transfer::Turn(link) => {
+                self.take_turn(time_us, link);
+                None
             }
-            (_, Some(_)) => {
-                self.frame_counts.lost += 1;
-                return None;
+            Transfer::Drained { link, sender } => {
+                self.links.get_mut(link)?.find_end(sender)?;
+                Some(LinkEvent { time_us, node: sender, link, kind: LinkEventKind::Drained })
             }
-        };
-        Some(LinkEvent { time_us, node, link: id, kind })
+            Transfer::Arrival { link, receiver, serialized_us, bytes } => {
+                let has_arrived = self.links.get_mut(link).is_some_and(|link| {
+                    link.find_end(receiver).is_some() && serialized_us <= link.cut_us
+                });
+                self.frame_counts.lost += u64::from(!has_arrived);
+                let kind = LinkEventKind::Frame(bytes);
+                has_arrived.then_some(LinkEvent { time_us, node: receiver, link, kind })
+            }
+        }
     }
 }

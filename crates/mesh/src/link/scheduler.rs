@@ -25,7 +25,9 @@ const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MIN_QUEUE_LIMIT_BYTES;
 /// Every this many bulk frames, `Upkeep` goes before `Discovery`.
 const UPKEEP_FRAME_PERIOD: u32 = 4;
-/// One token is one byte: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
+/// The rate that is assumed for a link that reports none.
+const DEFAULT_RATE_BPS: u64 = 250_000;
+/// One token is one byte at [`DEFAULT_RATE_BPS`]: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
 const BULK_RATES: [(Priority, Rate); 2] = [
     (
         Priority::Discovery,
@@ -65,6 +67,8 @@ pub(crate) struct Scheduler {
     payment_bytes_since_bulk: usize,
     /// The bytes by which link messages exceed their share.
     excess_link_bytes: usize,
+    /// The rate that the link reported; at least 1.
+    pub rate_bps: Option<u64>,
     /// The bulk frames built so far.
     pub bulk_frame_count: u32,
     /// Bit `i` is set if stream `i` may have data.
@@ -194,7 +198,9 @@ impl Scheduler {
             let (priority, rate) = BULK_RATES[index];
             if self.has_backlog(priority) && self.bulk_buckets[index].get_ready_time(rate) <= now {
                 let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
-                self.bulk_buckets[index].consume(now, rate, byte_count);
+                let rate_bps = self.rate_bps.unwrap_or(DEFAULT_RATE_BPS);
+                let token_count = (byte_count as u64 * DEFAULT_RATE_BPS).div_ceil(rate_bps);
+                self.bulk_buckets[index].consume(now, rate, token_count as usize);
                 body.is_bulk |= byte_count > 0;
             }
         }

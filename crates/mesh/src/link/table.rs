@@ -101,6 +101,12 @@ impl LinkTable {
         self.has_changed |= kind == LinkKind::Radio;
     }
 
+    pub fn set_rate(&mut self, id: LinkId, rate_bps: u64) {
+        if let Some(slot) = self.find_slot(id) {
+            slot.link.scheduler.rate_bps = Some(rate_bps.max(1));
+        }
+    }
+
     /// Removes the link, and returns the address of its neighbour.
     pub fn close(&mut self, id: LinkId) -> Option<Address> {
         let index = self.find_index(id)?;
@@ -143,12 +149,13 @@ impl LinkTable {
     /// Starts the link again from the hello.
     fn restart_session(&mut self, index: usize, session: u16) {
         let Slot { id, kind, ref mut link, .. } = self.slots[index];
-        let mtu_bytes = link.mtu_bytes;
+        let (mtu_bytes, rate_bps) = (link.mtu_bytes, link.scheduler.rate_bps);
         let mut driver_queue = std::mem::take(&mut link.driver_queue);
         driver_queue.iter_mut().for_each(|frame| frame.sequence = None);
         self.open(id, kind, mtu_bytes, session);
         if let Some(slot) = self.find_slot(id) {
             slot.link.driver_queue = driver_queue;
+            slot.link.scheduler.rate_bps = rate_bps;
         }
     }
 

@@ -180,6 +180,11 @@ impl Mesh {
         }
     }
 
+    /// Tells the most that `link` carries. Discovery and upkeep get fixed shares of that.
+    pub fn set_link_rate(&mut self, link: LinkId, rate_bps: u64) {
+        self.links.set_rate(link, rate_bps);
+    }
+
     /// Stops using `link`, and reroutes the messages that it held.
     pub fn handle_link_down(&mut self, now: Instant, link: LinkId) {
         if let Some(neighbor) = self.links.close(link) {

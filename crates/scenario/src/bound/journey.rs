@@ -21,12 +21,16 @@ pub(super) fn mirror_time(time_us: u64) -> Option<u64> {
     MIRROR_US.checked_sub(time_us)
 }
 
+/// The time that a message takes over an ordinary link, and over a link of the backbone.
+pub(super) type FlightUs = [u64; 2];
+
 /// A link that carries a message whose whole flight lies in `first_us..=last_us`.
 #[derive(Clone, Copy)]
 pub(super) struct Link {
     pub first_us: u64,
     pub last_us: u64,
     pub nodes: [NodeId; 2],
+    pub is_backbone: bool,
 }
 
 impl Link {
@@ -41,6 +45,7 @@ struct Neighbour {
     first_us: u64,
     last_us: u64,
     node: NodeId,
+    is_backbone: bool,
 }
 
 /// The links that overlap one stretch of time.
@@ -63,10 +68,11 @@ impl Bucket {
             offsets[node + 1] += offsets[node];
         }
         let mut neighbours = vec![Neighbour::default(); 2 * links.len()];
-        for &&Link { first_us, last_us, nodes: [node_a, node_b] } in links {
+        for &&Link { first_us, last_us, nodes: [node_a, node_b], is_backbone } in links {
             for (owner, node) in [(node_a as usize, node_b), (node_b as usize, node_a)] {
                 offsets[owner] -= 1;
-                neighbours[offsets[owner] as usize] = Neighbour { first_us, last_us, node };
+                neighbours[offsets[owner] as usize] =
+                    Neighbour { first_us, last_us, node, is_backbone };
             }
         }
         let new_links: Vec<_> =
@@ -142,7 +148,7 @@ impl<'a> JourneySearch<'a> {
     pub fn run_search(
         &mut self,
         sources: impl IntoIterator<Item = Arrival>,
-        flight_us: u64,
+        flight_us: FlightUs,
         limit_us: u64,
         mut visit: impl FnMut(Arrival) -> Step,
     ) -> Option<Arrival> {
@@ -182,7 +188,7 @@ impl<'a> JourneySearch<'a> {
     pub fn find_arrival(
         &mut self,
         source: Arrival,
-        flight_us: u64,
+        flight_us: FlightUs,
         limit_us: u64,
         is_target: impl Fn(NodeId) -> bool,
     ) -> Option<Arrival> {
@@ -191,7 +197,7 @@ impl<'a> JourneySearch<'a> {
         self.run_search([source], flight_us, limit_us, visit)
     }
 
-    fn scan_new_links(&mut self, bucket: &Bucket, flight_us: u64, limit_us: u64) {
+    fn scan_new_links(&mut self, bucket: &Bucket, flight_us: FlightUs, limit_us: u64) {
         for (ends, link) in bucket.new_ends.iter().zip(&bucket.new_links) {
             let is_settled = ends.map(|node| self.is_settled[node as usize]);
             if is_settled[0] != is_settled[1] {
@@ -199,7 +205,8 @@ impl<'a> JourneySearch<'a> {
                     (ends[usize::from(is_settled[1])], ends[usize::from(is_settled[0])]);
                 let link_count = self.link_counts[from as usize];
                 let holder = Arrival { time_us: link.first_us, node: from, link_count };
-                let neighbour = Neighbour { first_us: link.first_us, last_us: link.last_us, node };
+                let Link { first_us, last_us, is_backbone, .. } = *link;
+                let neighbour = Neighbour { first_us, last_us, node, is_backbone };
                 self.cross_link(holder, &neighbour, flight_us, limit_us);
             }
         }
@@ -209,18 +216,19 @@ impl<'a> JourneySearch<'a> {
         &mut self,
         holder: Arrival,
         neighbour: &Neighbour,
-        flight_us: u64,
+        flight_us: FlightUs,
         limit_us: u64,
     ) {
-        let time_us = holder.time_us.max(neighbour.first_us) + flight_us;
+        let time_us =
+            holder.time_us.max(neighbour.first_us) + flight_us[usize::from(neighbour.is_backbone)];
         if time_us <= neighbour.last_us.min(limit_us) {
             let link_count = holder.link_count + 1;
-            let is_immediate = neighbour.first_us < holder.time_us;
+            let is_immediate = neighbour.first_us < holder.time_us && !neighbour.is_backbone;
             self.add_arrival(Arrival { time_us, node: neighbour.node, link_count }, is_immediate);
         }
     }
 
-    /// `is_immediate` means one flight after the arrival that was removed from the queue last.
+    /// `is_immediate` means one ordinary flight after the arrival that was removed from the queue last.
     fn add_arrival(&mut self, arrival: Arrival, is_immediate: bool) {
         let node = arrival.node as usize;
         if arrival.time_us < self.arrival_times_us[node] {

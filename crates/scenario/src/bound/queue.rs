@@ -8,8 +8,8 @@ use crate::NodeId;
 /// A time in microseconds, and the node that a message reaches then.
 type Entry = (u64, NodeId);
 
-/// Yields the earliest entry first. Most entries are added in ascending order, because all links
-/// have the same flight time, and those bypass the heap (`journal/omniscient-bound.md`).
+/// Yields the earliest entry first. Most entries are added in ascending order, because all ordinary
+/// links have one flight time, and those bypass the heap (`journal/omniscient-bound.md`).
 #[derive(Default)]
 pub(super) struct ArrivalQueue {
     ascending: VecDeque<Entry>,

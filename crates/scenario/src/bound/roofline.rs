@@ -28,14 +28,16 @@ pub struct Optimum {
 /// commit. One more commit stores the receipt. On a direct channel the settlement brings the
 /// receipt. A payment costs several times as much CPU as in the bound, so pass a sample.
 pub fn compute_roofline(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Optimum>> {
-    let link = &scenario.settings.link;
-    let short_flight_us = compute_flight_us(link, SHORT_MESSAGE_BYTES);
+    let compute_flights_us = |byte_count| {
+        scenario.settings.list_radios().map(|link| compute_flight_us(&link, byte_count))
+    };
+    let short_flight_us = compute_flights_us(SHORT_MESSAGE_BYTES);
     let flow = Flow {
-        lock_flight_us: compute_flight_us(link, LOCK_BYTES),
+        lock_flight_us: compute_flights_us(LOCK_BYTES),
         replies: vec![
             (Role::Payer, short_flight_us),
             (Role::Payee, short_flight_us),
-            (Role::LastSender, compute_flight_us(link, SETTLEMENT_BYTES)),
+            (Role::LastSender, compute_flights_us(SETTLEMENT_BYTES)),
             (Role::Payee, short_flight_us),
             (Role::Payer, short_flight_us),
         ],
@@ -71,6 +73,6 @@ fn compute_optima(scenario: &Scenario, indices: &[usize], flow: &Flow) -> Vec<Op
 fn compute_flight_us(link: &LinkSettings, byte_count: u64) -> u64 {
     let frame_count = byte_count.div_ceil(link.mtu_bytes.into());
     let bit_count = 8 * (byte_count + frame_count * u64::from(link.frame_overhead_bytes));
-    let rate_bps = link.rate_bps.min(link.device_rate_bps.unwrap_or(u64::MAX));
+    let rate_bps = link.get_max_rate_bps();
     link.latency_us + bit_count.saturating_mul(SECOND_US).div_ceil(rate_bps).min(crate::MAX_TIME_US)
 }

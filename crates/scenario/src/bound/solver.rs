@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
-use super::journey::{Arrival, JourneySearch, LinkIndex, Step, mirror_time};
+use super::journey::{Arrival, FlightUs, JourneySearch, LinkIndex, Step, mirror_time};
 use crate::graph::{ChannelGraph, UNREACHED};
 use crate::{NodeId, Payment};
 
@@ -24,10 +24,10 @@ pub(super) enum Role {
 /// The messages of a payment, each sent by the recipient of the one before.
 pub(super) struct Flow {
     /// The time that the lock takes per radio link.
-    pub lock_flight_us: u64,
+    pub lock_flight_us: FlightUs,
     /// The messages from the payee on: recipient and time per radio link. The last recipient is
     /// the payer.
-    pub replies: Vec<(Role, u64)>,
+    pub replies: Vec<(Role, FlightUs)>,
     /// The time from a node's receipt of a message or request to its reaction.
     pub commit_us: u64,
 }

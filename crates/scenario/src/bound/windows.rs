@@ -36,11 +36,13 @@ pub(super) fn solve_payments(
         let last_us = window.iter().map(|index| get_limit_us(&payments[*index])).fold(0, u64::max);
         links.retain(|link| link.last_us >= start_us);
         while let Some(contact) = contacts.next_if(|contact| contact.start_us <= last_us) {
-            let intervals = timeline.iter_link_intervals(contact, settings.link.setup_us);
+            let intervals = timeline.iter_link_intervals(contact, scenario.get_setup_us(contact));
+            let nodes = [contact.node_a, contact.node_b];
             links.extend(intervals.filter(|up| up.end_us > start_us).map(|up| Link {
                 first_us: up.start_us,
                 last_us: up.end_us - 1,
-                nodes: [contact.node_a, contact.node_b],
+                nodes,
+                is_backbone: scenario.is_backbone_link(nodes),
             }));
         }
         let mirrored_links: Vec<_> = links.iter().map(Link::mirror_times).collect();

@@ -86,6 +86,14 @@ pub struct GeneratorOptions {
     /// Reboots this many of the kiosks with the most payments, for 30 s at half time
     #[arg(long, default_value_t = 0)]
     pub busiest_reboot_count: usize,
+    /// With the preset bluetooth: the rates and delays of 22 links on one radio
+    #[arg(long = "crowded")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_crowded: bool,
+    /// Link kiosks with each other by Wi-Fi, on a radio of its own
+    #[arg(long = "wifi-backbone")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_wifi_backbone: bool,
     /// Sets every wall clock off by a random amount of up to this, for the whole storm
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
@@ -125,6 +133,8 @@ impl GeneratorOptions {
             fault_rate: DEFAULT_FAULT_RATE,
             fault_kinds: vec![FaultClass::Reboot],
             busiest_reboot_count: 0,
+            is_crowded: false,
+            has_wifi_backbone: false,
             max_clock_error_s: 0.0,
         }
     }
@@ -197,6 +207,11 @@ impl GeneratorOptions {
         let node_count = self.get_node_count() as f64;
         let hour_count = self.get_payment_duration_s() / HOUR_S;
         check_seed(self.seed)?;
+        if self.is_crowded && self.preset != Preset::Bluetooth {
+            return Err(Error::InvalidOption(
+                "--crowded applies only to the preset bluetooth".into(),
+            ));
+        }
         check_range("node_count", node_count, MIN_NODE_COUNT as f64, MAX_NODE_COUNT as f64)?;
         let max_duration_s = MAX_DURATION_S.min(MAX_NODE_HOUR_COUNT / node_count * HOUR_S);
         check_range("duration_s", self.get_payment_duration_s(), 1.0, max_duration_s)?;

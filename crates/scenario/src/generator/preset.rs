@@ -31,6 +31,8 @@ pub enum Preset {
     ScatteredDays,
     /// 1,260 half-connected nodes over three days and nights; most channel hubs are phones
     Patchy,
+    /// Port Halder on Bluetooth Low Energy links
+    Bluetooth,
     /// Port Halder, where three agencies each pay 1,000 strangers within 2 minutes
     Disbursement,
 }
@@ -139,7 +141,7 @@ impl Preset {
                 has_phone_hubs: true,
                 ..SCATTERED_DAYS
             },
-            Self::Disbursement => {
+            Self::Bluetooth | Self::Disbursement => {
                 PresetParameters { funding_factor: 2.0, has_market: true, ..PORT_HALDER }
             }
         }

@@ -52,7 +52,7 @@ impl RadioOracle {
         let timeline = scenario.build_fault_timeline();
         let mut changes = Vec::new();
         for contact in scenario.iter_contacts().take_while(|contact| contact.start_us < end_us) {
-            for interval in timeline.iter_link_intervals(contact, scenario.settings.link.setup_us) {
+            for interval in timeline.iter_link_intervals(contact, scenario.get_setup_us(contact)) {
                 changes.push((interval.start_us, true, contact.node_a, contact.node_b));
                 changes.push((interval.end_us, false, contact.node_a, contact.node_b));
             }
