@@ -8,6 +8,7 @@ mod node;
 mod packet;
 mod world;
 
+pub use node::AdmitAll;
 pub use packet::{Kind, Packet};
 pub use world::{
     DAY, DEPOSIT, FEE, Forgery, NodeIndex, PaymentIndex, START, Setup, Status, TIMEOUT,

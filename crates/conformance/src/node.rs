@@ -16,7 +16,7 @@ use crate::TIMEOUT;
 use crate::cache::Shared;
 
 /// Admits every lock, so that only the protocol's own rules refuse one.
-struct AdmitAll;
+pub struct AdmitAll;
 
 impl Admission for AdmitAll {
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
