@@ -4,13 +4,16 @@ use std::collections::{HashMap, HashSet};
 
 use meshpay_daemon::model::{ChannelPhase, Event, InvoiceStatus, Payment, PaymentStatus};
 
-use crate::receipt::{Terms, verify_receipt};
+use crate::receipt::verify_receipt;
 use crate::record::{FaultKind, Order, PaymentId, Record, Sample, Subscription};
 
 /// An answer is late if its node answered this many consecutive requests for its channels between
 /// the deadline and that answer. On an idle machine they take 0.2 s. Unlike a fixed tolerance, this
 /// holds on a slow machine, and needs no exception for a paused node.
 pub const LATE_SAMPLE_COUNT: usize = 4;
+
+/// Covers the error of `sent_at_ms`, by which a node dates a request.
+const REQUEST_DELAY_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
@@ -22,8 +25,10 @@ pub enum Check {
     Rejection,
     /// The exit code of `meshpay pay` agrees with what it prints.
     ExitCode,
-    /// A first request is decided by its deadline, and is not paid under a later one.
+    /// A first request is decided by its deadline, and is not paid by a later decision.
     Deadline,
+    /// Wrong clocks stop no payment.
+    Availability,
     /// An invoice is paid once, and shows `paid` exactly if a payment of it is saved.
     Invoice,
     /// The event stream reports only saved payments as received, and skips or repeats none.
@@ -70,6 +75,11 @@ pub fn check_record(record: &Record) -> Vec<(Check, String)> {
         check_receipts(record, order, &views[&order.request.id.0], &mut findings);
         check_first_call(order, &mut findings);
         check_answer_time(record, order, &mut findings);
+        check_isolated_payer(record, order, &mut findings);
+        findings.require(Check::Availability, order.is_saved() || !order.must_succeed, || {
+            let failure = order.iter_answers().find_map(|answer| answer.failure.as_ref());
+            format!("{failure:?} for {}", describe_order(order))
+        });
     }
     check_invoices(record, &mut findings);
     let saved_orders = record.orders.iter().filter(|order| order.is_saved());
@@ -130,20 +140,22 @@ fn check_receipts(record: &Record, order: &Order, views: &[&Payment], findings: 
         });
         let describe = || format!("{terms:?} for {}", describe_order(order));
         findings.require(Check::Receipt, is_expected && texts.len() == 1, describe);
-        let is_in_time = terms.as_ref().is_none_or(|it| keeps_client_deadline(record, order, it));
-        findings.require(Check::Deadline, is_in_time, describe);
     }
 }
 
-/// Whether the signed deadline is at most the client's, however long the request waited for a
-/// paused node. Only a payer with a wrong clock may sign another.
-fn keeps_client_deadline(record: &Record, order: &Order, terms: &Terms) -> bool {
-    let Some(sent_at_ms) = order.request.sent_at_ms else { return true };
-    let deadline_ms = sent_at_ms + order.request.get_timeout().as_millis() as u64;
-    let answered = order.calls.iter().find(|call| call.result.is_ok()).unwrap_or(&order.calls[0]);
-    let interval = [order.calls[0].start, answered.end];
-    terms.deadline_s <= deadline_ms.div_ceil(1000)
-        || record.has_fault(order.payer, interval, FaultKind::is_wrong_clock)
+/// A payer that is isolated from the request until the deadline cannot have decided in time,
+/// whichever of its clocks stood still meanwhile.
+fn check_isolated_payer(record: &Record, order: &Order, findings: &mut Findings) {
+    let call = &order.calls[0];
+    let is_isolated = record.isolations.iter().any(|isolation| {
+        isolation.node == order.payer
+            && isolation.start <= call.start
+            && order.get_deadline() + REQUEST_DELAY_US <= isolation.end
+    });
+    let is_met = !(is_isolated && order.is_saved()) || call.exit_code.is_some();
+    findings.require(Check::Deadline, is_met, || {
+        format!("its payer was isolated until its deadline, but {}", describe_order(order))
+    });
 }
 
 fn check_first_call(order: &Order, findings: &mut Findings) {

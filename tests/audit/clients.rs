@@ -76,6 +76,52 @@ pub async fn read_invoice(network: &Network, index: usize) {
     }
 }
 
+/// Asks `payee` for an invoice, and returns its index if the answer comes within `timeout`.
+pub async fn create_invoice(
+    network: &Network,
+    payee: usize,
+    amount_cents: u64,
+    lifetime_s: u64,
+    timeout: Duration,
+) -> Option<usize> {
+    let request =
+        InvoiceRequest { amount_cents, lifetime_s: Some(lifetime_s), ..Default::default() };
+    let client = network.nodes[payee].client.clone().with_timeout(timeout);
+    let invoice = client.create_invoice(&request).await.ok()?;
+    let mut record = network.lock_record();
+    record.invoices.push(Till { payee, views: vec![invoice] });
+    Some(record.invoices.len() - 1)
+}
+
+/// Pays as `docs/api.md` prescribes, and returns the order's index. The first API call disconnects
+/// after `timeout`.
+pub async fn pay_order(
+    network: &Arc<Network>,
+    order: Order,
+    is_command: bool,
+    timeout: Duration,
+) -> usize {
+    let (request, invoice_index) = (order.request.clone(), order.invoice_index);
+    let index = {
+        let mut record = network.lock_record();
+        record.orders.push(order);
+        record.orders.len() - 1
+    };
+    let mut is_ambiguous = match is_command {
+        true => run_pay_command(network, index).await,
+        false => call_payer(network, index, request, timeout).await,
+    };
+    while is_ambiguous {
+        is_ambiguous = repeat_order(network, index, 2_000).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    if let Some(invoice_index) = invoice_index {
+        let network = network.clone();
+        tokio::spawn(async move { read_invoice(&network, invoice_index).await });
+    }
+    index
+}
+
 pub struct Payer {
     pub network: Arc<Network>,
     pub index: usize,
@@ -137,48 +183,33 @@ impl Payer {
             ..PayRequest::new(id.parse().unwrap(), target)
         };
         let (payer, calls) = (self.index, Vec::new());
-        let order = Order { payer, payee, amount_cents, invoice_index, request, calls };
+        let order = Order {
+            payer,
+            payee,
+            amount_cents,
+            invoice_index,
+            request,
+            must_succeed: false,
+            calls,
+        };
         self.payees.contains(&payee).then_some(order)
     }
 
     async fn create_invoice(&mut self, payee: usize, amount_cents: u64) -> Option<usize> {
-        let lifetime_s = Some(if self.rng.random_bool(0.1) { 1 } else { 60 });
-        let request = InvoiceRequest { amount_cents, memo: String::new(), lifetime_s };
-        let client = self.network.nodes[payee].client.clone().with_timeout(Duration::from_secs(1));
-        let invoice = client.create_invoice(&request).await.ok()?;
-        let mut record = self.network.lock_record();
-        record.invoices.push(Till { payee, views: vec![invoice] });
-        Some(record.invoices.len() - 1)
+        let lifetime_s = if self.rng.random_bool(0.1) { 1 } else { 60 };
+        create_invoice(&self.network, payee, amount_cents, lifetime_s, Duration::from_secs(1)).await
     }
 
-    /// Pays as `docs/api.md` prescribes, and returns the order's index.
+    /// Pays by command or through the API, where it may disconnect at once.
     async fn pay_order(&mut self, mut order: Order) -> usize {
         let is_command = self.rng.random_bool(0.05);
         let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         order.request.sent_at_ms = (!is_command).then_some(now_ms);
-        let (request, invoice_index) = (order.request.clone(), order.invoice_index);
-        let index = {
-            let mut record = self.network.lock_record();
-            record.orders.push(order);
-            record.orders.len() - 1
-        };
         let timeout = match self.rng.random_bool(0.15) {
             true => Duration::from_millis(self.rng.random_range(0..30)),
             false => TIMEOUT,
         };
-        let mut is_ambiguous = match is_command {
-            true => run_pay_command(&self.network, index).await,
-            false => call_payer(&self.network, index, request, timeout).await,
-        };
-        while is_ambiguous {
-            is_ambiguous = repeat_order(&self.network, index, 2_000).await;
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        if let Some(invoice_index) = invoice_index {
-            let network = self.network.clone();
-            tokio::spawn(async move { read_invoice(&network, invoice_index).await });
-        }
-        index
+        pay_order(&self.network, order, is_command, timeout).await
     }
 }
 

@@ -11,24 +11,38 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
+use tokio::time::sleep;
 
 use crate::network::{Network, Node};
-use crate::process::wait_until;
-use crate::record::{Fault, FaultKind};
+use crate::record::{Fault, FaultKind, Isolation};
 
-const EPOCH_OFFSET_S: i64 = -4_000_000_000;
+pub const EPOCH_OFFSET_S: i64 = -4_000_000_000;
 /// The mean time in one round during which a node has no fault.
 const ROUND_IDLE_MS: u64 = 36_000;
-/// From one second to more than two days, and back to 1970.
-const CLOCK_OFFSETS_S: [i64; 7] = [1, -2, 60, -60, 10_000, 300_000, EPOCH_OFFSET_S];
+pub const WEEK_S: i64 = 7 * 86_400;
+/// From one second to a week, and back to 1970.
+const CLOCK_OFFSETS_S: [i64; 8] = [1, -2, 60, -60, 10_000, WEEK_S, -WEEK_S, EPOCH_OFFSET_S];
 
 pub async fn sleep_randomly(rng: &mut StdRng, range_ms: Range<u64>) {
-    tokio::time::sleep(Duration::from_millis(rng.random_range(range_ms))).await;
+    sleep(Duration::from_millis(rng.random_range(range_ms))).await;
 }
 
 fn set_clock_offset(node: &Node, offset_s: i64) {
     node.home.write_clock_offset(offset_s).unwrap();
     node.service.send_signal(Signal::HUP);
+}
+
+/// Returns once the node at `index` shows the true time, since it handles SIGHUP some time after it
+/// is sent.
+pub async fn correct_clock(network: &Network, index: usize) {
+    let node = &network.nodes[index];
+    set_clock_offset(node, 0);
+    let read_time_s = || UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let is_correct = || async {
+        let time_s = read_time_s();
+        node.client.get_info().await.is_ok_and(|info| [info.time, read_time_s()] == [time_s; 2])
+    };
+    network.expect_progress(&format!("node {index} shows the true time"), is_correct).await;
 }
 
 pub struct Injector {
@@ -60,24 +74,40 @@ impl Injector {
         match kind {
             FaultKind::Pause => {
                 node.service.send_signal(Signal::STOP);
-                sleep_randomly(&mut self.rng, 10..5_000).await;
+                let duration_ms = self.rng.random_range(10..5_000);
+                self.record_isolation(sleep(Duration::from_millis(duration_ms))).await;
+                node.service.send_signal(Signal::CONT);
+            }
+            FaultKind::Suspend => {
+                node.is_partitioned.store(true, Ordering::Relaxed);
+                let duration_s = self.rng.random_range(1..=6);
+                self.record_isolation(async {
+                    // Payments that start now are undecided when the process stops.
+                    sleep(Duration::from_millis(500)).await;
+                    node.service.send_signal(Signal::STOP);
+                    sleep(Duration::from_millis(1_000 * duration_s + 100)).await;
+                    node.service.delay_monotonic_clock(duration_s);
+                })
+                .await;
+                node.is_partitioned.store(false, Ordering::Relaxed);
                 node.service.send_signal(Signal::CONT);
             }
             FaultKind::Partition => {
                 node.is_partitioned.store(true, Ordering::Relaxed);
-                sleep_randomly(&mut self.rng, 100..6_000).await;
+                let duration_ms = self.rng.random_range(100..6_000);
+                self.record_isolation(sleep(Duration::from_millis(duration_ms))).await;
                 node.is_partitioned.store(false, Ordering::Relaxed);
             }
             FaultKind::ClockStep => {
                 set_clock_offset(node, *CLOCK_OFFSETS_S.choose(&mut self.rng).unwrap());
                 sleep_randomly(&mut self.rng, 100..2_000).await;
-                self.correct_clock(node).await;
+                correct_clock(&network, self.index).await;
             }
             FaultKind::ClockReset => {
                 node.home.write_clock_offset(EPOCH_OFFSET_S).unwrap();
                 self.restart_node(node, kind).await;
                 sleep_randomly(&mut self.rng, 100..2_000).await;
-                self.correct_clock(node).await;
+                correct_clock(&network, self.index).await;
             }
             FaultKind::FullDisk => {
                 node.service.set_disk_full(true);
@@ -95,18 +125,12 @@ impl Injector {
         }
     }
 
-    /// Returns once the node shows the true time, since it handles SIGHUP some time after it is sent.
-    async fn correct_clock(&self, node: &Node) {
-        set_clock_offset(node, 0);
-        let read_time_s = || UNIX_EPOCH.elapsed().unwrap().as_secs();
-        let is_correct = || async {
-            let time_s = read_time_s();
-            node.client.get_info().await.is_ok_and(|info| [info.time, read_time_s()] == [time_s; 2])
-        };
-        if !wait_until(is_correct).await {
-            let stall = format!("node {} kept a wrong clock", self.index);
-            self.network.lock_record().stalls.push(stall);
-        }
+    /// Records that the node is isolated while `fault` runs.
+    async fn record_isolation(&self, fault: impl Future<Output = ()>) {
+        let start = self.network.get_time();
+        fault.await;
+        let isolation = Isolation { node: self.index, start, end: self.network.get_time() };
+        self.network.lock_record().isolations.push(isolation);
     }
 
     async fn restart_node(&mut self, node: &Node, kind: FaultKind) {
@@ -118,10 +142,8 @@ impl Injector {
     }
 
     async fn wait_for_boot(&self, node: &Node, kind: FaultKind) {
-        if !wait_until(|| async { node.client.get_info().await.is_ok() }).await {
-            let stall = format!("node {} did not start after {kind:?}", self.index);
-            self.network.lock_record().stalls.push(stall);
-        }
+        let description = format!("node {} has started after {kind:?}", self.index);
+        self.network.expect_progress(&description, || node.is_running()).await;
     }
 
     fn replace_disk(&mut self, node: &Node, kind: FaultKind) -> std::io::Result<()> {

@@ -3,6 +3,7 @@
 
 mod checks;
 mod clients;
+mod drills;
 mod faults;
 mod links;
 mod money;

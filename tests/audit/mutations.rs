@@ -3,12 +3,13 @@
 use meshpay_daemon::model::{ChannelPhase, Event, Payment, PaymentStatus};
 
 use crate::checks::{Check, LATE_SAMPLE_COUNT, check_record};
-use crate::record::{Account, CallError, Order, Record};
+use crate::record::{Account, CallError, Isolation, Order, Record, Time};
 
 /// Returns a relayed, saved payment of an invoice whose payer and payee kept their disks.
 fn find_order(record: &mut Record) -> &mut Order {
     let index = record.orders.iter().position(|order| {
         order.is_saved()
+            && !order.must_succeed
             && order.invoice_index.is_some()
             && order.calls[0].result.as_ref().is_ok_and(|answer| answer.path.len() > 1)
             && order.calls[0].exit_code.is_none()
@@ -85,8 +86,9 @@ fn answer_late(record: &mut Record) {
 }
 
 fn pay_after_deadline(record: &mut Record) {
-    record.faults.retain(|fault| !fault.kind.is_wrong_clock());
-    *find_order(record).request.sent_at_ms.as_mut().unwrap() -= 5_000;
+    let order = find_order(record);
+    let (node, start) = (order.payer, order.calls[0].start);
+    record.isolations.push(Isolation { node, start, end: Time::MAX });
 }
 
 fn close_without_request(record: &mut Record) {
@@ -111,7 +113,7 @@ fn move_one_cent(record: &mut Record) {
 
 type Mutation = fn(&mut Record);
 
-const MUTATIONS: [(Check, Mutation); 25] = [
+const MUTATIONS: [(Check, Mutation); 26] = [
     (Check::Finality, reverse_status),
     (Check::Finality, forget_result),
     (Check::Receipt, |it| find_answer(it, true).receipt = None),
@@ -124,6 +126,7 @@ const MUTATIONS: [(Check, Mutation); 25] = [
     (Check::Deadline, |it| find_answer(it, false).status = PaymentStatus::Pending),
     (Check::Deadline, answer_late),
     (Check::Deadline, pay_after_deadline),
+    (Check::Availability, |it| it.orders.iter_mut().for_each(|order| order.must_succeed = true)),
     (Check::ExitCode, |it| find_order(it).calls[0].exit_code = Some(3)),
     (Check::Progress, close_without_request),
     (Check::Invoice, pay_invoice_twice),

@@ -13,7 +13,9 @@ use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 
 use crate::links::{Port, forward_datagrams};
-use crate::process::{Service, TIMEOUT, create_command, read_output, run_command, wait_until};
+use crate::process::{
+    Service, TIMEOUT, build_suspend_library, create_command, read_output, run_command, wait_until,
+};
 use crate::record::{Record, Time};
 
 pub const KIOSK_COUNT: usize = 4;
@@ -48,7 +50,13 @@ pub struct Node {
 }
 
 impl Node {
-    async fn start(index: usize, directory: &Path, ports: &[Port], ledger: SocketAddr) -> Self {
+    async fn start(
+        index: usize,
+        directory: &Path,
+        ports: &[Port],
+        ledger: SocketAddr,
+        suspend_library: &Path,
+    ) -> Self {
         let home = Home::new(directory.join(index.to_string()));
         let home_text = home.get_directory().to_str().unwrap();
         let mut command = create_command(&["init", "--home", home_text]);
@@ -63,12 +71,17 @@ impl Node {
         (config.fees.base_cents, config.fees.rate_ppm) = (get_base_fee_cents(index), FEE_RATE_PPM);
         home.write_config(&config).unwrap();
         let log_path = directory.join(format!("{index}.log"));
-        let service = Service::spawn(&["node", "--home", home_text], log_path);
+        let service =
+            Service::spawn(&["node", "--home", home_text], log_path, Some(suspend_library.into()));
         let client = Client::from_home(&home).with_timeout(TIMEOUT);
         let is_started = wait_until(|| async { client.get_info().await.is_ok() }).await;
         assert!(is_started, "node {index} did not start");
         let address = client.get_info().await.unwrap().address;
         Self { home, client, address, service, is_partitioned: ports[0].is_partitioned.clone() }
+    }
+
+    pub async fn is_running(&self) -> bool {
+        self.client.get_info().await.is_ok()
     }
 
     pub fn get_home_text(&self) -> &str {
@@ -142,11 +155,13 @@ impl Network {
         let (listen, data) = (ledger_address.to_string(), ledger_directory.to_str().unwrap());
         let arguments =
             ["ledger", "serve", "--test-controls", "--listen", &listen, "--data-dir", data];
-        let ledger = Service::spawn(&arguments, directory.join("ledger.log"));
+        let ledger = Service::spawn(&arguments, directory.join("ledger.log"), None);
+        let suspend_library = build_suspend_library(directory);
         let (ports, _proxies) = start_links(ip, seed).await;
         let mut nodes = Vec::new();
         for (index, ports) in ports.iter().enumerate() {
-            nodes.push(Node::start(index, directory, ports, ledger_address).await);
+            nodes
+                .push(Node::start(index, directory, ports, ledger_address, &suspend_library).await);
         }
         let (origin, record) = (Instant::now(), Mutex::default());
         let network =
@@ -186,6 +201,17 @@ impl Network {
         let is_balanced =
             wait_until(|| async { self.run_ledger_command(&["audit"]).is_ok() }).await;
         assert!(is_balanced, "{:?}", self.run_ledger_command(&["audit"]));
+    }
+
+    /// Waits for `is_met`, and records a stall if it times out.
+    pub async fn expect_progress<F: Future<Output = bool>>(
+        &self,
+        description: &str,
+        is_met: impl Fn() -> F,
+    ) {
+        if !wait_until(is_met).await {
+            self.lock_record().stalls.push(format!("timed out waiting until {description}"));
+        }
     }
 
     /// Kills `service`, and records it if it had exited by itself.

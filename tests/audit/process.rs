@@ -1,7 +1,7 @@
 //! Commands and long-running processes.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -28,6 +28,14 @@ pub fn read_output(command: &mut Command) -> Result<Vec<u8>, String> {
     output.status.success().then(|| output.stdout.clone()).ok_or_else(describe_error)
 }
 
+/// Compiles the library that makes a pause look like a suspend into `directory`.
+pub fn build_suspend_library(directory: &Path) -> PathBuf {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/suspend.c");
+    let library = directory.join("suspend.so");
+    read_output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).unwrap();
+    library
+}
+
 /// Polls `is_met`, and returns false after [`TIMEOUT`].
 pub async fn wait_until<F: Future<Output = bool>>(is_met: impl Fn() -> F) -> bool {
     let start = Instant::now();
@@ -44,13 +52,15 @@ pub async fn wait_until<F: Future<Output = bool>>(is_met: impl Fn() -> F) -> boo
 pub struct Service {
     arguments: Vec<String>,
     log_path: PathBuf,
+    /// The library that stops the monotonic clock in a suspend.
+    suspend_library: Option<PathBuf>,
     child: Mutex<Option<Child>>,
 }
 
 impl Service {
-    pub fn spawn(arguments: &[&str], log_path: PathBuf) -> Self {
+    pub fn spawn(arguments: &[&str], log_path: PathBuf, suspend_library: Option<PathBuf>) -> Self {
         let arguments = arguments.iter().map(|&it| it.into()).collect();
-        let service = Self { arguments, log_path, child: Mutex::default() };
+        let service = Self { arguments, log_path, suspend_library, child: Mutex::default() };
         service.start();
         service
     }
@@ -59,6 +69,9 @@ impl Service {
         let log = File::options().create(true).append(true).open(&self.log_path).unwrap();
         let mut command = create_command(&[]);
         command.args(&self.arguments).stdout(log.try_clone().unwrap()).stderr(log);
+        if let Some(library) = &self.suspend_library {
+            command.env("LD_PRELOAD", library).env("SUSPEND_FILE", self.get_suspend_path());
+        }
         *self.child.lock().unwrap() = Some(command.spawn().unwrap());
     }
 
@@ -74,6 +87,16 @@ impl Service {
         if let Some(child) = &*self.child.lock().unwrap() {
             kill_process(Pid::from_child(child), signal).unwrap();
         }
+    }
+
+    fn get_suspend_path(&self) -> PathBuf {
+        self.log_path.with_extension("suspend")
+    }
+
+    /// Holds the monotonic clock of the stopped process back by another `duration_s`.
+    pub fn delay_monotonic_clock(&self, duration_s: u64) {
+        let file = File::options().create(true).append(true).open(self.get_suspend_path()).unwrap();
+        file.set_len(file.metadata().unwrap().len() + duration_s).unwrap();
     }
 
     /// While `is_full`, every write of the process to a file fails.

@@ -13,7 +13,6 @@ pub struct Terms {
     pub payment_id: [u8; 16],
     pub invoice_id: Option<[u8; 8]>,
     pub amount_cents: u64,
-    pub deadline_s: u64,
 }
 
 fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
@@ -35,12 +34,12 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
     let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
     let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
     let secret_hash = take_array::<20>(rest)?;
-    let (amount_cents, deadline_s) = (take_number(rest)?, take_number(rest)?);
+    let (amount_cents, _deadline_s) = (take_number(rest)?, take_number(rest)?);
 
     let terms_hash = Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat());
     let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &terms_hash].concat());
     let key = VerifyingKey::from_bytes(&payee).ok()?;
     key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
-    let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents, deadline_s };
+    let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents };
     (prefix.as_str() == "mpr" && rest.is_empty()).then_some(terms)
 }

@@ -14,6 +14,8 @@ pub type PaymentId = [u8; 16];
 pub enum FaultKind {
     Kill,
     Pause,
+    /// A pause without links, in which the monotonic clock stands still.
+    Suspend,
     Partition,
     ClockStep,
     /// A restart with the clock at 1970.
@@ -31,16 +33,20 @@ impl FaultKind {
     pub fn is_disk_loss(self) -> bool {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::Restore | Self::RestoreWithoutList)
     }
-
-    pub fn is_wrong_clock(self) -> bool {
-        matches!(self, Self::ClockStep | Self::ClockReset)
-    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Fault {
     pub node: usize,
     pub kind: FaultKind,
+    pub start: Time,
+    pub end: Time,
+}
+
+/// An interval in which a node was sure to exchange no message.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Isolation {
+    pub node: usize,
     pub start: Time,
     pub end: Time,
 }
@@ -71,6 +77,8 @@ pub struct Order {
     /// An index into [`Record::invoices`].
     pub invoice_index: Option<usize>,
     pub request: PayRequest,
+    /// Whether the network was healthy and funded, apart from a fault that must not stop a payment.
+    pub must_succeed: bool,
     /// The first call, and then its repeats. The last one was made after healing.
     pub calls: Vec<Call>,
 }
@@ -137,6 +145,7 @@ pub struct Account {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Record {
     pub faults: Vec<Fault>,
+    pub isolations: Vec<Isolation>,
     pub ledger_kill_count: usize,
     /// The channels whose close was requested before healing.
     pub requested_close_count: usize,
@@ -172,7 +181,7 @@ impl Record {
     /// command or its payer was paused meanwhile.
     fn get_lateness_us(&self, order: &Order) -> Option<u64> {
         let call = &order.calls[0];
-        let is_pause = |kind| kind == FaultKind::Pause;
+        let is_pause = |kind| matches!(kind, FaultKind::Pause | FaultKind::Suspend);
         (call.exit_code.is_none() && !self.has_fault(order.payer, [call.start, call.end], is_pause))
             .then(|| call.end.saturating_sub(order.get_deadline()))
     }

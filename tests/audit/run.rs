@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
 use crate::clients::{Payer, follow_events, read_invoice, repeat_order, sample_channels};
+use crate::drills::pay_with_wrong_clocks;
 use crate::faults::{Injector, inject_ledger_faults, sleep_randomly};
 use crate::network::{KIOSK_COUNT, NODE_COUNT, Network, list_peers};
 use crate::process::{run_command, wait_until};
@@ -66,6 +67,7 @@ pub async fn run_audit(options: Options, directory: &Path) -> Record {
         observers.spawn(follow_events(network.clone(), node));
         observers.spawn(sample_channels(network.clone(), node));
     }
+    pay_with_wrong_clocks(&network).await;
     apply_load(&network, options, close).await;
     let healed_channels = heal_network(&network, close).await;
     query_final_statuses(&network).await;
@@ -108,7 +110,8 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
                 .make_payments(),
             );
         }
-        let mut kinds = vec![Kill, Kill, Pause, Partition, ClockStep, ClockReset, FullDisk];
+        let mut kinds =
+            vec![Kill, Kill, Pause, Suspend, Partition, ClockStep, ClockReset, FullDisk];
         if is_loser {
             kinds.extend([OldDisk, OldDisk, EmptyDisk, Restore]);
             // A node without its channel list needs the ledger to heal.
@@ -124,7 +127,8 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
     }
     injectors.join_all().await;
     let count_saved = || network.lock_record().orders.iter().filter(|it| it.is_saved()).count();
-    expect_progress(network, "payments are saved", || async { count_saved() >= MIN_SAVED_COUNT })
+    network
+        .expect_progress("payments are saved", || async { count_saved() >= MIN_SAVED_COUNT })
         .await;
     is_stopped.store(true, Ordering::Relaxed);
     payers.join_all().await;
@@ -142,7 +146,8 @@ async fn close_under_load(network: Arc<Network>, mut rng: StdRng, options: Optio
         let channel = channels.iter().find(|channel| channel.peer_key == peer_key)?;
         client.close_channel(channel.id, close == Close::Forced).await.ok()
     };
-    expect_progress(&network, "a close is accepted", || async { request_close().await.is_some() })
+    network
+        .expect_progress("a close is accepted", || async { request_close().await.is_some() })
         .await;
     network.lock_record().requested_close_count += 1;
 }
@@ -152,19 +157,7 @@ async fn wipe_all_nodes(network: &Network) {
     for node in &network.nodes {
         std::fs::remove_dir_all(node.home.get_data_directory()).unwrap();
         node.service.start();
-        let is_started = || async { node.client.get_info().await.is_ok() };
-        expect_progress(network, "a wiped node has started", is_started).await;
-    }
-}
-
-/// Waits for `is_met`, and records a stall if it times out.
-async fn expect_progress<F: Future<Output = bool>>(
-    network: &Network,
-    description: &str,
-    is_met: impl Fn() -> F,
-) {
-    if !wait_until(is_met).await {
-        network.lock_record().stalls.push(format!("timed out waiting until {description}"));
+        network.expect_progress("a wiped node has started", || node.is_running()).await;
     }
 }
 
@@ -208,16 +201,18 @@ async fn heal_network(network: &Network, close: Close) -> Vec<Vec<Channel>> {
             && !channel.is_pending
             && channel.locks.is_empty()
     };
-    expect_progress(network, "all channels are idle", || async {
-        if close != Close::None {
-            visit_ledger(network).await;
-        }
-        let lists = list_all_channels(network).await;
-        let mut nodes = lists.iter().enumerate();
-        nodes.all(|(node, list)| list.len() == list_peers(node).len() && list.iter().all(is_idle))
-            && lists == list_all_channels(network).await
-    })
-    .await;
+    network
+        .expect_progress("all channels are idle", || async {
+            if close != Close::None {
+                visit_ledger(network).await;
+            }
+            let lists = list_all_channels(network).await;
+            let mut nodes = lists.iter().enumerate();
+            nodes.all(|(node, list)| {
+                list.len() == list_peers(node).len() && list.iter().all(is_idle)
+            }) && lists == list_all_channels(network).await
+        })
+        .await;
     network.lock_record().healing_duration = start.elapsed();
     list_all_channels(network).await
 }
@@ -260,12 +255,13 @@ async fn close_channels(network: &Network, healed_channels: Vec<Vec<Channel>>) {
             node.client.close_channel(channel.id, false).await.ok();
         }
     }
-    expect_progress(network, "all channels are closed", || async {
-        visit_ledger(network).await;
-        let lists = list_all_channels(network).await;
-        lists.iter().flatten().all(|channel| channel.phase == ChannelPhase::Closed)
-    })
-    .await;
+    network
+        .expect_progress("all channels are closed", || async {
+            visit_ledger(network).await;
+            let lists = list_all_channels(network).await;
+            lists.iter().flatten().all(|channel| channel.phase == ChannelPhase::Closed)
+        })
+        .await;
     for (node, healed_channels) in network.nodes.iter().zip(healed_channels) {
         let info = node.client.visit_ledger().await.unwrap();
         let closed_channels = node.client.list_channels().await.unwrap();

@@ -1,5 +1,6 @@
 //! A fixed slice of the fault search, and proof that it can fail.
 
+use meshpay_scenario::{Fault, FaultKind};
 use meshpay_sim::fuzz::{Failure, generate_case, run_case, search_seeds};
 
 /// `FUZZ_SEED_COUNT` lengthens the slice.
@@ -50,6 +51,30 @@ fn direct_exchanges_finish_in_time_on_links_full_of_replays() {
         let failure = run_case(&case).failure.map(|failure| failure.to_string());
         assert_eq!(failure, None, "seed {seed}");
     }
+}
+
+#[test]
+fn payments_succeed_with_every_clock_off_by_a_week_or_at_1970() {
+    const WEEK_US: i64 = 7 * 86_400 * 1_000_000;
+    let count_saved = |seed, offsets_us: [i64; 3]| {
+        let mut case = generate_case(seed, &[]).unwrap();
+        (case.options.crash_plans, case.options.disruptions) = Default::default();
+        let duration_us = case.scenario.settings.duration_us;
+        // Each node boots with its wrong clock, and then meets no ledger.
+        let build_faults = |(node, offset_us)| {
+            let kind = FaultKind::ClockSkew { offset_us };
+            let skew = Fault { time_us: 0, node, kind, duration_us };
+            [skew, Fault { time_us: 1, node, kind: FaultKind::Reboot, duration_us: 1 }]
+        };
+        let nodes = (0..case.scenario.nodes.len() as u32).zip(offsets_us.into_iter().cycle());
+        case.scenario.faults = nodes.flat_map(build_faults).collect();
+        let outcome = run_case(&case);
+        assert!(outcome.failure.is_none(), "seed {seed}: {:?}", outcome.failure);
+        outcome.coverage.sum_counts("payment Saved")
+    };
+    let sum_saved = |offsets_us| (0..8).map(|seed| count_saved(seed, offsets_us)).sum::<u64>();
+    let (expected, actual) = (sum_saved([0; 3]), sum_saved([WEEK_US, -WEEK_US, -3200 * WEEK_US]));
+    assert!(expected > 100 && 100 * actual >= 97 * expected, "{actual} of {expected} are saved");
 }
 
 #[test]
