@@ -40,19 +40,17 @@ pub fn check_money(
     }
 }
 
-/// A payer offers each relay its own fee policy, unless the relay demands more.
-fn compute_fee_cents(payer: usize, relay: usize, outgoing_cents: u64) -> u64 {
-    let base_cents = get_base_fee_cents(payer).max(get_base_fee_cents(relay));
-    base_cents + outgoing_cents * FEE_RATE_PPM / 1_000_000
+fn compute_fee_cents(relay: usize, outgoing_cents: u64) -> u64 {
+    get_base_fee_cents(relay) + outgoing_cents * FEE_RATE_PPM / 1_000_000
 }
 
 /// Returns each relay of `view` with its fee, from the payee backwards.
-fn list_relay_fees(record: &Record, payer: usize, view: &Payment) -> Vec<(usize, u64)> {
+fn list_relay_fees(record: &Record, view: &Payment) -> Vec<(usize, u64)> {
     let mut outgoing_cents = view.amount_cents;
     let relays = view.path.iter().rev().skip(1).map(|address| {
         let relay =
             record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
-        let fee_cents = compute_fee_cents(payer, relay, outgoing_cents);
+        let fee_cents = compute_fee_cents(relay, outgoing_cents);
         outgoing_cents += fee_cents;
         (relay, fee_cents)
     });
@@ -82,11 +80,11 @@ fn check_conservation(
             slacks[order.payer][0] += max_fee_cents as i64;
             for relay in (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1) {
                 let max_cents = order.amount_cents + max_fee_cents;
-                slacks[relay][1] += compute_fee_cents(order.payer, relay, max_cents) as i64;
+                slacks[relay][1] += compute_fee_cents(relay, max_cents) as i64;
             }
             continue;
         };
-        let fees = list_relay_fees(record, order.payer, view);
+        let fees = list_relay_fees(record, view);
         let fee_cents = fees.iter().map(|&(_, cents)| cents).sum();
         let is_met = view.fee_cents == Some(fee_cents) && fee_cents <= max_fee_cents;
         findings.require(Check::Fee, is_met, || {
