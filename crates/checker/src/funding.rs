@@ -59,6 +59,8 @@ pub struct FundingLock {
     pub sign_time: Time,
     /// The total of its last claim.
     pub total: u64,
+    /// Each time at which an end first reported a higher claim, and what the lock had paid by then.
+    pub payouts: Vec<(Time, u64)>,
     /// When it had ended at both ends: [`Time::MAX`] if it is left to the ledger, and `sign_time` if
     /// it entered no state.
     pub close_time: Time,
@@ -75,7 +77,11 @@ pub struct FundingLock {
 impl FundingLock {
     /// Returns what the lock has paid to its receiver (V1).
     pub fn compute_payout(&self) -> u64 {
-        let product = u128::from(self.amount) * u128::from(self.total.min(self.capacity));
+        self.compute_payout_for(self.total)
+    }
+
+    fn compute_payout_for(&self, total: u64) -> u64 {
+        let product = u128::from(self.amount) * u128::from(total.min(self.capacity));
         u64::try_from(product / u128::from(self.capacity.max(1))).unwrap_or(u64::MAX)
     }
 
@@ -155,6 +161,7 @@ fn get_lock_index(run: &mut Run, report: &FundingReport) -> usize {
             amount,
             sign_time: time,
             total: 0,
+            payouts: Vec::new(),
             close_time: time,
             reservation_index,
             index,
@@ -174,6 +181,11 @@ pub(crate) fn handle_report(run: &mut Run, findings: &mut Findings, report: &Fun
     let index = get_lock_index(run, report);
     if change == FundingLockChange::Signed {
         return;
+    }
+    let lock = &mut run.funding_locks[index];
+    let payout = lock.compute_payout_for(total);
+    if payout > lock.payouts.last().map_or(0, |(_, payout)| *payout) {
+        lock.payouts.push((time, payout));
     }
     let (node, channel) = (report.nodes[end_index], &run.channels[report.channel_index]);
     let resume_count = channel.ends[channel.get_side(node)].resume_count;

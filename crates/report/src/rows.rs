@@ -22,6 +22,8 @@ pub(crate) struct Row<'a> {
     pub final_answer: Option<&'a Answer>,
     /// The settled nodes from payer to payee.
     pub path: Vec<NodeId>,
+    /// Whether a voucher paid it. `path` is then that of the funding lock.
+    pub is_virtual: bool,
     pub fee: Option<u64>,
     storm_end: Time,
 }
@@ -39,6 +41,7 @@ impl<'a> Row<'a> {
             decision: payment.and_then(Payment::find_decision),
             final_answer,
             path,
+            is_virtual: saved.and(payment).is_some_and(|it| run.find_paid_voucher(it).is_some()),
             fee: saved.and_then(|answer| answer.fee).or(lock_fee),
             storm_end: run.header.duration,
         }
@@ -124,7 +127,7 @@ fn format_time(time: Option<Time>) -> String {
 pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(file);
     let header = "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,\
-                  on_time,cause,stage";
+                  on_time,cause,stage,is_virtual";
     writer.write_record(header.split(','))?;
     for (index, (row, diagnosis)) in analysis.rows.iter().zip(&analysis.diagnoses).enumerate() {
         let path: Vec<_> = row.path.iter().map(NodeId::to_string).collect();
@@ -141,6 +144,7 @@ pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result
             row.is_on_time().to_string(),
             format_cell(diagnosis.map(|diagnosis| diagnosis.cause)),
             format_cell(diagnosis.and_then(|diagnosis| diagnosis.stage)),
+            u8::from(row.is_virtual).to_string(),
         ])?;
     }
     writer.flush()

@@ -24,9 +24,10 @@ fn format_times(times: &Distribution) -> String {
 pub(crate) type TableRow = (&'static str, fn(&GroupFigures) -> String);
 
 /// The payment table of the summary and of the HTML report.
-pub(crate) const TABLE_ROWS: [TableRow; 16] = [
+pub(crate) const TABLE_ROWS: [TableRow; 17] = [
     ("Offered", |group| group.offered_count.to_string()),
     ("On time", |group| format_percent(group.shares.on_time)),
+    ("  on a virtual channel", |group| format_percent(group.virtual_channels.on_time)),
     ("Bound", |group| format_percent(group.bound.on_time)),
     ("Liquidity replay", |group| format_percent(group.liquidity_replay)),
     ("Ceiling", |group| format_percent(group.ceiling.on_time)),
@@ -66,10 +67,11 @@ fn format_on_time(group: &GroupFigures) -> String {
 type DayColumn = (&'static str, fn(&Day) -> String);
 pub(crate) type DayRow = [String; DAY_COLUMNS.len()];
 
-pub(crate) const DAY_COLUMNS: [DayColumn; 6] = [
+pub(crate) const DAY_COLUMNS: [DayColumn; 7] = [
     ("Day", |day| (day.period.start_s as u64 / 86_400 + 1).to_string()),
     ("Offered", |day| day.payments.all.offered_count.to_string()),
     ("Counter on time (bound)", |day| format_on_time(&day.payments.counter)),
+    ("Virtual", |day| format_percent(day.payments.counter.virtual_channels.on_time)),
     ("Remote on time (bound)", |day| format_on_time(&day.payments.remote)),
     ("Committed", |day| format_percent(day.payments.all.committed_by_deadline)),
     ("Saved by the deadline (ceiling)", |day| {
@@ -109,6 +111,7 @@ impl Report {
     pub(crate) fn list_lines(&self) -> Vec<(&'static str, String)> {
         let lines = [
             ("Load", Some(self.describe_load())),
+            ("Virtual channels", self.describe_virtual_channels()),
             ("Lock bound", Some(self.describe_lock_bound())),
             ("Overhead", Some(self.describe_overhead())),
             ("Bytes", Some(self.describe_bytes())),
@@ -128,6 +131,21 @@ impl Report {
             format_percent(self.load.peak_locked_share),
             format_percent(self.load.locks_ended_within_30_minutes)
         )
+    }
+
+    fn describe_virtual_channels(&self) -> Option<String> {
+        let figures = &self.payments.all.virtual_channels;
+        (self.load.virtual_channel_count > 0).then(|| {
+            format!(
+                "{} started, holding at most {} of the channel capacity; they paid {} of the \
+                 payments, at the counter in a median of {} s (roofline {:.3} s)",
+                self.load.virtual_channel_count,
+                format_percent(self.load.peak_funding_share),
+                format_percent(figures.by_deadline),
+                format_number(figures.counter_receipt_time_s.p50, 3),
+                figures.roofline_s
+            )
+        })
     }
 
     fn describe_lock_bound(&self) -> String {

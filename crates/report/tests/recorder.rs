@@ -6,8 +6,8 @@ use std::sync::Arc;
 use meshpay_base::{Address, Timestamp};
 use meshpay_history::PaymentStatus::{self, Committed, Failed, Saved};
 use meshpay_history::{
-    ChannelName, Entry, Fingerprint, LockChange, NodeEvent, NodeTraffic, OpenLock, PaymentName,
-    PublicKey, Record, StateCause, Time, Traffic,
+    ChannelName, Entry, Fingerprint, FundingLockChange, LockChange, NodeEvent, NodeTraffic,
+    OpenLock, PaymentName, PublicKey, Record, StateCause, Time, Traffic,
 };
 use meshpay_report::{
     Cause, Error, Recorder, Report, RunMeasurements, RunOptions, check_directory, format_timeline,
@@ -199,8 +199,8 @@ fn on_time_share_needs_both_clients_and_excludes_the_drain() {
     assert!(lines[0].starts_with(
         "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,"
     ));
-    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search");
-    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,");
+    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search,0");
+    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,,0");
 }
 
 #[test]
@@ -220,7 +220,7 @@ fn cause_follows_the_radio_during_the_longest_wait() {
         fixture.push_reply(130.0, 0, Failed, Some("timeout"));
         let report = fixture.record_run().unwrap();
         assert_eq!(report.payments.counter.not_on_time_by_cause, BTreeMap::from([(expected, 1)]));
-        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock\n")));
+        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock,0\n")));
     }
 }
 
@@ -285,6 +285,72 @@ fn every_share_is_also_given_per_day() {
     let shares: Vec<_> = shares.map(|shares| (shares.on_time, shares.within_15_s)).collect();
     assert_eq!(shares, [(1.0, 1.0), (0.5, 1.0)]);
     assert!(report.to_string().contains("\n  2        2         50.00% (100.00%)"), "{report}");
+}
+
+#[test]
+fn voucher_payment_has_its_funding_path_and_frees_what_is_redeemed() {
+    let mut fixture = Fixture::new(&ALWAYS_LINKED);
+    let (reservation, hash, capacity) = (Fingerprint([2; 8]), Fingerprint([1; 8]), 1000);
+    let push_event = |fixture: &mut Fixture, time_s, node, event| {
+        fixture.push(time_s, Entry::Node { node, event })
+    };
+    let route = vec![Address([1; 6])];
+    push_event(
+        &mut fixture,
+        100.0,
+        0,
+        NodeEvent::Reservation { reservation, route, capacity, fee: 0 },
+    );
+    for (time_s, total, change) in [
+        (100.0, 0, FundingLockChange::Added),
+        (300.0, AMOUNT, FundingLockChange::Redeemed),
+        (400.0, AMOUNT, FundingLockChange::Ended),
+    ] {
+        for node in 0..2 {
+            let event = NodeEvent::FundingLock {
+                channel: ChannelName([0; 8]),
+                peer: Address([1 - node as u8; 6]),
+                outgoing: node == 0,
+                index: 0,
+                reservation,
+                amount: capacity,
+                capacity,
+                total,
+                reference: None,
+                change,
+            };
+            push_event(&mut fixture, time_s, node, event);
+        }
+    }
+    let index = fixture.offer_payment(200.0, Method::Invoice);
+    let payment = build_payment_name(index);
+    push_event(
+        &mut fixture,
+        200.0,
+        0,
+        NodeEvent::Voucher { payment, hash, reservation, total: AMOUNT },
+    );
+    push_event(
+        &mut fixture,
+        200.05,
+        1,
+        NodeEvent::SecretReceived { payer: Address([0; 6]), payment, hash },
+    );
+    fixture.save_payment(index, 200.06, 200.1);
+    fixture.offer_payment(500.0, Method::Invoice);
+    let report = fixture.record_run().unwrap();
+
+    let figures = &report.payments.counter.virtual_channels;
+    assert_eq!((figures.on_time, figures.counter_receipt_time_s.p50), (0.5, Some(0.1)));
+    // Four flights of 10 ms, 832 bytes at 250 kbit/s, and three commits of 5 ms.
+    assert_eq!(figures.roofline_s, 0.081_624);
+    let funds_cents = [5, 15, 35, 45].map(|index| report.load.series[index].funding_cents);
+    assert_eq!(funds_cents, [0.0, 1000.0, 900.0, 0.0]);
+    assert_eq!(
+        (report.load.peak_funding_share, report.load.locked_cent_seconds),
+        (Some(0.01), 0.0)
+    );
+    assert!(fixture.read_file("results.csv").contains(",1,0,0-1,true,,,1\n"));
 }
 
 #[test]

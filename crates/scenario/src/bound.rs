@@ -9,7 +9,9 @@ mod windows;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::roofline::{Optimum, compute_exact_bound, compute_roofline};
+pub use self::roofline::{
+    Optimum, compute_exact_bound, compute_roofline, compute_voucher_roofline_us,
+};
 use self::solver::{Flow, Role};
 use crate::{Method, Payment, SECOND_US, Scenario};
 

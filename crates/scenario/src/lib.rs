@@ -26,7 +26,7 @@ mod write;
 
 pub use bound::{
     BOUND_LIMITS_US, Bound, BoundSummary, Optimum, PaymentBound, Shares, compute_bound,
-    compute_exact_bound, compute_partial_bound, compute_roofline,
+    compute_exact_bound, compute_partial_bound, compute_roofline, compute_voucher_roofline_us,
 };
 pub use contacts::{Contact, Contacts, merge_contacts};
 pub use error::Error;

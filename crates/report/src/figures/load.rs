@@ -6,6 +6,7 @@ use meshpay_scenario::SECOND_US;
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_step_us, to_seconds};
+use super::virtual_channels::add_funding_locks;
 use super::{Analysis, Distribution};
 
 /// The time after a payment's deadline that `locks_ended_within_30_minutes` allows.
@@ -46,6 +47,8 @@ pub struct LoadPoint {
     pub overdue_lock_count: f64,
     /// The sum of their amounts.
     pub locked_cents: f64,
+    /// What funding locks hold, on every hop. They count in none of the other figures.
+    pub funding_cents: f64,
 }
 
 /// The load of the storm. Each peak is the largest average of a period of `series`.
@@ -59,6 +62,10 @@ pub struct LoadFigures {
     pub locked_cent_seconds: f64,
     /// The most locked funds, as a share of `capacity_cents`.
     pub peak_locked_share: Option<f64>,
+    /// The most funds in funding locks, as a share of `capacity_cents`.
+    pub peak_funding_share: Option<f64>,
+    /// The virtual channels for which a funding lock was signed in the storm, one per route tried.
+    pub virtual_channel_count: usize,
     /// The time from a lock's signature until both ends have resolved it.
     pub lock_duration_s: Distribution,
     /// The share of the locks that both ends had resolved 30 minutes after their payment's
@@ -69,7 +76,7 @@ pub struct LoadFigures {
 }
 
 /// Averages a sum of weighted intervals over equal periods, in constant time per interval.
-struct Integrator {
+pub(super) struct Integrator {
     step_us: u64,
     duration_us: u64,
     /// Per period: the change of the weight that covers whole periods, and a partial area.
@@ -81,7 +88,7 @@ impl Integrator {
         Self { step_us, duration_us, periods: vec![(0, 0); duration_us.div_ceil(step_us) as usize] }
     }
 
-    fn add_interval(&mut self, start: Time, end: Time, weight: u64) {
+    pub fn add_interval(&mut self, start: Time, end: Time, weight: u64) {
         for (time, weight) in [(start, i128::from(weight)), (end.max(start), -i128::from(weight))] {
             let time_us = time.to_us();
             if time_us < self.duration_us {
@@ -107,8 +114,8 @@ impl LoadFigures {
     pub(super) fn new(analysis: &Analysis) -> Self {
         let Analysis { scenario, run, rows, .. } = analysis;
         let step_us = compute_step_us(scenario);
-        let [mut payments, mut locks, mut overdue, mut funds] =
-            [(); 4].map(|()| Integrator::new(step_us, scenario.settings.duration_us));
+        let [mut payments, mut locks, mut overdue, mut funds, mut funding] =
+            [(); 5].map(|()| Integrator::new(step_us, scenario.settings.duration_us));
         for row in rows {
             payments.add_interval(
                 row.get_start(),
@@ -130,8 +137,9 @@ impl LoadFigures {
                 }
             }
         }
-        let [payments, locks, overdue, locked] =
-            [&payments, &locks, &overdue, &funds].map(|integrator| {
+        add_funding_locks(analysis, &mut funding);
+        let [payments, locks, overdue, locked, funding] =
+            [&payments, &locks, &overdue, &funds, &funding].map(|integrator| {
                 integrator.iter_averages().map(|(average, _)| average).collect::<Vec<_>>()
             });
         let series = (0..payments.len()).map(|index| LoadPoint {
@@ -140,6 +148,7 @@ impl LoadFigures {
             open_lock_count: locks[index],
             overdue_lock_count: overdue[index],
             locked_cents: locked[index],
+            funding_cents: funding[index],
         });
         let find_peak = |values: &[f64]| values.iter().copied().fold(0.0, f64::max);
         let capacity_cents = scenario.channels.iter().map(|c| c.get_total_cents() as f64).sum();
@@ -155,6 +164,12 @@ impl LoadFigures {
                 .map(|(cents, seconds)| cents * seconds)
                 .sum(),
             peak_locked_share: compute_ratio(find_peak(&locked), capacity_cents),
+            peak_funding_share: compute_ratio(find_peak(&funding), capacity_cents),
+            virtual_channel_count: run
+                .reservations
+                .iter()
+                .filter(|it| it.start_time < run.header.duration)
+                .count(),
             lock_duration_s: durations.collect(),
             locks_ended_within_30_minutes: compute_ratio(ended_count, due_count),
             series: series.collect(),

@@ -7,6 +7,7 @@ mod series;
 mod state;
 mod statistics;
 mod traffic;
+mod virtual_channels;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ pub(crate) use self::state::StateSamples;
 pub use self::state::{StateFigures, StatePoint};
 pub use self::statistics::Distribution;
 pub use self::traffic::{TrafficFigures, TrafficPoint};
+pub use self::virtual_channels::VirtualFigures;
 use crate::RunMeasurements;
 use crate::causes::Diagnosis;
 use crate::connectivity::{Probe, run_probes};

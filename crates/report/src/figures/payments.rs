@@ -8,7 +8,7 @@ use meshpay_scenario::{BOUND_LIMITS_US, Method, Payment, SECOND_US, Shares};
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_share, to_seconds};
-use super::{Analysis, Distribution};
+use super::{Analysis, Distribution, VirtualFigures};
 use crate::Cause;
 use crate::rows::Row;
 
@@ -73,6 +73,8 @@ pub struct GroupFigures {
     pub saved_receipt_time_s: Distribution,
     /// The distance from the fastest possible run.
     pub roofline: RooflineFigures,
+    /// The payments that vouchers paid.
+    pub virtual_channels: VirtualFigures,
     /// The channel hops of a saved payment.
     pub mean_hop_count: Option<f64>,
     /// The attempts per offered payment.
@@ -140,6 +142,7 @@ impl GroupFigures {
             receipt_time_s,
             saved_receipt_time_s: receipt_times.filter(|seconds| seconds.is_finite()).collect(),
             roofline: RooflineFigures::new(analysis, &is_selected),
+            virtual_channels: VirtualFigures::new(analysis, &rows),
             mean_hop_count: compute_ratio(
                 hop_counts.clone().sum::<usize>() as f64,
                 hop_counts.count() as f64,

@@ -3,13 +3,17 @@
 use crate::Cause;
 
 /// Each term with its meaning.
-pub(super) const TERMS: [(&str, &str); 8] = [
+pub(super) const TERMS: [(&str, &str); 9] = [
     ("Counter", "The payer scans the payee's invoice. On time if both show it paid within 5 s."),
     ("Remote", "The payer has only an address. On time if it holds the receipt by the deadline."),
     ("Bound", "The share that a router could finish if it knew every future radio contact."),
     ("Liquidity replay", "The share that the channel balances can fund over a perfect radio."),
     ("Ceiling", "The bound times the liquidity replay. Good use of liquidity can exceed it."),
     ("Roofline", "The least time to the receipt, on the best path over idle, lossless links."),
+    (
+        "Virtual channel",
+        "Money that funding locks reserve for one payee. It pays without relays, beyond the bound.",
+    ),
     ("Committed", "The payer has decided to pay. The payment is saved once it has the receipt."),
     ("Overhead", "Radio traffic other than payment messages and their acknowledgements."),
 ];

@@ -198,9 +198,14 @@ fn build_charts(analysis: &Analysis, report: &Report) -> Vec<Chart> {
         },
         build(
             "Locked funds, % of the channel capacity",
-            vec![build_load_line("locked", &|point| {
-                100.0 * point.locked_cents / load.capacity_cents.max(1.0)
-            })],
+            vec![
+                build_load_line("locked", &|point| {
+                    100.0 * point.locked_cents / load.capacity_cents.max(1.0)
+                }),
+                build_load_line("in funding locks", &|point| {
+                    100.0 * point.funding_cents / load.capacity_cents.max(1.0)
+                }),
+            ],
         ),
         build(
             "Payments in flight and open locks",

@@ -2,12 +2,15 @@
 
 use super::solver::{Flow, Role};
 use super::{build_bound_flow, windows};
-use crate::{LinkSettings, SECOND_US, Scenario};
+use crate::{LinkSettings, SECOND_US, Scenario, Settings};
 
 /// The payload of a signed lock, of a signed settlement, and of every other message.
 const LOCK_BYTES: u64 = 400;
 const SETTLEMENT_BYTES: u64 = 220;
 const SHORT_MESSAGE_BYTES: u64 = 130;
+/// The payload of an offered voucher, and of the same with its secret.
+const VOUCHER_OFFER_BYTES: u64 = 230;
+const VOUCHER_COMMIT_BYTES: u64 = 262;
 
 /// The fastest possible run of one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +47,16 @@ pub fn compute_roofline(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Op
         commit_us: scenario.settings.disk.fsync_us,
     };
     compute_optima(scenario, indices, &flow)
+}
+
+/// Returns the least time to the receipt of a payment on a virtual channel, over an idle, lossless
+/// direct link: offer, accept, commit and receipt, and the three commits that store the payer's
+/// decision, the payee's claim and the receipt.
+pub fn compute_voucher_roofline_us(settings: &Settings) -> u64 {
+    let byte_counts =
+        [VOUCHER_OFFER_BYTES, SHORT_MESSAGE_BYTES, VOUCHER_COMMIT_BYTES, SHORT_MESSAGE_BYTES];
+    let flights_us = byte_counts.map(|byte_count| compute_flight_us(&settings.link, byte_count));
+    flights_us.iter().sum::<u64>() + 3 * settings.disk.fsync_us
 }
 
 /// Returns the exact earliest finish of the bound's messages for each payment of `indices`. It
