@@ -75,8 +75,10 @@ async fn show_invoice(context: &Context, id: InvoiceId, wait: Duration) -> anyho
     context.printer.print_result(&invoice, || describe_invoice(&invoice, &payees))?;
     Ok(match invoice.status {
         InvoiceStatus::Paid => Outcome::Success,
-        InvoiceStatus::Expired => Outcome::Negative,
-        InvoiceStatus::Open | InvoiceStatus::Settling => Outcome::Undecided,
+        InvoiceStatus::Expired | InvoiceStatus::Cancelled => Outcome::Negative,
+        InvoiceStatus::Open | InvoiceStatus::Checking | InvoiceStatus::Unknown => {
+            Outcome::Undecided
+        }
     })
 }
 
@@ -149,6 +151,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         amount_cents: args.amount,
         memo: args.memo,
         is_repeat: args.repeat,
+        may_reuse_id: args.id.is_some(),
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // Printed first, so that the id survives an interruption of this command.
@@ -191,6 +194,10 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
         PaymentStatus::Committed => {
             format!("Committed: {subject} will be paid, but the receipt has not arrived.\n{advice}")
         }
+        PaymentStatus::Unknown => format!(
+            "This wallet and the payee's have both lost history, so neither knows whether {subject} \
+             was paid. Check with the payee before you pay again."
+        ),
         PaymentStatus::Recovering => format!(
             "Recovering: the node restarted while it paid {subject}, and only the payee can tell \
              the result.\n{advice}"

@@ -119,7 +119,7 @@ fn malformed_and_oversized_requests_get_a_named_error() {
             400,
             "timeout_ms",
         ),
-        ("GET", "/v1/invoices/0123456789abcdef", "", 404, "no invoice"),
+        ("GET", "/v1/invoices/0123456789abcdef", "", 404, "no record of invoice"),
         ("GET", "/v2", "", 404, "no such route"),
         ("DELETE", "/v1/info", "", 405, "method"),
     ] {
@@ -168,8 +168,11 @@ async fn events_metrics_and_logs_report_a_payment() {
     let payment = network.pay_invoice(0, 1, "2.00");
 
     let read_events = async {
-        let Event::Received { receipt } = payee_events.receive_event().await.unwrap() else {
-            panic!("expected a receipt");
+        let receipt = loop {
+            match payee_events.receive_event().await.unwrap() {
+                Event::Received { receipt } => break receipt,
+                event => assert!(matches!(event, Event::Invoice { .. }), "{event:?}"),
+            }
         };
         assert_eq!(payment["receipt"], receipt.text);
         let mut statuses = Vec::new();

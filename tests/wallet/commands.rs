@@ -77,19 +77,18 @@ fn failed_payments_give_a_reason_and_move_no_money() {
     let balances = network.get_idle_balances();
     let address = network.nodes[2].get_address();
     for (arguments, expected_reason) in [
-        (&[&paid_invoice[..]][..], "(invoice_taken)"),
-        (&[&address, "500.00"], "(no_liquidity)"),
+        (&[&address[..], "500.00"][..], "(no_liquidity)"),
         (&[&address, "1.00", "--max-fee", "1c"], "(fee_too_high)"),
     ] {
         let exit = payer.run(&[&["pay", "--timeout", "8"], arguments].concat()).expect_code(3);
         assert_contains(&exit.stdout, expected_reason);
         assert_contains(&exit.stdout, "What to do");
     }
+    assert_contains(&payer.run(&["pay", &paid_invoice]).expect_code(1).stderr, "already paid");
+    let exit = network.nodes[1].run(&["pay", &paid_invoice]).expect_code(3);
+    assert_contains(&exit.stdout, "(invoice_taken)");
     assert_eq!(network.get_idle_balances(), balances);
-    assert_eq!(
-        payer.list_history_kinds(),
-        ["deposit", "sent", "failed", "failed", "failed", "balance"]
-    );
+    assert_eq!(payer.list_history_kinds(), ["deposit", "sent", "failed", "failed", "balance"]);
 }
 
 #[test]

@@ -102,7 +102,7 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
     let acceptance = ["channel", "open", &addresses[0], "100.00", "--peer-deposit=100.00"];
     assert_eq!(nodes[3].run_json(&acceptance)["channel"]["own_balance_cents"], 10_000);
 
-    wait_for_status(&nodes[4], &payments["disputed"]["invoice"]["id"], &["settling", "paid"]);
+    wait_for_status(&nodes[4], &payments["disputed"]["invoice"]["id"], &["checking", "paid"]);
     nodes[4].run_json(&["channel", "sync"]);
     network.advance_ledger_clock(DISPUTE_WINDOW);
     nodes[1].run_json(&["channel", "sync"]);

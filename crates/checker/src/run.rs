@@ -288,7 +288,9 @@ impl Payment {
 
     /// Returns the first `committed`, `saved` or `failed` answer.
     pub fn find_decision(&self) -> Option<&Answer> {
-        self.answers.iter().find(|answer| answer.status != PaymentStatus::Recovering)
+        let is_undecided =
+            |status| matches!(status, PaymentStatus::Recovering | PaymentStatus::Unknown);
+        self.answers.iter().find(|answer| !is_undecided(answer.status))
     }
 
     /// Returns the first `saved` or `failed` answer.

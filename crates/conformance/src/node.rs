@@ -8,8 +8,9 @@ use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
-    Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, Hop, Identity, InvoiceId,
-    LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId, ReleaseCause, Topic, WriteBatch,
+    Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, Hop, IdUse, Identity,
+    InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
+    ReleaseCause, RequestError, Topic, WriteBatch,
 };
 
 use crate::TIMEOUT;
@@ -52,10 +53,11 @@ pub(crate) enum Input {
     Boot(Disk),
     /// While `true`, the next commit does not finish.
     SetStalled(bool),
-    CreateInvoice(Amount),
+    CreateInvoice(Amount, Duration),
+    CancelInvoice(InvoiceId),
     Pay {
         order: Order,
-        is_repeat: bool,
+        id_use: IdUse,
     },
     Attempt {
         id: PaymentId,
@@ -109,6 +111,12 @@ impl Node {
         }
     }
 
+    /// The status of invoice `id`, if the node has a record of it.
+    pub fn get_invoice_status(&self, now: Now, id: InvoiceId) -> Option<InvoiceStatus> {
+        let invoice = self.engine.get_invoice(build_context(now, &self.disk), id).unwrap();
+        invoice.map(|(_, status)| status)
+    }
+
     pub fn handle_input(&mut self, now: Now, input: Input) -> Vec<Effect> {
         let (engine, context) = (&mut self.engine, build_context(now, &self.disk));
         match input {
@@ -123,12 +131,14 @@ impl Node {
                 *self = Self { newest_invoice: self.newest_invoice, ..booted };
             }
             Input::SetStalled(is_stalled) => self.is_stalled = is_stalled,
-            Input::CreateInvoice(amount) => {
-                let invoice = engine.create_invoice(context, amount, String::new(), TIMEOUT);
+            Input::CreateInvoice(amount, lifetime) => {
+                let invoice = engine.create_invoice(context, amount, String::new(), lifetime);
                 self.newest_invoice = Some(invoice.unwrap().id);
             }
-            Input::Pay { order, is_repeat } => {
-                engine.start_payment(context, order, TIMEOUT, is_repeat).unwrap();
+            Input::CancelInvoice(id) => engine.cancel_invoice(context, id),
+            Input::Pay { order, id_use } => {
+                let result = engine.start_payment(context, order, TIMEOUT, id_use);
+                assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }
             Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
             // A node with an old channel list does not know the channel.

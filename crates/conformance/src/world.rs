@@ -35,6 +35,8 @@ pub type NodeIndex = usize;
 pub const START: Timestamp = Timestamp(1_800_000_000);
 /// The timeout of every payment and the lifetime of every invoice.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a payee keeps a lock without a secret: [`TIMEOUT`], the grace period and rounding (P11).
+pub const HOLD_DURATION: Duration = Duration::from_secs(661);
 /// One day.
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// The longest interval between an honest node's visits: just inside the dispute window (L2).
@@ -138,6 +140,7 @@ impl World {
             funding: setup.funding,
             kind: NodeKind::Kiosk,
             fees: FeePolicy { base_cents: FEE, rate_ppm: 0 },
+            grace_period: None,
             record_history: false,
             experiments: setup.experiments.clone(),
         };
@@ -312,7 +315,10 @@ impl World {
                             message: Shared::new(outgoing.message),
                         }));
                     }
-                    Effect::Payment(_) | Effect::Received(_) | Effect::AttemptFailed { .. } => {
+                    Effect::Payment(_)
+                    | Effect::Received(_)
+                    | Effect::Invoice(_)
+                    | Effect::AttemptFailed { .. } => {
                         effects.push(effect);
                     }
                     _ => {}

@@ -16,12 +16,14 @@ import { formatAmount, formatTime } from "./format.js";
 import { createBadge } from "./payees.js";
 
 const INVOICE_KEY = "invoice";
-const FINAL_STATUSES = ["paid", "expired"];
+const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
   open: ["", "", "Waiting for the payment…"],
-  settling: ["pending", "Confirming…", "A payment has arrived and is not final yet."],
+  checking: ["pending", "Checking…", "A payment may be under way. Do not ask for another yet."],
+  cancelled: ["failure", "Cancelled", "This request can no longer be paid."],
+  unknown: ["pending", "Unknown", "This wallet has lost history. Ask for the receipt."],
   paid: ["success", "Paid", "The money is yours."],
   expired: [
     "failure",

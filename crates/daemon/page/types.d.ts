@@ -63,7 +63,7 @@ interface Target {
 
 interface Invoice {
   id: string;
-  status: "open" | "settling" | "paid" | "expired";
+  status: "open" | "checking" | "paid" | "expired" | "cancelled" | "unknown";
   amount_cents: number;
   memo: string;
   created_at: number;

@@ -35,6 +35,8 @@ pub struct Config {
     pub ledger: Option<SocketAddr>,
     /// The most channel hops in a route.
     pub max_hop_count: usize,
+    /// How long after a payment's timeout its payee still waits for the secret; `None` for the default.
+    pub grace_period_s: Option<u64>,
     /// A file to which the node appends its protocol events, relative to the home directory.
     pub history_log: Option<PathBuf>,
     /// What the node keeps of each payment that it relays.
@@ -127,6 +129,7 @@ impl Default for Config {
             neighbors: Vec::new(),
             ledger: None,
             max_hop_count: 6,
+            grace_period_s: None,
             history_log: None,
             fees: FeePolicy::default(),
             mesh: None,
@@ -171,6 +174,8 @@ impl Config {
         require(is_loopback, "api_listen", api_listen, "expected a loopback address")?;
         let is_in_range = (1..=MAX_HOP_COUNT).contains(&max_hop_count);
         require(is_in_range, "max_hop_count", max_hop_count, "expected 1 to 12")?;
+        let grace_s = self.grace_period_s.unwrap_or(1);
+        require((1..=86_400).contains(&grace_s), "grace_period_s", grace_s, "expected 1 to 86400")?;
         let is_in_range = fees.rate_ppm <= 1_000_000;
         require(is_in_range, "fees.rate_ppm", fees.rate_ppm, "expected at most 1000000")?;
         let funding = self.funding.unwrap_or_default();

@@ -299,6 +299,7 @@ impl<L: LinkDriver> Daemon<L> {
             kind: config.kind,
             fees: config.fees,
             max_hop_count: config.max_hop_count,
+            grace_period_s: config.grace_period_s,
             // Only links over a local network are fast enough for the largest states.
             slot_count: if config.neighbors.is_empty() { RADIO_SLOT_COUNT } else { MAX_LOCK_COUNT },
             record_history: self.history_log.is_some(),

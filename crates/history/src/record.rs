@@ -181,6 +181,8 @@ pub enum PaymentStatus {
     Saved,
     /// No money moves. Final.
     Failed,
+    /// Payer and payee have both lost history, so neither can tell.
+    Unknown,
 }
 
 /// The kinds of `faults.csv`, and the partition of a cluster that spans machines.

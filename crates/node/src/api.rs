@@ -10,9 +10,9 @@ use meshpay_protocol::{
     Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
     PaymentId, Receipt, Refusal,
 };
-pub use meshpay_protocol::{ChannelPhase, ChannelView, LockView, LockWait};
+pub use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait};
 
-/// The most entries that one [`Request::ListHistory`] returns.
+/// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
 /// The shortest timeout of a payment and lifetime of an invoice.
 pub const MIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,6 +26,16 @@ pub enum Request {
     CreateInvoice { amount: Amount, memo: String, lifetime: Duration },
     /// [`Response::Invoice`].
     GetInvoice { id: InvoiceId },
+    /// Makes an invoice take no new payment. [`Response::Invoice`]: cancelled, or checking while a
+    /// payment is under way, which may still pay it. A final status stays as it is.
+    CancelInvoice { id: InvoiceId },
+    /// [`Response::Invoices`]: the newest `limit` with a sequence below `before`, newest first.
+    ListInvoices { before: Option<u64>, limit: usize },
+    /// [`Response::Payments`]: this node's payment of the `invoice` text, unless there is none or it
+    /// has failed.
+    FindInvoicePayment { invoice: String },
+    /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
+    CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
     Pay(PayRequest),
     /// [`Response::Payment`], once `wait` is met or `timeout` has passed.
@@ -65,9 +75,7 @@ pub struct PayRequest {
     pub timeout: Duration,
     /// For the payer's own history; an invoice's memo by default.
     pub memo: Option<String>,
-    /// Whether the client may have sent this request before. If the node has no record of a
-    /// repeat, it asks the payee and starts no attempt.
-    pub is_repeat: bool,
+    pub id_use: IdUse,
     pub wait: Wait,
 }
 
@@ -87,6 +95,7 @@ pub enum Wait {
 pub enum Response {
     Info(Box<NodeInfo>),
     Invoice(Box<InvoiceView>),
+    Invoices(Vec<InvoiceView>),
     Payment(Box<Payment>),
     LockedFunds(Amount),
     Payments(Vec<Payment>),
@@ -119,6 +128,8 @@ pub struct NodeInfo {
     /// Present while the wall clock disagrees with the ledger's or the channel peers'. Payments do
     /// not depend on it; the times in the history do.
     pub clock_error: Option<ClockError>,
+    /// Whether the node has a record of all its payments and invoices.
+    pub history: HistoryState,
     pub statistics: Statistics,
 }
 
@@ -165,6 +176,8 @@ pub enum WalletEvent {
     Payment(Box<Payment>),
     /// A payment to this node is paid. Its terms name the payer, the payment and the invoice.
     Received(Box<Receipt>),
+    /// The status of this invoice may have changed.
+    Invoice(InvoiceId),
 }
 
 /// Why a request had no effect.
@@ -197,6 +210,9 @@ pub enum ApiError {
     /// No invoice has this id.
     #[error("no invoice has id {0}")]
     UnknownInvoice(InvoiceId),
+    /// The node has no record with this id, but its history is lost or not verified yet.
+    #[error("this wallet has no record of {subject} {id}, but cannot know whether it was paid: {}", describe_history(*.history))]
+    Unrecorded { subject: &'static str, id: String, history: HistoryState },
     /// The protocol refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -206,4 +222,11 @@ pub enum ApiError {
     /// The ledger answered and rejected the action.
     #[error("the ledger rejected the request: {0}")]
     LedgerRejected(String),
+}
+
+fn describe_history(history: HistoryState) -> &'static str {
+    match history {
+        HistoryState::Lost => "it has lost part of its history",
+        _ => "its channel peers or the ledger have not confirmed its history since it started",
+    }
 }

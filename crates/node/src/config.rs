@@ -21,6 +21,9 @@ pub struct NodeConfig {
     /// The most locks that this node has signed onto one channel at a time. Further ones wait.
     pub slot_count: usize,
     pub funding: FundingLimits,
+    /// How long after a payment's timeout its payee still waits for the secret, at most a day. By
+    /// default five times the timeout, and at least 10 minutes.
+    pub grace_period_s: Option<u64>,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
     /// The time between two ledger visits while the ledger answers.
@@ -41,6 +44,7 @@ impl Default for NodeConfig {
             max_hop_count: 6,
             slot_count: RADIO_SLOT_COUNT,
             funding: FundingLimits::default(),
+            grace_period_s: None,
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,

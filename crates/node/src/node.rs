@@ -87,6 +87,7 @@ impl Node {
             fees: config.fees,
             slot_count: config.slot_count,
             funding: config.funding,
+            grace_period: config.grace_period_s.map(Duration::from_secs),
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };

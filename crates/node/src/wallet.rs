@@ -6,14 +6,14 @@ use meshpay_base::{Instant, Now};
 use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PARALLEL_ATTEMPT_COUNT, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
-    Amount, ChannelId, ChannelPhase, Engine, InvoiceId, InvoiceStatus, Order, PaymentId, Refusal,
-    RequestError, Store, StoreError,
+    Amount, ChannelId, ChannelPhase, Engine, FailureReason, InvoiceId, InvoiceRecord,
+    InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
 };
 use meshpay_routing::SearchRequest;
 
 use crate::api::{
-    ApiError, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo, PayRequest, Request,
-    Response, Wait,
+    ApiError, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo,
+    PayRequest, Request, Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -77,6 +77,28 @@ impl Node {
                 return self.describe_invoice(now, store, record.id);
             }
             Request::GetInvoice { id } => return self.describe_invoice(now, store, id),
+            Request::CancelInvoice { id } => {
+                self.call_engine(now, store, |engine, context| engine.cancel_invoice(context, id));
+                return self.describe_invoice(now, store, id);
+            }
+            Request::ListInvoices { before, limit } => {
+                let invoices = self.call_engine(now, store, |engine, context| {
+                    engine.list_invoices(context, before, limit.min(MAX_HISTORY_PAGE_SIZE))
+                });
+                let invoices = invoices.map_err(Failure::Store)?.into_iter();
+                Response::Invoices(invoices.map(|it| self.make_invoice_view(now, it)).collect())
+            }
+            Request::FindInvoicePayment { invoice } => {
+                let Invoice { payee, id, .. } = invoice.parse()?;
+                let payment = self.engine.find_invoice_payment(store, payee.key, id);
+                Response::Payments(Vec::from_iter(payment.map_err(Failure::Store)?))
+            }
+            Request::CancelPayment { id } => {
+                self.call_engine(now, store, |engine, context| {
+                    engine.give_up(context, id, FailureReason::Cancelled)
+                });
+                return self.wait_for_payment(store, request_id, id, Wait::None, now.monotonic);
+            }
             Request::Pay(request) => return self.pay(now, store, request_id, request),
             Request::GetPayment { id, wait, timeout } => {
                 return self.wait_for_payment(
@@ -89,7 +111,8 @@ impl Node {
             }
             Request::GetLockedFunds { id } => {
                 let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-                let payment = payment.ok_or(ApiError::UnknownPayment(id))?;
+                let payment =
+                    payment.ok_or_else(|| self.report_missing(ApiError::UnknownPayment(id)))?;
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
             Request::ListActivePayments => {
@@ -136,7 +159,7 @@ impl Node {
     ) -> Outcome {
         let (order, payee) = make_order(&request)?;
         self.check_other_node(&payee)?;
-        if !request.is_repeat {
+        if request.id_use != IdUse::Repeat {
             check_timeout(request.timeout)?;
         }
         let timeout = request.timeout.min(MAX_TIMEOUT);
@@ -145,7 +168,7 @@ impl Node {
         let is_invoice = order.invoice_id.is_some();
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
         let started = self.call_engine(now, store, |engine, context| {
-            engine.start_payment(context, order, timeout, request.is_repeat)
+            engine.start_payment(context, order, timeout, request.id_use)
         });
         let needs_attempts = started.map_err(|error| match error {
             RequestError::Refused(refusal) => refusal.into(),
@@ -180,7 +203,7 @@ impl Node {
         deadline: Instant,
     ) -> Outcome {
         let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-        let payment = payment.ok_or(ApiError::UnknownPayment(id))?;
+        let payment = payment.ok_or_else(|| self.report_missing(ApiError::UnknownPayment(id)))?;
         if wait.is_met_by(&payment.status) {
             return Ok(Some(Response::Payment(Box::new(payment))));
         }
@@ -190,17 +213,39 @@ impl Node {
 
     fn describe_invoice(&mut self, now: Now, store: &dyn Store, id: InvoiceId) -> Outcome {
         let found = self.call_engine(now, store, |engine, context| engine.get_invoice(context, id));
-        let (record, status) =
-            found.map_err(Failure::Store)?.ok_or(ApiError::UnknownInvoice(id))?;
+        let found = found.map_err(Failure::Store)?;
+        let invoice = found.ok_or_else(|| self.report_missing(ApiError::UnknownInvoice(id)))?;
+        Ok(Some(Response::Invoice(Box::new(self.make_invoice_view(now, invoice)))))
+    }
+
+    /// The `error` for an id without a record, unless the record may have been lost (S10).
+    fn report_missing(&self, error: ApiError) -> ApiError {
+        let history = self.engine.get_history_state();
+        let (subject, id) = match error {
+            ApiError::UnknownPayment(id) if history != HistoryState::Complete => {
+                ("payment", id.to_string())
+            }
+            ApiError::UnknownInvoice(id) if history != HistoryState::Complete => {
+                ("invoice", id.to_string())
+            }
+            _ => return error,
+        };
+        ApiError::Unrecorded { subject, id, history }
+    }
+
+    fn make_invoice_view(
+        &self,
+        now: Now,
+        (record, status): (InvoiceRecord, InvoiceStatus),
+    ) -> InvoiceView {
         let text = (status == InvoiceStatus::Open).then(|| {
-            let (amount, expires_at, memo) =
-                (record.amount, record.expires_at, record.memo.clone());
+            let InvoiceRecord { id, amount, expires_at, memo, .. } = record.clone();
             let mut invoice = Invoice { payee: self.make_contact(), id, amount, expires_at, memo };
             invoice.payee.hints =
                 self.get_hints(now.monotonic, get_hint_capacity(&invoice), Some(amount));
             invoice.to_string()
         });
-        Ok(Some(Response::Invoice(Box::new(InvoiceView { record, status, text }))))
+        InvoiceView { record, status, text }
     }
 
     /// This node's address, without hints.
@@ -234,6 +279,7 @@ impl Node {
             max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),
             account_balance,
             ledger_time,
+            history: self.engine.get_history_state(),
             clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),
         }

@@ -36,7 +36,7 @@ pub enum FailureReason {
     FeeTooHigh,
     /// The payer's clock disagrees with that of a relay, the payee or the ledger.
     Clock,
-    /// The payer restarted before it decided, and the payee confirmed that it was not paid.
+    /// The payer restarted before it decided, and its channels or the payee showed that it was not paid.
     Interrupted,
     /// The payer has no channel that takes new locks.
     NoChannel,
@@ -55,6 +55,12 @@ pub enum FailureReason {
     FeeAboveLimit { fee: Amount, max_fee: Amount },
     /// No lock got from `sender` to `receiver`, and no other route was left.
     HopFailed { sender: Party, receiver: Party, cause: ReleaseCause },
+    /// The payee cancelled the invoice.
+    InvoiceCancelled,
+    /// The payee restarted, and cannot tell whether the invoice was paid before.
+    InvoiceUnknown,
+    /// The payer's client cancelled the payment before it was committed.
+    Cancelled,
 }
 
 impl FailureReason {
@@ -71,13 +77,13 @@ impl FailureReason {
             Self::FeeTooHigh
             | Self::FeeAboveLimit { .. }
             | Self::HopFailed { cause: ReleaseCause::Fee(_), .. } => "fee_too_high",
-            Self::Clock
-            | Self::HopFailed {
-                cause: ReleaseCause::Expired | ReleaseCause::DeadlineTooFar, ..
-            } => "clock",
+            Self::Clock | Self::HopFailed { cause: ReleaseCause::DeadlineTooFar, .. } => "clock",
             Self::Timeout | Self::HopFailed { .. } => "timeout",
             Self::Refused => "refused",
-            Self::InvalidInvoice => "invalid_invoice",
+            Self::InvalidInvoice | Self::InvoiceCancelled | Self::InvoiceUnknown => {
+                "invalid_invoice"
+            }
+            Self::Cancelled => "cancelled",
             Self::InvoiceTaken => "invoice_taken",
             Self::Interrupted => "interrupted",
         }

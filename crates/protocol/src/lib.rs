@@ -30,11 +30,11 @@ pub use engine::{
 };
 pub use failure::Party;
 pub use keys::{Identity, NodeKey, Signature};
-pub use lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause, ReleaseReason};
+pub use lock::{ChannelId, Hop, Lock, LockDetails, LockReference, ReleaseCause, ReleaseReason};
 pub use message::Message;
 pub use records::{
-    Activity, FailureReason, HistoryEntry, InvoiceRecord, InvoiceStatus, Order, Path, Payment,
-    PaymentStatus,
+    Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceRecord, InvoiceState,
+    InvoiceStatus, Order, Path, Payment, PaymentStatus,
 };
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{

@@ -45,6 +45,8 @@ pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 
 /// The longest timeout of a payment and lifetime of an invoice.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(DAY_S);
+/// The shortest and the longest time after a payment's timeout for which its payee keeps a lock (P11).
+pub const GRACE_PERIOD_RANGE: [Duration; 2] = [Duration::from_secs(600), MAX_TIMEOUT];
 /// By how much two nodes' estimates of the ledger's time may differ (L5): 7 days each, and one for
 /// the ledger itself.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(15 * DAY_S);

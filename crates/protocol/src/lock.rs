@@ -1,12 +1,14 @@
 //! A lock on one channel, and the reasons to release one.
 
+use std::time::Duration;
+
 use meshpay_base::{Address, Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
 use crate::codec::{decode, encode, hash};
 use crate::keys::{Cipher, Identity, NodeKey};
-use crate::limits::CLAIM_PERIOD;
+use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_TIMEOUT};
 use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
 
 define_bytes! {
@@ -55,6 +57,37 @@ struct Offer {
     payer_locator: Vec<u8>,
 }
 
+/// What follows the [`Offer`] in the plaintext. A lock of version 1 has none.
+#[derive(Serialize, Deserialize)]
+struct OfferExtension {
+    hold_s: u64,
+}
+
+/// What a payer tells the payee in a lock, besides the terms.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LockDetails {
+    /// Where the payer is, for the transport.
+    pub payer_locator: Vec<u8>,
+    /// How long after its arrival the payee keeps the lock without a secret (P11).
+    pub hold_duration: Duration,
+}
+
+impl LockDetails {
+    /// The details of a payment with `timeout`. By default its grace period is five times as long.
+    pub fn new(payer_locator: Vec<u8>, timeout: Duration, grace_period: Option<Duration>) -> Self {
+        let [min, max] = GRACE_PERIOD_RANGE;
+        let grace_period = grace_period.unwrap_or((5 * timeout).max(min)).min(max);
+        Self { payer_locator, hold_duration: timeout + grace_period }
+    }
+}
+
+impl Default for LockDetails {
+    /// No locator, and the longest hold.
+    fn default() -> Self {
+        Self::new(Vec::new(), MAX_TIMEOUT, None)
+    }
+}
+
 impl Lock {
     /// The channel on which the offerer received this lock; `None` if the offerer is the payer.
     pub(crate) fn get_source(&self) -> Option<ChannelId> {
@@ -63,15 +96,22 @@ impl Lock {
 
     /// Builds the payer's lock for `terms`. Returns `None` if the payee's key is invalid or the
     /// amount with the fees of `route` exceeds [`Amount::MAX`].
-    pub fn new(payer: &Identity, terms: &Terms, route: Vec<Hop>, locator: &[u8]) -> Option<Self> {
+    pub fn new(
+        payer: &Identity,
+        terms: &Terms,
+        route: Vec<Hop>,
+        details: &LockDetails,
+    ) -> Option<Self> {
         let terms_hash = terms.to_digest();
         let condition = Condition { hash: terms.hash, terms_hash, payee: terms.payee };
         let offer = Offer {
             payment_id: terms.payment_id,
             invoice_id: terms.invoice_id,
-            payer_locator: locator.to_vec(),
+            payer_locator: details.payer_locator.clone(),
         };
-        let sealed = derive_cipher(payer, &terms.payee, &condition)?.encrypt(0, &encode(&offer));
+        let extension = OfferExtension { hold_s: details.hold_duration.as_secs() + 1 };
+        let sealed = derive_cipher(payer, &terms.payee, &condition)?
+            .encrypt(0, &encode(&(offer, extension)));
         Some(Self {
             condition,
             amount: route.iter().try_fold(terms.amount, |sum, hop| sum.checked_add(hop.fee))?,
@@ -82,11 +122,10 @@ impl Lock {
         })
     }
 
-    /// The payer's terms and its locator, if `payee` is the lock's payee and the lock agrees
+    /// The payer's terms and details, if `payee` is the lock's payee and the lock agrees
     /// with the terms in hash, amount and deadline (P4).
-    pub fn open_terms(&self, payee: &Identity) -> Option<(Terms, Vec<u8>)> {
-        let (terms, offer) = self.open_offer(payee)?;
-        (terms.payee == payee.key()).then_some((terms, offer.payer_locator))
+    pub fn open_terms(&self, payee: &Identity) -> Option<(Terms, LockDetails)> {
+        self.open_offer(payee).filter(|(terms, _)| terms.payee == payee.key())
     }
 
     /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
@@ -94,12 +133,17 @@ impl Lock {
         self.open_offer(payer).map(|(terms, _)| terms).filter(|terms| terms.payer == payer.key())
     }
 
-    fn open_offer(&self, reader: &Identity) -> Option<(Terms, Offer)> {
+    fn open_offer(&self, reader: &Identity) -> Option<(Terms, LockDetails)> {
         let (payer, sealed) = self.payload.split_first_chunk()?;
         let (payer, payee) = (NodeKey(*payer), self.condition.payee);
         let other = if reader.key() == payee { &payer } else { &payee };
         let plaintext = derive_cipher(reader, other, &self.condition)?.decrypt(0, sealed)?;
-        let offer: Offer = decode(&plaintext).ok()?;
+        let (offer, rest) = postcard::take_from_bytes::<Offer>(&plaintext).ok()?;
+        let mut details = LockDetails { payer_locator: offer.payer_locator, ..Default::default() };
+        if !rest.is_empty() {
+            let OfferExtension { hold_s } = decode(rest).ok()?;
+            details.hold_duration = details.hold_duration.min(Duration::from_secs(hold_s));
+        }
         let terms = Terms {
             payer,
             payee,
@@ -109,7 +153,7 @@ impl Lock {
             amount: self.amount.checked_sub(self.sum_fees())?,
             deadline: self.deadline,
         };
-        (terms.to_digest() == self.condition.terms_hash).then_some((terms, offer))
+        (terms.to_digest() == self.condition.terms_hash).then_some((terms, details))
     }
 
     /// The fees of the remaining route.
@@ -165,6 +209,12 @@ pub enum ReleaseCause {
     Aborted,
     /// Funding locks, or those of this funder, would hold too much of the next channel's funds.
     FundingLimit,
+    /// Neither a secret nor an abort came within the grace period (P11).
+    PayerTimeout,
+    /// The payee cancelled the invoice.
+    InvoiceCancelled,
+    /// The payee cannot tell whether the invoice was paid before its boot (S10).
+    InvoiceUnknown,
 }
 
 impl ReleaseCause {
@@ -183,6 +233,9 @@ impl ReleaseCause {
             Self::InvalidInvoice => "invalid_invoice",
             Self::InvoiceTaken => "invoice_taken",
             Self::Aborted => "aborted",
+            Self::PayerTimeout => "payer_timeout",
+            Self::InvoiceCancelled => "invoice_cancelled",
+            Self::InvoiceUnknown => "invoice_unknown",
             Self::FundingLimit => "funding_limit",
         }
     }

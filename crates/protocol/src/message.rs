@@ -8,6 +8,7 @@ use crate::codec::{Digest, hash};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::Certificate;
 use crate::lock::{ChannelId, Lock};
+use crate::records::HistoryState;
 use crate::state::{Operation, OperationList, SignedState};
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret, SecretHash};
 
@@ -28,7 +29,13 @@ pub enum Message {
     /// Answers [`Message::ChannelQuery`].
     Certificate(Box<Certificate>),
     /// Payee to payer: a lock for this attempt is open (P4). `signature` is of [`hash_accept`].
-    Accept { payment_id: PaymentId, hash: SecretHash, is_recovered: bool, signature: Signature },
+    Accept {
+        payment_id: PaymentId,
+        hash: SecretHash,
+        is_recovered: bool,
+        history: HistoryState,
+        signature: Signature,
+    },
     /// Payer to payee: the attempt that arrives from `last_hop` is committed (P5).
     Secret { payment_id: PaymentId, secret: Secret, last_hop: Address },
     /// Payer to payee: the attempt is not committed and never will be (P5).
@@ -37,9 +44,15 @@ pub enum Message {
     ClosePayment { payment_id: PaymentId, payer_locator: Vec<u8> },
     /// Payee to payer: the payment is paid (P6).
     Receipt(CompactReceipt),
-    /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6).
+    /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6),
+    /// as far as the payee's `history` shows (S10).
     /// `signature` is of [`hash_refusal`].
-    Refusal { payment_id: PaymentId, hash: Option<SecretHash>, signature: Signature },
+    Refusal {
+        payment_id: PaymentId,
+        hash: Option<SecretHash>,
+        history: HistoryState,
+        signature: Signature,
+    },
 }
 
 /// The sender's position in a channel (C1).

@@ -192,13 +192,18 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
             vec![make_entry(Key::Channel(id), &record)]
         }
         v1::Key::ActivePayment(id) => {
-            vec![make_entry(Key::ActivePayment(id), &decode_v1::<v1::Payment>(value)?)]
+            index_payment(Key::ActivePayment(id), &decode_v1::<v1::Payment>(value)?)
         }
         v1::Key::FinalPayment(id) => {
-            vec![make_entry(Key::FinalPayment(id), &decode_v1::<v1::Payment>(value)?)]
+            index_payment(Key::FinalPayment(id), &decode_v1::<v1::Payment>(value)?)
         }
         v1::Key::Invoice(id) => {
-            vec![make_entry(Key::Invoice(id), &decode_v1::<v1::InvoiceRecord>(value)?)]
+            let record = decode_v1::<v1::InvoiceRecord>(value)?;
+            vec![
+                make_entry(Key::for_invoice_order(record.sequence, id), &id),
+                make_entry(Key::UnfinishedInvoice(id), &id),
+                make_entry(Key::Invoice(id), &record),
+            ]
         }
         v1::Key::Sale(payer, id) => {
             vec![make_entry(Key::IncomingPayment(payer, id), &decode_v1::<v1::SaleRecord>(value)?)]
@@ -207,9 +212,19 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
             vec![make_entry(Key::History(sequence), &decode_v1::<v1::HistoryEntry>(value)?)]
         }
         v1::Key::Payout(id) => {
-            vec![make_entry(Key::Payout(id), &decode_v1::<(Amount, Amount)>(value)?)]
+            let payout = make_entry(Key::Payout(id), &decode_v1::<(Amount, Amount)>(value)?);
+            vec![payout, make_entry(Key::EndedChannel(id), &())]
         }
     })
+}
+
+/// The record `key` of `payment`, and its entry in the index by invoice.
+fn index_payment(key: Key, payment: &crate::Payment) -> Vec<Entry> {
+    let order = &payment.order;
+    let invoice_id =
+        order.invoice_id.filter(|_| !matches!(payment.status, crate::PaymentStatus::Failed(_)));
+    let index = invoice_id.map(|id| make_entry(Key::InvoicePayment(order.payee, id), &order.id));
+    index.into_iter().chain([make_entry(key, payment)]).collect()
 }
 
 fn make_entry(key: Key, value: &impl Serialize) -> Entry {

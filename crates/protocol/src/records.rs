@@ -52,12 +52,15 @@ pub enum PaymentStatus {
     Saved { receipt: Box<Receipt>, path: Option<Path> },
     /// Final: nothing is paid, and every lock is refunded.
     Failed(FailureReason),
+    /// Payer and payee have both lost history, so neither can tell whether it was paid (S10). The
+    /// node asks no more, but a channel that shows the settlement later makes it `Saved`.
+    Unknown,
 }
 
 impl PaymentStatus {
-    /// Whether the status never changes again.
+    /// Whether the node has nothing more to do or to wait for.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Saved { .. } | Self::Failed(_))
+        matches!(self, Self::Saved { .. } | Self::Failed(_) | Self::Unknown)
     }
 
     /// The name of the status in the API.
@@ -68,20 +71,63 @@ impl PaymentStatus {
             Self::Committed { .. } => "committed",
             Self::Saved { .. } => "saved",
             Self::Failed(_) => "failed",
+            Self::Unknown => "unknown",
         }
     }
+}
+
+/// What a client knows of earlier requests with a payment's id (S8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum IdUse {
+    /// There was none.
+    First,
+    /// The client does not know. The node pays unless it has a record of the id, or it and the
+    /// payee have both lost history.
+    Unspecified,
+    /// One may have reached the node. Without a record, the node asks the payee and pays nothing.
+    Repeat,
+}
+
+/// Whether a node's store holds all that the node ever did (S10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryState {
+    /// Every channel has resumed, and none showed a newer signature of this node.
+    Complete,
+    /// A channel has not resumed since the boot, or the ledger has never been reached.
+    Unverified,
+    /// The node has run on an old or empty store.
+    Lost,
 }
 
 /// An invoice at its payee.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InvoiceRecord {
     pub id: InvoiceId,
+    /// Orders the invoices of this store.
+    pub sequence: u64,
     pub amount: Amount,
     pub memo: String,
     pub created_at: Timestamp,
     pub expires_at: Timestamp,
     /// The payment whose secret the payee took. It may not be confirmed yet (P10).
     pub taken_by: Option<(NodeKey, PaymentId)>,
+    pub state: InvoiceState,
+}
+
+/// How an invoice ends unless it is paid. [`InvoiceStatus`] is what a client sees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum InvoiceState {
+    /// Not decided.
+    Active,
+    /// Cancelled, but a lock may still pay it.
+    Cancelling,
+    /// Nothing can pay it.
+    Expired,
+    /// Nothing can pay it.
+    Cancelled,
+    /// The store that held it was old.
+    Unknown,
 }
 
 /// The stage of an invoice.
@@ -89,13 +135,36 @@ pub struct InvoiceRecord {
 pub enum InvoiceStatus {
     /// Not paid, and it can still be paid.
     Open,
-    /// The payee holds the secret and waits for the last hop's countersignature (P10).
-    Settling,
+    /// It takes no new payment, but one may be under way, or the channels have not yet shown
+    /// whether one arrived before the boot (P13).
+    Checking,
     /// Final.
     Paid(Box<Receipt>),
-    /// Past its expiry or from before a boot. It takes no new lock, but a lock that the payee
-    /// accepted earlier can still pay it.
+    /// Final: its lifetime or its boot ended, and it was not paid.
     Expired,
+    /// Final: it was cancelled, and not paid.
+    Cancelled,
+    /// The node has lost history, so it may have been paid. It takes no new payment.
+    Unknown,
+}
+
+impl InvoiceStatus {
+    /// Whether the status never changes again.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Paid(_) | Self::Expired | Self::Cancelled)
+    }
+
+    /// The name of the status in the API.
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Checking => "checking",
+            Self::Paid(_) => "paid",
+            Self::Expired => "expired",
+            Self::Cancelled => "cancelled",
+            Self::Unknown => "unknown",
+        }
+    }
 }
 
 /// One line of the wallet's history.

@@ -83,6 +83,12 @@ pub enum Refusal {
     /// The id names a payment with other parameters.
     #[error("payment id {0} was already used for another payee, invoice or amount")]
     PaymentIdConflict(PaymentId),
+    /// This node paid the invoice with the payment that has this id.
+    #[error("this wallet has already paid the invoice, with payment {0}")]
+    InvoiceAlreadyPaid(PaymentId),
+    /// The payment with this id is for the same invoice, and has not failed.
+    #[error("payment {0} of this wallet is for the same invoice, and may have paid it")]
+    InvoiceBeingPaid(PaymentId),
     /// A limit of [`crate::limits`] is reached.
     #[error("the limit of {limit} {subject} is reached")]
     LimitReached { subject: &'static str, limit: usize },

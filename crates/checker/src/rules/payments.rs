@@ -122,8 +122,21 @@ impl Case<'_> {
                 format!("payer {} answered recovering without a power loss", request.payer)
             });
         }
+        let unknown_time = payment.find_answer(PaymentStatus::Unknown).map(|answer| answer.time);
+        if let Some(time) = unknown_time {
+            let has_lost_disk =
+                |node| run.get_node(node).disk_loss_times.iter().any(|it| *it <= time);
+            let is_met = has_lost_disk(request.payer)
+                && (has_lost_disk(request.payee) || !run.is_honest(request.payee));
+            findings.check_rule(Rule::AnswerByDeadline, context, is_met, || {
+                format!(
+                    "payer {} answered unknown, but it or its payee kept its disk",
+                    request.payer
+                )
+            });
+        }
         if run.drain_time.is_some() && self.is_cooperative() {
-            let is_finished = payment.find_final_answer().is_some();
+            let is_finished = payment.find_final_answer().is_some() || unknown_time.is_some();
             findings.check_rule(Rule::FinishedAfterDrain, context, is_finished, || {
                 let status = payment.answers.last().map(|answer| answer.status);
                 format!("its status at payer {} is {status:?} after the drain", request.payer)

@@ -66,7 +66,10 @@ struct PayerClient {
 
 impl PayerClient {
     fn is_final(&self) -> bool {
-        matches!(self.status, Some(PaymentStatus::Saved | PaymentStatus::Failed))
+        matches!(
+            self.status,
+            Some(PaymentStatus::Saved | PaymentStatus::Failed | PaymentStatus::Unknown)
+        )
     }
 
     fn get_remaining(&self) -> Duration {
@@ -169,6 +172,7 @@ impl PayerClient {
         let status = match answer.status {
             model::PaymentStatus::Pending => return,
             model::PaymentStatus::Recovering => PaymentStatus::Recovering,
+            model::PaymentStatus::Unknown => PaymentStatus::Unknown,
             model::PaymentStatus::Committed => PaymentStatus::Committed,
             model::PaymentStatus::Saved => PaymentStatus::Saved,
             model::PaymentStatus::Failed => PaymentStatus::Failed,

@@ -46,6 +46,7 @@ pub struct Star {
 
 fn boot_engine(identity: &Identity, store: &MemoryStore, list: &ChannelList, seed: u128) -> Engine {
     let config = EngineConfig {
+        grace_period: None,
         kind: NodeKind::Kiosk,
         fees: Default::default(),
         slot_count: RADIO_SLOT_COUNT,
@@ -140,7 +141,7 @@ impl Star {
             memo: String::new(),
         };
         self.call_engine(payer, |engine, context| {
-            engine.start_payment(context, order, TIMEOUT, false).unwrap();
+            engine.start_payment(context, order, TIMEOUT, meshpay_protocol::IdUse::First).unwrap();
             attempt(engine, context, id);
         });
         self.deliver_all();

@@ -5,7 +5,8 @@ use meshpay_protocol::state::Operation;
 use super::Model;
 use super::steps::Fault::{self, Clock, DiskLoss, ForgedPayment, Forgery, Network, Reboot, Stall};
 use super::steps::Request::{
-    self, Attempt, BackUp, Close, PassDeadline, PassVisitInterval, Pay, Visit,
+    self, Attempt, BackUp, CancelInvoice, Close, PassDeadline, PassGracePeriod, PassVisitInterval,
+    Pay, Visit,
 };
 use crate::{Kind, Setup, World};
 
@@ -35,8 +36,14 @@ impl Model {
 
 /// Every model, with the number of faults that the tests use.
 pub fn list_models() -> Vec<Model> {
-    [list_honest_models(), list_disk_models(), list_ledger_models(), list_dishonest_models()]
-        .concat()
+    [
+        list_honest_models(),
+        list_disk_models(),
+        list_payee_models(),
+        list_ledger_models(),
+        list_dishonest_models(),
+    ]
+    .concat()
 }
 
 fn list_honest_models() -> Vec<Model> {
@@ -103,10 +110,7 @@ fn list_disk_models() -> Vec<Model> {
         })
         .with_script(&[BackUp(1)]),
         Model::new("invoice", 3, 1, &[Reboot, DiskLoss(&[1])])
-            .with_preparation(|world| {
-                world.create_invoice(1, 10);
-                world.back_up(1);
-            })
+            .with_preparation(create_invoice)
             .with_script(&[Pay(ONE_HOP, 10), Pay(&[2, 1], 10)]),
         // The channel between nodes 2 and 3 only makes the payee exist.
         Model::new("old-channel-list", 3, 1, &[Network, DiskLoss(&[1])])
@@ -117,6 +121,42 @@ fn list_disk_models() -> Vec<Model> {
                 world.deliver_all();
             })
             .with_script(&[Pay(TWO_HOPS, 10)]),
+    ]
+}
+
+/// Node 1 has an invoice, and a backup that holds it.
+fn create_invoice(world: &mut World) {
+    world.create_invoice(1, 10);
+    world.back_up(1);
+}
+
+fn list_payee_models() -> Vec<Model> {
+    vec![
+        Model::new("payee-timeout", 3, 1, &[Reboot, DiskLoss(&[2])])
+            .with_script(&[Pay(TWO_HOPS, 10), PassGracePeriod])
+            .with_script(&[BackUp(2)]),
+        // The first payer has committed. A second pays the invoice after the first lock timed out.
+        Model::new("invoice-after-timeout", 3, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(|world| {
+                let invoice = world.create_invoice_for(1, 10, 2 * crate::HOLD_DURATION);
+                world.pay_invoice(ONE_HOP, 10, Some(invoice));
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+            })
+            .with_script(&[PassGracePeriod, Pay(&[2, 1], 10), PassGracePeriod]),
+        Model::new("invoice-expiry", 2, 2, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(create_invoice)
+            .with_script(&[Pay(ONE_HOP, 10), PassDeadline]),
+        Model::new("invoice-cancel", 2, 2, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(create_invoice)
+            .with_script(&[Pay(ONE_HOP, 10)])
+            .with_script(&[CancelInvoice(1)]),
+        // The backup holds the payment as pending, with no lock.
+        Model::new("unlocked-payment", 3, 2, &[Reboot, DiskLoss(&[0])])
+            .with_preparation(|world| {
+                world.start_payment([0, 2], 10, None);
+                world.back_up(0);
+            })
+            .with_script(&[Attempt(TWO_HOPS)]),
     ]
 }
 
@@ -212,7 +252,9 @@ pub fn list_walk_models() -> Vec<Model> {
             .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2)])
             .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1)])
             .with_script(&[Close { ends: [3, 2], force: true }, Visit(3), Visit(2)])
-            .with_script(&[&[PassDeadline][..], &[const { PassVisitInterval }; 4]].concat())
+            .with_script(
+                &[&[PassDeadline, PassGracePeriod][..], &[const { PassVisitInterval }; 4]].concat(),
+            )
     };
     let dishonest = |name| combine(name, &[Network, Reboot, Stall, Forgery, Forgery]);
     vec![

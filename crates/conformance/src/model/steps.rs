@@ -7,7 +7,7 @@ use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
 
 use super::{Search, State};
-use crate::{DAY, Forgery, NodeIndex, PaymentIndex, TIMEOUT, VISIT_INTERVAL, World};
+use crate::{DAY, Forgery, HOLD_DURATION, NodeIndex, PaymentIndex, TIMEOUT, VISIT_INTERVAL, World};
 
 /// One line of a script.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,6 +17,10 @@ pub(super) enum Request {
     /// Starts another attempt of the first payment.
     Attempt(&'static [NodeIndex]),
     PassDeadline,
+    /// Lets a payee's locks time out (P11).
+    PassGracePeriod,
+    /// Cancels the node's newest invoice.
+    CancelInvoice(NodeIndex),
     BackUp(NodeIndex),
     Close {
         ends: [NodeIndex; 2],
@@ -318,6 +322,11 @@ impl Request {
             }
             Self::Attempt(path) => world.start_attempt(0, path),
             Self::PassDeadline => world.advance_time(TIMEOUT),
+            Self::PassGracePeriod => world.advance_time(HOLD_DURATION),
+            Self::CancelInvoice(node) => {
+                let id = world.get_newest_invoice(node).expect("the model creates an invoice");
+                world.cancel_invoice(node, id);
+            }
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::Visit(node) => world.visit_ledger(node),

@@ -9,7 +9,7 @@ use meshpay_protocol::state::{
     ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
 };
 use meshpay_protocol::{
-    Amount, Condition, Lock, Message, PaymentId, Proof, Receipt, Secret, Terms,
+    Amount, Condition, Lock, LockDetails, Message, PaymentId, Proof, Receipt, Secret, Terms,
 };
 
 use super::{NodeIndex, TIMEOUT, World};
@@ -150,7 +150,13 @@ impl World {
             deadline: self.get_time() + TIMEOUT,
         };
         change(&mut terms);
-        let lock = Lock::new(payer, &terms, self.build_route(&path[2..]), &[]).unwrap();
+        let lock = Lock::new(
+            payer,
+            &terms,
+            self.build_route(&path[2..]),
+            &LockDetails::new(Vec::new(), TIMEOUT, None),
+        )
+        .unwrap();
         let receipt = Receipt::sign(payee, terms.clone()).signature;
         (Arc::new(lock), terms, Proof { secret, receipt })
     }

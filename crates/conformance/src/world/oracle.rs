@@ -3,10 +3,10 @@
 
 use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
-use meshpay_protocol::{ChannelPhase, ChannelView, ReleaseCause};
+use meshpay_protocol::{ChannelPhase, ChannelView, InvoiceStatus, ReleaseCause};
 
 use super::payments::ObservedPayment;
-use super::{DAY, DEPOSIT, FEE, NodeIndex, PaymentIndex, Status, TIMEOUT, VISIT_INTERVAL, World};
+use super::{DAY, DEPOSIT, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
 
 /// Visit intervals after which every dispute has ended and every claim has expired.
 const HEALING_INTERVAL_COUNT: usize = 6;
@@ -24,6 +24,9 @@ pub enum Violation {
     CommittedButUnpaid(PaymentIndex),
     /// An honest node refused an honest payer's lock for its date, within a week of a ledger visit.
     RefusedByClock(PaymentIndex),
+    /// An invoice of this node was shown as expired or cancelled, and also as paid. Or its status
+    /// is still `checking` after healing, or is unknown although the node lost nothing.
+    WrongInvoiceStatus(NodeIndex),
     /// A payment is pending after its deadline.
     PastDeadline(PaymentIndex),
     /// A payment between honest nodes is not final after healing.
@@ -61,9 +64,8 @@ impl World {
     /// or a channel is closing, or due to close by L4, does the ledger take part.
     pub fn heal(&mut self) -> Result<(), Violation> {
         self.check_invariants()?;
-        // A payee ignores a secret within the margin of the claim expiry (L5). A dispute that starts
-        // one visit interval after the payment can delay the secret that long.
-        let are_secrets_in_time = self.elapsed < VISIT_INTERVAL;
+        // A payee waits for the secret only for the grace period (P11).
+        let are_secrets_in_time = self.elapsed < HOLD_DURATION;
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
@@ -188,6 +190,10 @@ impl World {
                 sales.filter(|terms| invoice.is_some() && terms.invoice_id == invoice);
             require(sale_count.max(invoice_sales.count()) <= 1, Violation::PaidTwice(index))?;
         }
+        for (node, id) in &self.observations.unpaid_invoices {
+            let is_paid = self.observations.sales.values().any(|it| it.invoice_id == Some(*id));
+            require(!is_paid, Violation::WrongInvoiceStatus(*node))?;
+        }
         for (ends, channel) in self.iter_honest_ends() {
             let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));
             let own = own.expect("the node listed the channel");
@@ -216,11 +222,23 @@ impl World {
         }
         for node in self.iter_nodes().filter(|node| self.is_honest(*node)) {
             self.check_balance(node)?;
+            self.check_invoice(node)?;
         }
         let mut payments = self.observations.payments.iter().enumerate();
         payments.try_for_each(|(index, payment)| {
             self.check_payment(index, payment, are_secrets_in_time)
         })
+    }
+
+    fn check_invoice(&self, node: NodeIndex) -> Result<(), Violation> {
+        let status = self.get_newest_invoice(node).and_then(|id| self.get_invoice_status(node, id));
+        let may_have_lost_history = self.hosts[node].has_lost_disk || self.needs_ledger();
+        let is_expected = match status {
+            Some(InvoiceStatus::Checking) => false,
+            Some(InvoiceStatus::Unknown) => may_have_lost_history,
+            _ => true,
+        };
+        require(is_expected, Violation::WrongInvoiceStatus(node))
     }
 
     fn check_payment(
@@ -233,7 +251,8 @@ impl World {
             return Ok(());
         }
         let status = self.get_status(index);
-        require(status >= Some(Status::Saved), Violation::Undecided(index))?;
+        let is_final = matches!(status, Some(Status::Saved | Status::Failed));
+        require(is_final, Violation::Undecided(index))?;
         let is_paid = self.count_sales(index) > 0;
         require(
             is_paid || !payment.shown.contains(&Status::Saved),
@@ -242,7 +261,12 @@ impl World {
         let must_be_paid = payment.shown.contains(&Status::Committed)
             && self.are_all_honest()
             && !self.hosts[payment.payer].has_lost_disk
-            && are_secrets_in_time;
+            && are_secrets_in_time
+            && !self
+                .observations
+                .cancelled_invoices
+                .iter()
+                .any(|id| payment.order.invoice_id == Some(*id));
         require(is_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
     }
 

@@ -1,12 +1,14 @@
 //! The clients: what they ask of their nodes, and everything that they are ever shown.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meshpay_protocol::{
-    Amount, Effect, Hop, InvoiceId, Order, PaymentId, PaymentStatus, ReleaseCause, Terms,
+    Amount, Effect, Hop, IdUse, InvoiceId, InvoiceStatus, Order, PaymentId, PaymentStatus,
+    ReleaseCause, Terms,
 };
 
-use super::{FEE, NodeIndex, World};
+use super::{FEE, NodeIndex, TIMEOUT, World};
 use crate::node::Input;
 
 /// A payment's position among those of a [`World`].
@@ -20,6 +22,7 @@ pub enum Status {
     Committed,
     Saved,
     Failed,
+    Unknown,
 }
 
 impl From<&PaymentStatus> for Status {
@@ -30,6 +33,7 @@ impl From<&PaymentStatus> for Status {
             PaymentStatus::Committed { .. } => Self::Committed,
             PaymentStatus::Saved { .. } => Self::Saved,
             PaymentStatus::Failed(_) => Self::Failed,
+            PaymentStatus::Unknown => Self::Unknown,
         }
     }
 }
@@ -52,6 +56,10 @@ pub(super) struct Observations {
     pub payments: Vec<ObservedPayment>,
     /// The terms that a payee showed as paid, by their hash. They include forged payments.
     pub sales: BTreeMap<[u8; 32], Terms>,
+    /// The invoices that a payee showed as expired or cancelled.
+    pub unpaid_invoices: BTreeSet<(NodeIndex, InvoiceId)>,
+    /// The invoices that a client asked to cancel.
+    pub cancelled_invoices: BTreeSet<InvoiceId>,
 }
 
 fn convert_to_id(payment: PaymentIndex) -> PaymentId {
@@ -65,8 +73,29 @@ fn convert_to_index(id: PaymentId) -> PaymentIndex {
 impl World {
     /// Creates an invoice at `payee`.
     pub fn create_invoice(&mut self, payee: NodeIndex, cents: u64) -> InvoiceId {
-        self.apply_input(payee, Input::CreateInvoice(Amount(cents)));
+        self.create_invoice_for(payee, cents, TIMEOUT)
+    }
+
+    /// Creates an invoice at `payee` that is open for `lifetime`.
+    pub fn create_invoice_for(
+        &mut self,
+        payee: NodeIndex,
+        cents: u64,
+        lifetime: Duration,
+    ) -> InvoiceId {
+        self.apply_input(payee, Input::CreateInvoice(Amount(cents), lifetime));
         self.get_newest_invoice(payee).expect("the invoice was just created")
+    }
+
+    /// Cancels the invoice `id` of `payee`.
+    pub fn cancel_invoice(&mut self, payee: NodeIndex, id: InvoiceId) {
+        self.observations.edit(|observations| observations.cancelled_invoices.insert(id));
+        self.apply_input(payee, Input::CancelInvoice(id));
+    }
+
+    /// The status of invoice `id` in the current boot of `payee`, if that has a record of it.
+    pub fn get_invoice_status(&self, payee: NodeIndex, id: InvoiceId) -> Option<InvoiceStatus> {
+        self.hosts[payee].node.get_invoice_status(self.read_clocks(payee), id)
     }
 
     /// The last invoice that any boot of `payee` created.
@@ -111,8 +140,13 @@ impl World {
 
     /// Sends the client's request for `payment` to its payer, marked as a repeat or not (S8).
     pub fn request_payment(&mut self, payment: PaymentIndex, is_repeat: bool) {
+        self.request_payment_as(payment, if is_repeat { IdUse::Repeat } else { IdUse::First });
+    }
+
+    /// Sends the client's request for `payment` to its payer.
+    pub fn request_payment_as(&mut self, payment: PaymentIndex, id_use: IdUse) {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
-        self.apply_input(*payer, Input::Pay { order: order.clone(), is_repeat });
+        self.apply_input(*payer, Input::Pay { order: order.clone(), id_use });
     }
 
     /// Starts an attempt along `path`, which runs from the payer to the payee.
@@ -192,6 +226,12 @@ impl World {
             Effect::Received(receipt) => {
                 let terms = receipt.terms.clone();
                 self.observations.edit(|all| all.sales.insert(terms.to_digest().0, terms));
+            }
+            Effect::Invoice(id) => {
+                let status = self.get_invoice_status(node, *id);
+                if matches!(status, Some(InvoiceStatus::Expired | InvoiceStatus::Cancelled)) {
+                    self.observations.edit(|all| all.unpaid_invoices.insert((node, *id)));
+                }
             }
             Effect::AttemptFailed { id, cause, .. } => {
                 self.observations

@@ -23,6 +23,8 @@ fn assert_open(world: &World, node: NodeIndex, peer: NodeIndex) {
 #[test]
 fn proof_after_the_upstream_close_still_pays_the_relay() {
     let mut world = create_committed();
+    // A recovered lock does not time out at the payee (P11).
+    world.reboot(PAYEE);
     world.close_channel(PAYER, RELAY_1, true);
     world.pass_visit_interval();
     world.advance_time(2 * DAY);

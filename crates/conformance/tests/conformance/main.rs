@@ -5,10 +5,13 @@ mod clock;
 mod dishonest;
 mod exhaustion;
 mod fuzz;
+mod history;
+mod invoice;
 mod ledger;
 mod models;
 mod payment;
 mod restart;
+mod timeout;
 
 use std::sync::Arc;
 

@@ -102,6 +102,8 @@ fn committed_payer_ignores_the_release_of_its_first_hop() {
 #[test]
 fn no_clock_refunds_a_forwarded_lock() {
     let mut world = create_committed();
+    // A recovered lock does not time out at the payee (P11).
+    world.reboot(PAYEE);
     world.advance_time(20 * DAY);
     world.deliver_channel_messages();
     world.deliver_one(PAYER, Kind::Secret);
@@ -308,7 +310,7 @@ fn restored_payee_does_not_sell_an_invoice_twice() {
         let mut world = World::new(&Setup::build_line(3));
         let second = pay_invoice_twice(&mut world, is_in_resume);
         assert_eq!(world.assert_heals(), [-10, 10, 0]);
-        assert_eq!(world.get_causes(second), [ReleaseCause::InvalidInvoice]);
+        assert_eq!(world.get_causes(second), [ReleaseCause::InvoiceUnknown]);
     }
 }
 

@@ -158,7 +158,8 @@ async fn get_invoice(
         let invoice =
             Invoice::from(*call_node!(handle, Request::GetInvoice { id }, Response::Invoice));
         let now = handle.clock.get_instant();
-        if matches!(invoice.status, InvoiceStatus::Paid | InvoiceStatus::Expired) || deadline <= now
+        if !matches!(invoice.status, InvoiceStatus::Open | InvoiceStatus::Checking)
+            || deadline <= now
         {
             return Ok(Json(invoice));
         }
@@ -210,7 +211,7 @@ async fn get_payment(
         let request = Request::GetPayment { id, wait: wait.into(), timeout };
         let payment = Payment::from(&*call_node!(handle, request, Response::Payment));
         let is_met = match payment.status {
-            PaymentStatus::Saved | PaymentStatus::Failed => true,
+            PaymentStatus::Saved | PaymentStatus::Failed | PaymentStatus::Unknown => true,
             PaymentStatus::Committed => wait != Wait::Final,
             PaymentStatus::Pending | PaymentStatus::Recovering => false,
         };

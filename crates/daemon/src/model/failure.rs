@@ -132,6 +132,17 @@ fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
             "Another payment has paid this invoice, or is paying it.",
             "Check your history and ask the payee before you pay again.",
         ),
+        FailureReason::InvoiceCancelled => {
+            (Some(Party::Payee), "The payee has cancelled this invoice.", NEW_INVOICE_REMEDY)
+        }
+        FailureReason::InvoiceUnknown => (
+            Some(Party::Payee),
+            "The payee's device has restarted, and cannot tell whether this invoice is paid.",
+            "Check your history and ask the payee before you pay a new invoice.",
+        ),
+        FailureReason::Cancelled => {
+            (Some(Party::Payer), "The payment was cancelled.", "Pay again if you still want to.")
+        }
         FailureReason::FeeTooHigh => {
             (Some(Party::Payer), "Every path costs more than the maximum fee.", FEE_REMEDY)
         }
@@ -142,7 +153,7 @@ fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
         ),
         FailureReason::Interrupted => (
             Some(Party::Payer),
-            "This device restarted during the payment, and the payee confirmed it was not paid.",
+            "This device restarted during the payment, before it had paid anything.",
             "Pay again.",
         ),
     };
@@ -212,9 +223,14 @@ fn explain_failed_hop(
             format!("The channel from {from} to {to} has too many payments under way."),
             "Pay again later.",
         ),
-        (ReleaseCause::Expired | ReleaseCause::DeadlineTooFar, _) => (
+        (ReleaseCause::Expired, _) => (
             sender,
-            format!("The clock of {from} disagrees with the payment's deadline."),
+            format!("The payment's time ran out before it got to {from}."),
+            "Pay again with a longer timeout.",
+        ),
+        (ReleaseCause::DeadlineTooFar, _) => (
+            sender,
+            format!("The date on {from} differs from this device's by more than two weeks."),
             CLOCK_REMEDY,
         ),
         _ => (

@@ -136,12 +136,18 @@ pub enum Event {
     Payment { payment: Payment },
     /// A payment to this node is paid.
     Received { receipt: Receipt },
+    /// The status of an invoice may have changed.
+    Invoice {
+        #[schema(value_type = String)]
+        id: meshpay_protocol::InvoiceId,
+    },
 }
 
 impl From<&api::WalletEvent> for Event {
     fn from(event: &api::WalletEvent) -> Self {
         match event {
             api::WalletEvent::Payment(payment) => Self::Payment { payment: (&**payment).into() },
+            api::WalletEvent::Invoice(id) => Self::Invoice { id: *id },
             api::WalletEvent::Received(receipt) => Self::Received { receipt: (&**receipt).into() },
         }
     }
@@ -195,12 +201,17 @@ impl From<api::ApiError> for ErrorBody {
         use api::ApiError::*;
         use meshpay_protocol::Refusal::*;
         let code = match &error {
-            UnknownPayment(_) | UnknownInvoice(_) | Refused(UnknownChannel(_)) => {
-                ErrorCode::NotFound
-            }
-            LedgerRejected(_) | Refused(PaymentIdConflict(_) | ChannelExists(_)) => {
-                ErrorCode::Conflict
-            }
+            UnknownPayment(_)
+            | UnknownInvoice(_)
+            | Unrecorded { .. }
+            | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
+            LedgerRejected(_)
+            | Refused(
+                PaymentIdConflict(_)
+                | InvoiceAlreadyPaid(_)
+                | InvoiceBeingPaid(_)
+                | ChannelExists(_),
+            ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,
             LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,
             _ => ErrorCode::InvalidRequest,

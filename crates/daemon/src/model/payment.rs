@@ -68,6 +68,10 @@ pub struct PayRequest {
     /// Must be true if an earlier request with this `id` may have reached the node.
     #[serde(default)]
     pub is_repeat: bool,
+    /// Whether the client cannot tell if it has used this `id` before. If payer and payee have both
+    /// lost history, the node then pays nothing and answers `unknown`.
+    #[serde(default)]
+    pub may_reuse_id: bool,
     /// The status at which to answer; `decided` by default.
     pub wait: Option<Wait>,
 }
@@ -87,6 +91,7 @@ impl PayRequest {
             sent_at_ms: None,
             memo: None,
             is_repeat: false,
+            may_reuse_id: false,
             wait: None,
         }
     }
@@ -106,7 +111,11 @@ impl From<PayRequest> for api::PayRequest {
             amount: request.amount_cents.map(Amount),
             max_fee: request.max_fee_cents.map(Amount),
             memo: request.memo,
-            is_repeat: request.is_repeat,
+            id_use: match (request.is_repeat, request.may_reuse_id) {
+                (true, _) => api::IdUse::Repeat,
+                (false, true) => api::IdUse::Unspecified,
+                (false, false) => api::IdUse::First,
+            },
             wait: request.wait.unwrap_or(Wait::Decided).into(),
         }
     }
@@ -120,12 +129,14 @@ pub enum PaymentStatus {
     Pending,
     /// The node restarted before it decided, and waits for the payee to say how the payment ended.
     Recovering,
-    /// The payment will be paid; the node waits for the receipt.
+    /// The payment is paid if the payee hears of it within the grace period; the node waits for the receipt.
     Committed,
     /// Final: the node holds the payee's receipt.
     Saved,
     /// Final: nothing is paid.
     Failed,
+    /// Payer and payee have both lost history, so neither can tell whether it was paid.
+    Unknown,
 }
 
 /// A payment at its payer.
@@ -162,6 +173,7 @@ impl From<&protocol::Payment> for Payment {
         let (status, path, receipt, failure) = match &payment.status {
             Source::Pending => (PaymentStatus::Pending, None, None, None),
             Source::Recovering => (PaymentStatus::Recovering, None, None, None),
+            Source::Unknown => (PaymentStatus::Unknown, None, None, None),
             Source::Committed { path, .. } => (PaymentStatus::Committed, Some(path), None, None),
             Source::Saved { receipt, path } => {
                 (PaymentStatus::Saved, path.as_ref(), Some(receipt.to_string()), None)
@@ -217,12 +229,16 @@ impl From<InvoiceRequest> for api::Request {
 pub enum InvoiceStatus {
     /// It can be paid.
     Open,
-    /// A payment has arrived and waits for the last hop's countersignature.
-    Settling,
+    /// It takes no new payment, but one may be under way or may have arrived before a restart.
+    Checking,
     /// Final.
     Paid,
-    /// It takes no new payment. One that was accepted earlier can still pay it.
+    /// Final: it is not paid.
     Expired,
+    /// Final: it is not paid.
+    Cancelled,
+    /// The node has lost history, so it may have been paid. It takes no new payment.
+    Unknown,
 }
 
 /// An invoice at its payee.
@@ -245,7 +261,9 @@ impl From<api::InvoiceView> for Invoice {
     fn from(view: api::InvoiceView) -> Self {
         let (status, receipt) = match view.status {
             protocol::InvoiceStatus::Open => (InvoiceStatus::Open, None),
-            protocol::InvoiceStatus::Settling => (InvoiceStatus::Settling, None),
+            protocol::InvoiceStatus::Checking => (InvoiceStatus::Checking, None),
+            protocol::InvoiceStatus::Cancelled => (InvoiceStatus::Cancelled, None),
+            protocol::InvoiceStatus::Unknown => (InvoiceStatus::Unknown, None),
             protocol::InvoiceStatus::Paid(receipt) => {
                 (InvoiceStatus::Paid, Some((&*receipt).into()))
             }

@@ -226,6 +226,7 @@ fn log_event(event: &WalletEvent) {
             let status = payment.status.as_str();
             tracing::debug!(payment = %payment.order.id, status, "payment in progress");
         }
+        WalletEvent::Invoice(_) => {}
         WalletEvent::Received(receipt) => tracing::info!(
             payment = %receipt.terms.payment_id,
             payer = %receipt.terms.payer.to_address(),

@@ -30,9 +30,9 @@ pub(super) struct Call {
 /// Deducts from a request's timeout the `delay` with which it reached the node, so that the node
 /// keeps the client's deadline.
 pub(super) fn deduct_delay(request: &mut Request, delay: Duration) -> Result<(), ErrorBody> {
-    let Request::Pay(PayRequest { timeout, is_repeat, .. }) = request else { return Ok(()) };
+    let Request::Pay(PayRequest { timeout, id_use, .. }) = request else { return Ok(()) };
     let remaining = timeout.saturating_sub(delay);
-    if *is_repeat {
+    if *id_use == meshpay_node::api::IdUse::Repeat {
         *timeout = remaining;
     } else if (MIN_TIMEOUT..=MAX_TIMEOUT).contains(timeout) {
         if remaining + DELAY_TOLERANCE < MIN_TIMEOUT {

@@ -56,7 +56,7 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
         amount: Amount(cents),
         deadline: START,
     };
-    let lock = Lock::new(&payer, &terms, Vec::new(), &[]).unwrap();
+    let lock = Lock::new(&payer, &terms, Vec::new(), &Default::default()).unwrap();
     (Arc::new(lock), Proof { secret, receipt: Receipt::sign(&payee, terms).signature })
 }
 

@@ -62,6 +62,9 @@ impl Node {
                 Effect::Received(receipt) => {
                     self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))
                 }
+                Effect::Invoice(id) => {
+                    self.outputs.push_back(Output::Wallet(WalletEvent::Invoice(id)))
+                }
                 Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
                 Effect::PeerResumed(peer) => {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)

@@ -15,6 +15,8 @@ pub struct EngineConfig {
     /// How many of its [lock slots](crate::limits::MAX_LOCK_COUNT) this node fills on a channel.
     pub slot_count: usize,
     pub funding: FundingLimits,
+    /// Replaces the default grace period of this node's payments (P11).
+    pub grace_period: Option<Duration>,
     /// Whether the engine emits [`Effect::History`](crate::Effect::History).
     pub record_history: bool,
     pub experiments: Experiments,

@@ -11,7 +11,7 @@ use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::message::Message;
 use crate::records::Payment;
 use crate::store::{Store, StoreError};
-use crate::terms::{PaymentId, Receipt};
+use crate::terms::{InvoiceId, PaymentId, Receipt};
 use crate::view::Refusal;
 
 /// The surroundings of one call.
@@ -93,6 +93,8 @@ pub enum Effect {
     AttemptFailed { id: PaymentId, route: Vec<Address>, hop_index: usize, cause: ReleaseCause },
     /// A payment to this node is paid.
     Received(Box<Receipt>),
+    /// The status of this invoice may have changed.
+    Invoice(InvoiceId),
     /// The balances or the phase of the channel with this peer changed.
     ChannelChanged(Address),
     /// A channel was resumed with a boot of the peer that this boot had not talked to.

@@ -9,7 +9,7 @@ use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::encode;
 use crate::ledger::{AccountView, Action, LedgerStatus, Signed, Visit, VisitNonce};
-use crate::limits::MAX_VISIT_BYTES;
+use crate::limits::{MAX_VISIT_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
 use crate::state::Opening;
 use crate::terms::{Condition, Proof};
@@ -55,7 +55,7 @@ impl VisitProgress {
             opening: opening.clone(),
             signature: services.identity.sign(&opening.to_digest()),
         }));
-        let mut due = list_due_actions(channels);
+        let mut due = list_due_actions(services, channels);
         due.retain(|due| !self.is_done(due));
         due.sort_by_key(|due| Reverse(due.stake));
         let (due_count, mut byte_count) = (due.len(), 0);
@@ -79,27 +79,29 @@ impl VisitProgress {
         view: &AccountView,
     ) {
         self.filed.extend(&view.filed);
-        let due = list_due_actions(channels);
+        let due = list_due_actions(services, channels);
         let conditions = due.iter().filter_map(|due| due.action.get_filed_condition());
         self.filed = conditions.filter(|it| self.filed.contains(it)).collect();
         let frozen = channels.iter().filter(|channel| channel.is_frozen());
-        let is_urgent = frozen.flat_map(list_actions).any(|due| !self.is_done(&due));
+        let is_urgent = frozen
+            .flat_map(|channel| list_actions(services, channel))
+            .any(|due| !self.is_done(&due));
         if is_urgent || self.has_backlog {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
     }
 }
 
-fn list_due_actions(channels: &ChannelSet) -> Vec<DueAction> {
+fn list_due_actions(services: &Services, channels: &ChannelSet) -> Vec<DueAction> {
     // The incoming lock of such a proof may be missing from an old copy of its channel.
     let needed = channels.iter().flat_map(|channel| channels.iter_needed_proofs(channel));
     let needed = needed.map(|(lock, proof)| DueAction::file_proof(lock, proof.clone()));
-    channels.iter().flat_map(list_actions).chain(needed).collect()
+    channels.iter().flat_map(|channel| list_actions(services, channel)).chain(needed).collect()
 }
 
 /// What `channel` needs at the ledger: its newest evidence in a close, and the resolutions that
 /// the peer has not countersigned.
-fn list_actions(channel: &Channel) -> Vec<DueAction> {
+fn list_actions(services: &Services, channel: &Channel) -> Vec<DueAction> {
     let mut actions = Vec::new();
     let (id, replica) = (channel.id, &channel.replica);
     let evidence = &replica.record.evidence;
@@ -124,6 +126,7 @@ fn list_actions(channel: &Channel) -> Vec<DueAction> {
         }
         let committed = known.proof.cloned().map(Resolution::Settle);
         match committed.or_else(|| channel.get_resolution(known.index)) {
+            Some(Resolution::Settle(_)) if is_filing_premature(services, channel, known.lock) => {}
             Some(Resolution::Settle(proof)) => {
                 actions.push(DueAction::file_proof(known.lock, proof))
             }
@@ -135,4 +138,13 @@ fn list_actions(channel: &Channel) -> Vec<DueAction> {
         }
     }
     actions
+}
+
+/// Whether the payee keeps its proof of the incoming `lock` off the ledger for now (L3). A filed
+/// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
+/// the lock. The proof is due when the channel closes, or when one more visit may be the last in time.
+fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
+    lock.route.is_empty()
+        && channel.listing.status == LedgerStatus::Open
+        && services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN < lock.get_claim_expiry()
 }

@@ -5,6 +5,7 @@
 //! signature and the next fsync.
 
 mod channel_set;
+mod completeness;
 mod config;
 mod io;
 mod ledger_actions;
@@ -20,6 +21,7 @@ mod trace;
 mod views;
 
 use channel_set::{ChannelSet, MessageTimes};
+use completeness::Completeness;
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
@@ -65,6 +67,7 @@ impl Engine {
         let own_key = identity.key();
         let clock = Clock::new(context.now.monotonic, list.ledger_time);
         let mut services = Services::new(config, identity, seed, clock, next_sequence);
+        services.completeness = Completeness::load(context.store, &services.outbox, &list)?;
         let (mut channels, mut roles) = (ChannelSet::default(), Roles::default());
         let scope = &mut Scope::new(context, &mut services, &mut channels);
         match scope.load::<NodeKey>(Key::Owner)? {
@@ -74,6 +77,7 @@ impl Engine {
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
         roles.payer.load_payments(scope)?;
+        roles.payee.invoices.load(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
         Ok(Self { services, channels, roles, ledger_client })
     }
@@ -100,9 +104,9 @@ impl Engine {
             Message::Certificate(certificate) => {
                 ledger_client.handle_certificate(scope, roles, *certificate)?;
             }
-            Message::Accept { payment_id, hash, is_recovered, signature } => {
+            Message::Accept { payment_id, hash, is_recovered, history, signature } => {
                 let key = (sender, payment_id);
-                roles.payer.handle_accept(scope, key, hash, is_recovered, &signature);
+                roles.payer.handle_accept(scope, key, hash, (is_recovered, history), &signature);
             }
             Message::Secret { payment_id, secret, last_hop } => {
                 roles.payee.handle_secret(scope, (sender, payment_id), secret, last_hop)?;
@@ -117,8 +121,8 @@ impl Engine {
                 let receipt = receipt.expand(scope.services.identity.key(), sender);
                 roles.payer.handle_receipt(scope, receipt);
             }
-            Message::Refusal { payment_id, hash, signature } => {
-                roles.payer.handle_refusal(scope, (sender, payment_id), hash, &signature);
+            Message::Refusal { payment_id, hash, history, signature } => {
+                roles.payer.handle_refusal(scope, (sender, payment_id), hash, history, &signature);
             }
         }
         let deadlines = times.map(|times| {
@@ -129,11 +133,12 @@ impl Engine {
         change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &deadlines))
     }
 
-    /// Fails the payments whose deadline has come. Queued locks expire in
+    /// Ends the payments, invoices and accepted locks whose time has come. Queued locks expire in
     /// [`begin_commit`](Self::begin_commit).
     pub fn handle_timeout(&mut self, context: Context<'_>) {
         let (scope, roles) = &mut self.enter_scope(context);
         roles.payer.expire_payments(scope);
+        roles.payee.handle_timeout(scope);
         if scope.services.config.has_defect(Defect::RefundOnClock) {
             roles.relay.release_overdue_locks(scope);
         }
@@ -145,7 +150,8 @@ impl Engine {
         // The end of a commit is followed by a flush, which expires the queued locks.
         let is_idle = !self.services.outbox.is_committing();
         let queued = is_idle.then(|| self.channels.get_next_deadline()).flatten();
-        queued.into_iter().chain(self.roles.payer.get_next_deadline()).min()
+        let roles = [self.roles.payer.get_next_deadline(), self.roles.payee.get_next_deadline()];
+        roles.into_iter().flatten().chain(queued).min()
     }
 
     /// Sends the message of `topic` again. Returns `false` if it has been answered.
@@ -168,6 +174,8 @@ impl Engine {
         let (scope, roles) = &mut self.enter_scope(context);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
+        roles.payer.finish_recoveries(scope);
+        roles.payee.invoices.finish_changed(scope.services);
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {

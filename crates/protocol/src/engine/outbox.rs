@@ -31,11 +31,27 @@ pub(crate) enum Key {
     History([u8; 8]),
     /// What the history shows of a closed channel's payout.
     Payout(ChannelId),
+    /// An index of the invoices whose outcome is open. [`Key::InvoiceOrder`] must follow it.
+    UnfinishedInvoice(InvoiceId),
+    /// An index of all invoices, by their sequence number in big-endian order.
+    InvoiceOrder([u8; 8], InvoiceId),
+    /// The id of this node's payment of a payee's invoice.
+    InvoicePayment(NodeKey, InvoiceId),
+    /// What the store showed of a payment that was pending at a boot.
+    PaymentRecovery(PaymentId),
+    /// Present once the store knows that a channel takes no more locks (S10).
+    EndedChannel(ChannelId),
+    /// Present once the node has run on an old or empty store (S10).
+    HistoryLoss,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
     FundingLock(ChannelId, Side, [u8; 8]),
 }
 
 impl Key {
+    pub fn for_invoice_order(sequence: u64, id: InvoiceId) -> Self {
+        Self::InvoiceOrder(sequence.to_be_bytes(), id)
+    }
+
     pub fn for_history(sequence: u64) -> Self {
         Self::History(sequence.to_be_bytes())
     }

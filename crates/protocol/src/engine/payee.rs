@@ -1,4 +1,4 @@
-//! The payee, the only arbiter of a payment (P4, P6, P10, S4, S6).
+//! The payee, the only arbiter of a payment (P4, P6, P10 to P13, S4, S6).
 
 mod invoices;
 mod outcome;
@@ -15,10 +15,10 @@ use super::{Scope, Services, Topic};
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
+use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::store::StoreError;
-use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
 /// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
@@ -43,7 +43,9 @@ pub(crate) enum IncomingRecord {
 pub(super) struct Payee {
     payments: BTreeMap<PaymentKey, IncomingPayment>,
     locks: BTreeMap<LockReference, IncomingLock>,
-    invoices: invoices::OpenInvoices,
+    /// When the accepted locks that no earlier boot has seen are released (P11).
+    timeouts: BTreeSet<(Instant, LockReference)>,
+    pub invoices: invoices::Invoices,
     unknown_closures: TokenBucket,
 }
 
@@ -53,6 +55,8 @@ struct IncomingPayment {
     locks: BTreeSet<LockReference>,
     /// The attempts, and with `None` the whole payment, whose outcome the payer asked for.
     outcome_requests: BTreeSet<Option<SecretHash>>,
+    /// A secret, with its last hop, that waits for the fence of a recovered lock's channel (P12).
+    deferred_secret: Option<(Secret, Address)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -64,13 +68,33 @@ struct IncomingLock {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
-    /// `is_recovered`: an earlier boot may have accepted the lock, but this one may not, since it
-    /// cannot know whether the invoice is paid. It honours a commit and asks for none.
+    /// `timeout` is absent if an earlier boot may have accepted the lock. That boot may have given
+    /// the receipt away, so only the payer can end such a lock (P11).
     Accepted {
-        is_recovered: bool,
+        timeout: Option<Instant>,
     },
     Settling(Proof),
     Releasing(ReleaseCause),
+}
+
+impl Phase {
+    /// Whether a committed payer may still be paid by the lock. A release without the payer's abort
+    /// could be lost with the disk until it is countersigned.
+    fn holds_invoice(&self) -> bool {
+        match self {
+            Self::Releasing(cause) => {
+                matches!(cause, ReleaseCause::PayerTimeout | ReleaseCause::InvoiceCancelled)
+            }
+            _ => true,
+        }
+    }
+
+    fn get_timeout(&self) -> Option<Instant> {
+        match self {
+            Self::Accepted { timeout } => *timeout,
+            _ => None,
+        }
+    }
 }
 
 impl Payee {
@@ -88,10 +112,6 @@ impl Payee {
         locks.map(|(reference, _)| reference).collect()
     }
 
-    fn has_accepted_lock(&self, key: PaymentKey) -> bool {
-        !self.list_accepted(key, None).is_empty()
-    }
-
     fn list_locks_on(&self, channel: ChannelId) -> Vec<LockReference> {
         let range =
             LockReference { channel, index: 0 }..=LockReference { channel, index: u64::MAX };
@@ -101,10 +121,31 @@ impl Payee {
     fn remove_lock(&mut self, reference: LockReference) -> IncomingLock {
         let tracked = self.locks.remove(&reference).expect("the lock is tracked");
         let key = (tracked.terms.payer, tracked.terms.payment_id);
+        self.invoices.set_hold(&tracked.terms, reference, false);
+        if let Some(timeout) = tracked.phase.get_timeout() {
+            self.timeouts.remove(&(timeout, reference));
+        }
         if let Some(payment) = self.payments.get_mut(&key) {
             payment.locks.remove(&reference);
         }
         tracked
+    }
+
+    /// Moves the tracked lock at `reference` to `phase`, and queues the resolution that it implies.
+    fn set_phase(&mut self, scope: &mut Scope<'_>, reference: LockReference, phase: Phase) {
+        let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
+        if let Some(timeout) = std::mem::replace(&mut tracked.phase, phase).get_timeout() {
+            self.timeouts.remove(&(timeout, reference));
+        }
+        let IncomingLock { lock, terms, phase } = tracked;
+        self.invoices.set_hold(terms, reference, phase.holds_invoice());
+        match phase {
+            Phase::Accepted { timeout } => self.timeouts.extend(timeout.map(|at| (at, reference))),
+            Phase::Settling(proof) => {
+                scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
+            }
+            Phase::Releasing(cause) => scope.channels.release_lock(reference, lock, *cause),
+        }
     }
 
     /// Accepts, releases or goes on settling the last-hop `lock` at `reference` (P4, S4).
@@ -116,7 +157,7 @@ impl Payee {
         lock: &Arc<Lock>,
         deadline: Option<Instant>,
     ) -> Result<(), StoreError> {
-        let Some((terms, payer_locator)) = lock.open_terms(&scope.services.identity) else {
+        let Some((terms, details)) = lock.open_terms(&scope.services.identity) else {
             scope.channels.release_lock(reference, lock, ReleaseCause::InvalidTerms);
             return Ok(());
         };
@@ -128,20 +169,15 @@ impl Payee {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
             Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
-            None => self.validate_lock(scope, lock, &terms, deadline)?,
+            None => self.validate_lock(scope, lock, (&terms, &details), deadline)?,
         };
-        match &phase {
-            Phase::Accepted { .. } => {}
-            Phase::Settling(proof) => {
-                scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
-            }
-            Phase::Releasing(cause) => scope.channels.release_lock(reference, lock, *cause),
-        }
         let payment = self.payments.entry(key).or_default();
-        payment.payer_locator = payer_locator;
+        payment.payer_locator = details.payer_locator;
         payment.locks.insert(reference);
         let hash = terms.hash;
-        self.locks.insert(reference, IncomingLock { lock: lock.clone(), terms, phase });
+        let tracked = IncomingLock { lock: lock.clone(), terms, phase: phase.clone() };
+        self.locks.insert(reference, tracked);
+        self.set_phase(scope, reference, phase);
         if self.send_accept(scope.services, reference) {
             scope.services.trace_accept(key, &hash);
         }
@@ -153,35 +189,63 @@ impl Payee {
     }
 
     fn validate_lock(
-        &mut self,
-        scope: &mut Scope<'_>,
+        &self,
+        scope: &Scope<'_>,
         lock: &Lock,
-        terms: &Terms,
+        (terms, details): (&Terms, &LockDetails),
         deadline: Option<Instant>,
     ) -> Result<Phase, StoreError> {
-        if let Some(cause) = self.check_stored_invoice(scope, terms)? {
-            return Ok(Phase::Releasing(cause));
+        let now = scope.now.monotonic;
+        let has_open_invoice = terms.invoice_id.is_some_and(|id| self.invoices.is_open(id, now));
+        if deadline.is_none() && !has_open_invoice {
+            let cause = self.invoices.check_commit(scope, terms)?;
+            return Ok(cause.map_or(Phase::Accepted { timeout: None }, Phase::Releasing));
         }
-        if deadline.is_none() && !self.has_open_invoice(scope, terms) {
-            return Ok(Phase::Accepted { is_recovered: terms.invoice_id.is_some() });
+        let timeout = now + details.hold_duration;
+        let cause = self.invoices.check_new_lock(scope, terms)?;
+        let cause = cause.or(scope.check_deadline(lock, deadline.unwrap_or(timeout)).err());
+        Ok(cause.map_or(Phase::Accepted { timeout: Some(timeout) }, Phase::Releasing))
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let timeout = self.timeouts.first().map(|(timeout, _)| *timeout);
+        timeout.into_iter().chain(self.invoices.get_next_deadline()).min()
+    }
+
+    /// Expires invoices, and releases the locks whose payer has been silent for too long (P11).
+    pub fn handle_timeout(&mut self, scope: &mut Scope<'_>) {
+        self.invoices.expire(scope.now.monotonic);
+        while let Some(&(timeout, reference)) = self.timeouts.first()
+            && timeout <= scope.now.monotonic
+        {
+            self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::PayerTimeout));
         }
-        let result = scope
-            .check_deadline(lock, deadline.unwrap_or(Instant(u64::MAX)))
-            .and_then(|()| self.reserve_invoice(scope, terms));
-        Ok(result.map_or_else(Phase::Releasing, |()| Phase::Accepted { is_recovered: false }))
+    }
+
+    /// Makes invoice `id` take no new lock, and releases those of its locks that could time out.
+    pub fn cancel_invoice(&mut self, scope: &mut Scope<'_>, id: InvoiceId) {
+        for reference in self.invoices.cancel(scope, id) {
+            if self.locks[&reference].phase.get_timeout().is_some() {
+                self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::InvoiceCancelled));
+            }
+        }
+        self.invoices.finish_changed(scope.services);
     }
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
-        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { is_recovered } }) =
+        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { timeout } }) =
             self.locks.get(&reference)
         else {
             return false;
         };
         let Terms { payer, payment_id, hash, .. } = *terms;
+        // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
+        let is_recovered = timeout.is_none() && terms.invoice_id.is_some();
         let signature =
-            services.identity.sign(&hash_accept(&lock.condition.terms_hash, *is_recovered));
-        let accept = Message::Accept { payment_id, hash, is_recovered: *is_recovered, signature };
+            services.identity.sign(&hash_accept(&lock.condition.terms_hash, is_recovered));
+        let history = services.get_history_state();
+        let accept = Message::Accept { payment_id, hash, is_recovered, history, signature };
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
         true
@@ -200,7 +264,11 @@ impl Payee {
         accepted
             .sort_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop);
         if let Some(reference) = accepted.first() {
-            self.settle_payment(scope, *reference, secret)?;
+            if self.is_awaiting_fence(scope, *reference) {
+                self.payments.entry(key).or_default().deferred_secret = Some((secret, last_hop));
+            } else {
+                self.settle_payment(scope, *reference, secret)?;
+            }
         } else if !scope.channels.check_up_to_date(scope.services, last_hop)
             && load_record(scope, key)?.is_none()
         {
@@ -208,6 +276,29 @@ impl Payee {
             return Ok(());
         }
         self.request_outcome(scope, key, Some(hash))
+    }
+
+    /// Whether a list on another copy of the disk may still release the lock at `reference` (P12).
+    fn is_awaiting_fence(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
+        let channel = &scope.channels[reference.channel];
+        let is_recovered = self.locks[&reference].phase.get_timeout().is_none();
+        is_recovered && channel.needs_fence && !channel.is_frozen()
+    }
+
+    /// Takes the secrets that waited for the fence on channel `id`.
+    pub fn handle_deferred_secrets(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        for reference in self.list_locks_on(id) {
+            let Terms { payer, payment_id, .. } = self.locks[&reference].terms;
+            let payment = self.payments.get_mut(&(payer, payment_id));
+            if let Some((secret, last_hop)) = payment.and_then(|it| it.deferred_secret.take()) {
+                self.handle_secret(scope, (payer, payment_id), secret, last_hop)?;
+            }
+        }
+        Ok(())
     }
 
     /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
@@ -224,19 +315,17 @@ impl Payee {
         if lock.get_claim_expiry() <= scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN {
             return Ok(());
         }
-        if self.check_stored_invoice(scope, &terms)?.is_none() && load_record(scope, key)?.is_none()
+        if self.invoices.check_commit(scope, &terms)?.is_none()
+            && load_record(scope, key)?.is_none()
         {
-            self.take_invoice(scope, &terms)?;
+            self.invoices.take(scope, &terms)?;
             let receipt = Receipt::sign(&scope.services.identity, terms);
             let proof = Proof { secret, receipt: receipt.signature };
             scope.services.outbox.put(
                 Key::IncomingPayment(key.0, key.1),
                 &IncomingRecord::Settling { reference, hash, proof: proof.clone() },
             );
-            scope.channels.resolve_lock(reference, &lock, Resolution::Settle(proof.clone()));
-            self.locks
-                .entry(reference)
-                .and_modify(|tracked| tracked.phase = Phase::Settling(proof));
+            self.set_phase(scope, reference, Phase::Settling(proof));
             scope.services.trace_secret(key, &hash);
             if scope.services.config.experiments.confirm_before_countersignature {
                 self.confirm_payment(scope, receipt)?;
@@ -254,10 +343,7 @@ impl Payee {
         attempt: Option<SecretHash>,
     ) {
         for reference in self.list_accepted(key, attempt) {
-            let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
-            tracked.phase = Phase::Releasing(ReleaseCause::Aborted);
-            let lock = tracked.lock.clone();
-            scope.channels.release_lock(reference, &lock, ReleaseCause::Aborted);
+            self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::Aborted));
         }
     }
 

@@ -2,20 +2,23 @@
 
 mod attempts;
 mod outcome;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Instant, Timestamp};
 
-use super::outbox::{Key, Outbox, scan_records};
+use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
 use crate::message::Message;
-use crate::records::{Activity, FailureReason, Order, Path, Payment, PaymentStatus};
+use crate::records::{
+    Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
+};
 use crate::store::{Store, StoreError};
-use crate::terms::{PaymentId, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
 use crate::view::Refusal;
 
 /// The payments of this node that are not final.
@@ -28,6 +31,8 @@ pub(super) struct Payer {
     deadlines: BTreeSet<(Instant, PaymentId)>,
     /// The committed payments whose attempt the payee refused.
     refused: BTreeSet<PaymentId>,
+    /// The recovering payments that the store held as pending.
+    recoveries: BTreeMap<PaymentId, recovery::Recovery>,
     /// Where this node is, for payees that answer it.
     locator: Vec<u8>,
 }
@@ -37,6 +42,11 @@ struct ActivePayment {
     payment: Payment,
     deadline: Instant,
     attempts: BTreeSet<SecretHash>,
+    /// Whether the client does not know if it has used the id before (S8).
+    may_reuse_id: bool,
+    /// The payment uses only the channels that the node knew at its start, since an old copy of the
+    /// store could not verify the others (S10).
+    channel_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,12 +62,7 @@ impl Order {
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
     }
 
-    fn is_for(
-        &self,
-        payee: NodeKey,
-        invoice_id: Option<crate::InvoiceId>,
-        amount: crate::Amount,
-    ) -> bool {
+    fn is_for(&self, payee: NodeKey, invoice_id: Option<InvoiceId>, amount: crate::Amount) -> bool {
         (self.payee, self.invoice_id, self.amount) == (payee, invoice_id, amount)
     }
 }
@@ -78,7 +83,7 @@ impl Payer {
         scope: &mut Scope<'_>,
         order: Order,
         timeout: Duration,
-        is_repeat: bool,
+        id_use: IdUse,
     ) -> Result<bool, RequestError> {
         let id = order.id;
         if let Some(known) = self.get_payment(&scope.services.outbox, scope.store, id)? {
@@ -91,11 +96,36 @@ impl Payer {
             let limit = MAX_ACTIVE_PAYMENT_COUNT;
             return Err(Refusal::LimitReached { subject: "unfinished payments", limit }.into());
         }
+        if let Some(invoice_id) = order.invoice_id
+            && let Some(earlier) = self.find_invoice_payment(
+                &scope.services.outbox,
+                scope.store,
+                order.payee,
+                invoice_id,
+            )?
+        {
+            let earlier_id = earlier.order.id;
+            match earlier.status {
+                PaymentStatus::Saved { .. } => {
+                    return Err(Refusal::InvoiceAlreadyPaid(earlier_id).into());
+                }
+                // A repeat pays nothing, and may be of the request that did pay.
+                _ if id_use == IdUse::Repeat => {}
+                _ => return Err(Refusal::InvoiceBeingPaid(earlier_id).into()),
+            }
+        } else {
+            index_by_invoice(scope.services, &order);
+        }
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
-        let status = if is_repeat { PaymentStatus::Recovering } else { PaymentStatus::Pending };
+        let status = if id_use == IdUse::Repeat {
+            PaymentStatus::Recovering
+        } else {
+            PaymentStatus::Pending
+        };
         let is_pending = status == PaymentStatus::Pending;
         let payment = Payment { order, created_at, deadline, status: status.clone() };
-        self.insert_payment(payment, scope.now.monotonic + timeout);
+        self.insert_payment(scope, payment, scope.now.monotonic + timeout).may_reuse_id =
+            id_use == IdUse::Unspecified;
         self.set_status(scope, id, status);
         Ok(is_pending)
     }
@@ -104,8 +134,29 @@ impl Payer {
     pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
-            self.set_status(scope, id, PaymentStatus::Failed(reason));
+            let is_unknown = reason == FailureReason::InvoiceUnknown && self.may_be_paid(scope, id);
+            let status =
+                if is_unknown { PaymentStatus::Unknown } else { PaymentStatus::Failed(reason) };
+            self.set_status(scope, id, status);
         }
+    }
+
+    /// Whether a request with the id of the active payment may have been paid in lost history.
+    fn may_be_paid(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
+        self.active[&id].may_reuse_id && scope.services.get_history_state() == HistoryState::Lost
+    }
+
+    /// The payment of the invoice `id` of `payee`, unless there is none or it has failed.
+    pub fn find_invoice_payment(
+        &self,
+        outbox: &Outbox,
+        store: &dyn Store,
+        payee: NodeKey,
+        id: InvoiceId,
+    ) -> Result<Option<Payment>, StoreError> {
+        let Some(id) = outbox.get(store, Key::InvoicePayment(payee, id))? else { return Ok(None) };
+        let payment = self.get_payment(outbox, store, id)?;
+        Ok(payment.filter(|payment| !matches!(payment.status, PaymentStatus::Failed(_))))
     }
 
     /// The payment `id`. Its status may not be durable yet.
@@ -135,29 +186,17 @@ impl Payer {
         self.active.get(&id).filter(|active| active.payment.order.payee == payee)
     }
 
-    fn insert_payment(&mut self, payment: Payment, deadline: Instant) {
-        let active = ActivePayment { payment, deadline, attempts: BTreeSet::new() };
-        self.active.insert(active.payment.order.id, active);
-    }
-
-    pub fn load_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
-        let first = PaymentId([0; 16]);
-        let (start, end) = (Key::ActivePayment(first), Key::FinalPayment(first));
-        for payment in scan_records::<Payment>(scope.store, start, end, usize::MAX)? {
-            let status = match &payment.status {
-                PaymentStatus::Pending
-                    if scope.services.config.has_defect(Defect::FailAfterBoot) =>
-                {
-                    PaymentStatus::Failed(FailureReason::Interrupted)
-                }
-                PaymentStatus::Pending => PaymentStatus::Recovering,
-                status => status.clone(),
-            };
-            let id = payment.order.id;
-            self.insert_payment(payment, scope.now.monotonic);
-            self.set_status(scope, id, status);
-        }
-        Ok(())
+    fn insert_payment(
+        &mut self,
+        scope: &Scope<'_>,
+        payment: Payment,
+        deadline: Instant,
+    ) -> &mut ActivePayment {
+        let (attempts, channel_count) =
+            (BTreeSet::new(), scope.services.completeness.get_channel_count());
+        let active =
+            ActivePayment { payment, deadline, attempts, may_reuse_id: false, channel_count };
+        self.active.entry(active.payment.order.id).or_insert(active)
     }
 
     /// Stores and announces `status`. It ends every attempt, and sends what the status requires.
@@ -177,6 +216,9 @@ impl Payer {
         if payment.status.is_final() {
             self.active.remove(&id);
             self.refused.remove(&id);
+            if self.recoveries.remove(&id).is_some() {
+                scope.services.outbox.delete(Key::PaymentRecovery(id));
+            }
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
             scope.append_history(Activity::Sent(Box::new(payment.clone())));
@@ -218,5 +260,12 @@ impl Payer {
 
     fn is_committed_hash(&self, id: PaymentId, hash: SecretHash) -> bool {
         matches!(self.get_active_status(id), Some(PaymentStatus::Committed { secret, .. }) if secret.to_hash() == hash)
+    }
+}
+
+/// Makes `order` the payment that [`Payer::find_invoice_payment`] finds for its invoice.
+fn index_by_invoice(services: &mut Services, order: &Order) {
+    if let Some(id) = order.invoice_id {
+        services.outbox.put(Key::InvoicePayment(order.payee, id), &order.id);
     }
 }

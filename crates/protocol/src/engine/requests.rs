@@ -9,7 +9,9 @@ use crate::amount::Amount;
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Signed, Visit, VisitNonce};
 use crate::lock::{ChannelId, Hop};
-use crate::records::{FailureReason, InvoiceRecord, InvoiceStatus, Order, Payment};
+use crate::records::{
+    FailureReason, HistoryState, IdUse, InvoiceRecord, InvoiceStatus, Order, Payment,
+};
 use crate::state::Opening;
 use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
@@ -27,10 +29,10 @@ impl Engine {
         context: Context<'_>,
         order: Order,
         timeout: Duration,
-        is_repeat: bool,
+        id_use: IdUse,
     ) -> Result<bool, RequestError> {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payer.start_payment(scope, order, timeout, is_repeat)
+        roles.payer.start_payment(scope, order, timeout, id_use)
     }
 
     /// Offers a lock along `route`, which runs from the first hop to the payee. The fee of a hop
@@ -56,6 +58,21 @@ impl Engine {
         self.roles.payer.get_payment(&self.services.outbox, store, id)
     }
 
+    /// This node's payment of the invoice `id` of `payee`, unless there is none or it has failed.
+    pub fn find_invoice_payment(
+        &self,
+        store: &dyn Store,
+        payee: NodeKey,
+        id: InvoiceId,
+    ) -> Result<Option<Payment>, StoreError> {
+        self.roles.payer.find_invoice_payment(&self.services.outbox, store, payee, id)
+    }
+
+    /// Whether the store has a record of every payment and invoice that this node ever had (S10).
+    pub fn get_history_state(&self) -> HistoryState {
+        self.services.get_history_state()
+    }
+
     /// The payments that are not final.
     pub fn iter_active_payments(&self) -> impl ExactSizeIterator<Item = &Payment> {
         self.roles.payer.iter_active_payments()
@@ -70,7 +87,7 @@ impl Engine {
         lifetime: Duration,
     ) -> Result<InvoiceRecord, Refusal> {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payee.create_invoice(scope, amount, memo, lifetime)
+        roles.payee.invoices.create(scope, amount, memo, lifetime)
     }
 
     /// The invoice `id` and its status, which may not be durable yet.
@@ -79,7 +96,23 @@ impl Engine {
         context: Context<'_>,
         id: InvoiceId,
     ) -> Result<Option<(InvoiceRecord, InvoiceStatus)>, StoreError> {
-        self.roles.payee.get_invoice(&self.services.outbox, context, id)
+        self.roles.payee.invoices.get(&self.services.outbox, context, id)
+    }
+
+    /// The newest `limit` durable invoices with a sequence below `before`, newest first.
+    pub fn list_invoices(
+        &self,
+        context: Context<'_>,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
+        self.roles.payee.invoices.list(&self.services.outbox, context, before, limit)
+    }
+
+    /// Makes invoice `id` take no new lock, and releases those that can be released (P13).
+    pub fn cancel_invoice(&mut self, context: Context<'_>, id: InvoiceId) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payee.cancel_invoice(scope, id);
     }
 
     /// The opening of the next channel with `peer`, for [`prepare_visit`](Self::prepare_visit).

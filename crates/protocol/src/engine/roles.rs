@@ -28,6 +28,7 @@ impl Roles {
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
         if is_adopted {
+            scope.services.record_history_loss();
             self.payee.forget_locks(scope, id)?;
         }
         for event in events {
@@ -45,6 +46,9 @@ impl Roles {
             scope.services.trace_resume(channel);
             scope.services.outbox.push(Effect::ChannelChanged(channel.peer_address));
             self.reconcile_own_locks(scope, id)?;
+        }
+        if has_new_fence {
+            self.payee.handle_deferred_secrets(scope, id)?;
         }
         if is_recovery || has_new_fence {
             self.relay.reconcile_locks(scope, &[id]);
@@ -146,6 +150,7 @@ impl Roles {
         for event in scope.channels.list_recovered_funding_locks(id) {
             self.handle_funding_event(scope, id, &event)?;
         }
+        scope.verify_store_by(id)?;
         self.payer.save_settled_payments(scope, id)?;
         self.payee.recover_locks(scope, id)?;
         self.payee.finish_resolved_locks(scope, id)

@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant, Now};
 use serde::de::DeserializeOwned;
 
 use super::channel_set::ChannelSet;
+use super::completeness::Completeness;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::clock::Clock;
@@ -26,6 +27,7 @@ pub(super) struct Services {
     pub boot_nonce: BootNonce,
     pub outbox: Outbox,
     pub clock: Clock,
+    pub completeness: Completeness,
     seed: Digest,
     random_count: u64,
     next_history_sequence: u64,
@@ -46,6 +48,7 @@ impl Services {
             boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
             outbox: Outbox::default(),
             clock,
+            completeness: Completeness::default(),
             seed: Digest(seed),
             random_count: 0,
             next_history_sequence,

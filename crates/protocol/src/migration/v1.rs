@@ -179,6 +179,10 @@ freeze! {
         created_at: Timestamp,
         expires_at: Timestamp,
         taken_by: Option<(NodeKey, PaymentId)>,
+    } with |old| {
+        // By creation time, and within a second by id. The result is exact in a JSON number.
+        sequence: old.created_at.0.min(u32::MAX.into()) << 20 | u64::from_be_bytes(old.id.0) >> 44,
+        state: crate::InvoiceState::Active,
     }
     pub(super) enum SaleRecord => crate::engine::IncomingRecord {
         Settling { reference: LockReference, hash: SecretHash, proof: Proof },

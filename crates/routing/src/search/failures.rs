@@ -41,12 +41,11 @@ impl Failures {
         let position = self.entries.iter().position(|entry| entry.hop == hop);
         let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
         let factor = match cause {
-            ReleaseCause::Unreachable | ReleaseCause::TooManyLocks => 1,
+            ReleaseCause::Unreachable | ReleaseCause::TooManyLocks | ReleaseCause::Expired => 1,
             ReleaseCause::NoLiquidity | ReleaseCause::FundingLimit => 4,
-            ReleaseCause::UnknownPeer
-            | ReleaseCause::Expired
-            | ReleaseCause::DeadlineTooFar
-            | ReleaseCause::Fee(_) => 1 << 16,
+            ReleaseCause::UnknownPeer | ReleaseCause::DeadlineTooFar | ReleaseCause::Fee(_) => {
+                1 << 16
+            }
             // A relay restarted or altered the lock, so the same hop can still succeed.
             _ => 0,
         };
@@ -74,7 +73,7 @@ impl Failures {
                 ReleaseCause::Unreachable => {
                     penalize_vertex(graph, costs, model, to, RELAY_PENALTY_MS)
                 }
-                ReleaseCause::Expired | ReleaseCause::DeadlineTooFar => {
+                ReleaseCause::DeadlineTooFar => {
                     penalize_vertex(graph, costs, model, from, 10 * RELAY_PENALTY_MS)
                 }
                 _ => {}

@@ -248,9 +248,11 @@ impl Search {
         self.final_reason = match cause {
             ReleaseCause::InvalidInvoice => Some(FailureReason::InvalidInvoice),
             ReleaseCause::InvoiceTaken => Some(FailureReason::InvoiceTaken),
+            ReleaseCause::InvoiceCancelled => Some(FailureReason::InvoiceCancelled),
+            ReleaseCause::InvoiceUnknown => Some(FailureReason::InvoiceUnknown),
             _ if self.refusal_count < MAX_REFUSAL_COUNT => None,
-            ReleaseCause::Expired | ReleaseCause::DeadlineTooFar => Some(FailureReason::Clock),
-            ReleaseCause::Restarted => None,
+            ReleaseCause::DeadlineTooFar => Some(FailureReason::Clock),
+            ReleaseCause::Restarted | ReleaseCause::Expired => None,
             _ => Some(FailureReason::Refused),
         };
         // The last relay may have altered the lock, so another one is preferred.

@@ -7,7 +7,7 @@ use meshpay_history::{Entry, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
 use meshpay_node::{Input, RequestId};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{Activity, Amount, Payment, PaymentStatus, Receipt, SecretHash};
+use meshpay_protocol::{Activity, Amount, IdUse, Payment, PaymentStatus, Receipt, SecretHash};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
@@ -267,7 +267,7 @@ impl Town<'_> {
             max_fee: Some(plan::compute_max_fee(self.scenario, &payment)),
             timeout: self.get_remaining_time(index),
             memo: None,
-            is_repeat,
+            id_use: if is_repeat { IdUse::Repeat } else { IdUse::First },
             wait: Wait::Decided,
         };
         self.push_record(plan::build_request_entry(index, &payment, is_repeat));
@@ -352,6 +352,7 @@ impl Town<'_> {
         let (status, reason, fee, receipt) = match payment.status {
             PaymentStatus::Pending => return,
             PaymentStatus::Recovering => (Status::Recovering, None, None, None),
+            PaymentStatus::Unknown => (Status::Unknown, None, None, None),
             PaymentStatus::Committed { .. } => (Status::Committed, None, None, None),
             PaymentStatus::Failed(reason) => {
                 (Status::Failed, Some(reason.as_str().into()), None, None)

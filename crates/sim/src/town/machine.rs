@@ -230,7 +230,8 @@ impl Machine {
                 self.crashes.push_frame(link, payment_byte_count > 0);
                 return context.send_frame(link, bytes, payment_byte_count);
             }
-            Output::Commit(_) | Output::Wallet(WalletEvent::Payment(_)) => return,
+            Output::Commit(_)
+            | Output::Wallet(WalletEvent::Payment(_) | WalletEvent::Invoice(_)) => return,
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
             Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
             Output::Ledger(visit) => Report::Visit(visit),

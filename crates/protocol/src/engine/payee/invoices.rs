@@ -1,78 +1,105 @@
-//! The payee's invoices. Only those of this boot take new locks (P6).
+//! The payee's invoices. Only those of this boot take new locks (P6), and a status is final only
+//! when no lock can still change it (P13).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::Instant;
 
-use super::{IncomingRecord, Payee, PaymentKey};
+use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
-use crate::engine::outbox::{Key, Outbox};
-use crate::engine::{Context, Scope};
+use crate::engine::outbox::{Key, Outbox, scan_records};
+use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::MAX_OPEN_INVOICE_COUNT;
-use crate::lock::ReleaseCause;
-use crate::records::{InvoiceRecord, InvoiceStatus};
-use crate::store::StoreError;
+use crate::lock::{LockReference, ReleaseCause};
+use crate::records::{HistoryState, InvoiceRecord, InvoiceState, InvoiceStatus};
+use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, Terms};
 use crate::view::Refusal;
 
+const FIRST_ID: InvoiceId = InvoiceId([0; 8]);
+
+/// The invoices whose outcome is open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct OpenInvoices {
-    by_id: BTreeMap<InvoiceId, OpenInvoice>,
-    by_expiry: BTreeSet<(Instant, InvoiceId)>,
+pub(in crate::engine) struct Invoices {
+    unfinished: BTreeMap<InvoiceId, UnfinishedInvoice>,
+    /// The unfinished invoices that take new locks.
+    expiries: BTreeSet<(Instant, InvoiceId)>,
+    /// The unfinished invoices of earlier boots, until the channels have verified the store (S10).
+    unverified: BTreeSet<InvoiceId>,
+    /// The locks that may still pay each invoice, with their payments.
+    holds: BTreeMap<InvoiceId, BTreeMap<LockReference, PaymentKey>>,
+    /// The invoices that [`Invoices::finish_changed`] looks at.
+    changed: BTreeSet<InvoiceId>,
+    next_sequence: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct OpenInvoice {
-    amount: Amount,
-    expires_at: Instant,
-    /// The last payment of which a lock was accepted. No other is accepted while that lock is, so
-    /// two payers never both commit.
-    holder: Option<PaymentKey>,
+struct UnfinishedInvoice {
+    record: InvoiceRecord,
+    /// Present while the invoice takes new locks.
+    expires_at: Option<Instant>,
 }
 
-impl OpenInvoices {
-    fn get(&self, id: InvoiceId, now: Instant) -> Option<&OpenInvoice> {
-        self.by_id.get(&id).filter(|invoice| now < invoice.expires_at)
-    }
-
-    fn remove(&mut self, id: InvoiceId) {
-        if let Some(invoice) = self.by_id.remove(&id) {
-            self.by_expiry.remove(&(invoice.expires_at, id));
+impl Invoices {
+    pub fn load(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        let (start, end) = (Key::UnfinishedInvoice(FIRST_ID), Key::for_invoice_order(0, FIRST_ID));
+        for id in scan_records(scope.store, start, end, usize::MAX)? {
+            match self.get(&scope.services.outbox, scope.to_context(), id)? {
+                Some((record, InvoiceStatus::Checking)) => {
+                    self.unfinished.insert(id, UnfinishedInvoice { record, expires_at: None });
+                    self.unverified.insert(id);
+                }
+                _ => scope.services.outbox.delete(Key::UnfinishedInvoice(id)),
+            }
         }
+        let newest = list_ids(scope.store, None, 1)?.pop().map(|id| load_record(scope, id));
+        self.next_sequence = newest.transpose()?.flatten().map_or(0, |record| record.sequence + 1);
+        Ok(())
     }
-}
 
-impl Payee {
     /// Creates an invoice that takes new locks for `lifetime`, or until the next boot.
-    pub fn create_invoice(
+    pub fn create(
         &mut self,
         scope: &mut Scope<'_>,
         amount: Amount,
         memo: String,
         lifetime: Duration,
     ) -> Result<InvoiceRecord, Refusal> {
-        let now = scope.now;
-        while let Some(&(expires_at, id)) = self.invoices.by_expiry.first()
-            && expires_at <= now.monotonic
-        {
-            self.invoices.remove(id);
-        }
-        if self.invoices.by_id.len() >= MAX_OPEN_INVOICE_COUNT {
+        self.expire(scope.now.monotonic);
+        if self.expiries.len() >= MAX_OPEN_INVOICE_COUNT {
             let limit = MAX_OPEN_INVOICE_COUNT;
             return Err(Refusal::LimitReached { subject: "open invoices", limit });
         }
-        let (id, expires_at) = (InvoiceId(scope.services.draw_random()), now.monotonic + lifetime);
-        self.invoices.by_id.insert(id, OpenInvoice { amount, expires_at, holder: None });
-        self.invoices.by_expiry.insert((expires_at, id));
-        let (created_at, expires_at) = (now.wall, now.wall + lifetime);
-        let record = InvoiceRecord { id, amount, memo, created_at, expires_at, taken_by: None };
+        let (id, expires_at) =
+            (InvoiceId(scope.services.draw_random()), scope.now.monotonic + lifetime);
+        let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
+        scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
+        let invoice = UnfinishedInvoice { record: record.clone(), expires_at: Some(expires_at) };
+        self.unfinished.insert(id, invoice);
+        self.expiries.insert((expires_at, id));
         Ok(record)
     }
 
+    /// Gives the invoice its position in the list. The caller stores the record.
+    fn add_record(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: InvoiceId,
+        amount: Amount,
+        memo: String,
+        lifetime: Duration,
+    ) -> InvoiceRecord {
+        let (sequence, created_at) = (self.next_sequence, scope.now.wall);
+        self.next_sequence += 1;
+        scope.services.outbox.put(Key::for_invoice_order(sequence, id), &id);
+        let (expires_at, state) = (created_at + lifetime, InvoiceState::Active);
+        InvoiceRecord { id, sequence, amount, memo, created_at, expires_at, taken_by: None, state }
+    }
+
     /// The invoice `id` and its status, which may not be durable yet.
-    pub fn get_invoice(
+    pub fn get(
         &self,
         outbox: &Outbox,
         context: Context<'_>,
@@ -82,78 +109,210 @@ impl Payee {
         let Some(record) = stored else { return Ok(None) };
         let key = record.taken_by.map(|(payer, id)| Key::IncomingPayment(payer, id));
         let payment = key.map(|key| outbox.get(context.store, key)).transpose()?;
-        let status = match payment.flatten() {
-            Some(IncomingRecord::Paid(receipt)) => InvoiceStatus::Paid(receipt),
-            Some(IncomingRecord::Settling { .. }) => InvoiceStatus::Settling,
-            _ if self.invoices.get(id, context.now.monotonic).is_some() => InvoiceStatus::Open,
-            _ => InvoiceStatus::Expired,
+        let status = match (payment.flatten(), record.state) {
+            (Some(IncomingRecord::Paid(receipt)), _) => InvoiceStatus::Paid(receipt),
+            (_, InvoiceState::Expired) => InvoiceStatus::Expired,
+            (_, InvoiceState::Cancelled) => InvoiceStatus::Cancelled,
+            (_, InvoiceState::Unknown) if !self.holds.contains_key(&id) => InvoiceStatus::Unknown,
+            _ if self.is_open(id, context.now.monotonic) => InvoiceStatus::Open,
+            _ => InvoiceStatus::Checking,
         };
         Ok(Some((record, status)))
     }
 
-    /// Whether `terms` name an open invoice, which no earlier boot can have known.
-    pub(super) fn has_open_invoice(&self, scope: &Scope<'_>, terms: &Terms) -> bool {
-        terms.invoice_id.is_some_and(|id| self.invoices.get(id, scope.now.monotonic).is_some())
-    }
-
-    /// Reserves the invoice of `terms`, if they name one, for their payment.
-    pub(super) fn reserve_invoice(
-        &mut self,
-        scope: &mut Scope<'_>,
-        terms: &Terms,
-    ) -> Result<(), ReleaseCause> {
-        let Some(id) = terms.invoice_id else { return Ok(()) };
-        let key = (terms.payer, terms.payment_id);
-        let invoice = self.invoices.get(id, scope.now.monotonic);
-        let invoice = invoice.filter(|invoice| invoice.amount == terms.amount);
-        let holder = invoice.ok_or(ReleaseCause::InvalidInvoice)?.holder;
-        if holder.is_some_and(|holder| holder != key && self.has_accepted_lock(holder)) {
-            return Err(ReleaseCause::InvoiceTaken);
-        }
-        self.invoices.by_id.entry(id).and_modify(|invoice| invoice.holder = Some(key));
-        Ok(())
-    }
-
-    /// Why the stored invoice of `terms` forbids their payment, if it does.
-    pub(super) fn check_stored_invoice(
+    /// The newest `limit` durable invoices with a sequence below `before`, newest first.
+    pub fn list(
         &self,
-        scope: &mut Scope<'_>,
+        outbox: &Outbox,
+        context: Context<'_>,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
+        let ids = list_ids(context.store, before, limit)?.into_iter();
+        ids.filter_map(|id| self.get(outbox, context, id).transpose()).collect()
+    }
+
+    /// Whether invoice `id` takes new locks. No earlier boot can have known such an invoice.
+    pub fn is_open(&self, id: InvoiceId, now: Instant) -> bool {
+        let expires_at = self.unfinished.get(&id).and_then(|invoice| invoice.expires_at);
+        expires_at.is_some_and(|expires_at| now < expires_at)
+    }
+
+    /// Why the invoice of `terms`, if they name one, takes no new lock of their payment. It holds
+    /// locks of one payment at a time, so two payers never both commit.
+    pub fn check_new_lock(
+        &self,
+        scope: &Scope<'_>,
         terms: &Terms,
     ) -> Result<Option<ReleaseCause>, StoreError> {
-        let record = terms.invoice_id.map(|id| load_invoice(scope, id)).transpose()?;
-        Ok(record.flatten().and_then(|record| {
-            if record.taken_by.is_some_and(|key| key != (terms.payer, terms.payment_id)) {
-                return Some(ReleaseCause::InvoiceTaken);
+        let Some(id) = terms.invoice_id else { return Ok(None) };
+        if let Some(cause) = self.check_commit(scope, terms)? {
+            return Ok(Some(cause));
+        }
+        let mut holders = self.holds.get(&id).into_iter().flat_map(BTreeMap::values);
+        let is_held = holders.any(|key| *key != (terms.payer, terms.payment_id));
+        if self.is_open(id, scope.now.monotonic) {
+            return Ok(is_held.then_some(ReleaseCause::InvoiceTaken));
+        }
+        let has_record_of_all = scope.services.get_history_state() == HistoryState::Complete;
+        let is_verified = scope.services.completeness.get_store_state() == HistoryState::Complete;
+        Ok(Some(match load_record(scope, id)?.map(|record| record.state) {
+            Some(InvoiceState::Cancelling) => ReleaseCause::InvoiceCancelled,
+            _ if is_held => ReleaseCause::InvoiceTaken,
+            Some(InvoiceState::Unknown) => ReleaseCause::InvoiceUnknown,
+            Some(_) if self.unverified.contains(&id) && !is_verified => {
+                ReleaseCause::InvoiceUnknown
             }
-            (record.amount != terms.amount).then_some(ReleaseCause::InvalidInvoice)
+            None if !has_record_of_all => ReleaseCause::InvoiceUnknown,
+            _ => ReleaseCause::InvalidInvoice,
         }))
+    }
+
+    /// Why the stored invoice of `terms` forbids their payment even if that is committed.
+    pub fn check_commit(
+        &self,
+        scope: &Scope<'_>,
+        terms: &Terms,
+    ) -> Result<Option<ReleaseCause>, StoreError> {
+        let record = terms.invoice_id.map(|id| load_record(scope, id)).transpose()?;
+        Ok(record.flatten().and_then(|record| match record.state {
+            InvoiceState::Cancelled => Some(ReleaseCause::InvoiceCancelled),
+            InvoiceState::Expired => Some(ReleaseCause::InvalidInvoice),
+            _ if record.taken_by.is_some_and(|key| key != (terms.payer, terms.payment_id)) => {
+                Some(ReleaseCause::InvoiceTaken)
+            }
+            _ => (record.amount != terms.amount).then_some(ReleaseCause::InvalidInvoice),
+        }))
+    }
+
+    /// Notes whether the lock at `reference` may still pay the invoice of `terms`.
+    pub fn set_hold(&mut self, terms: &Terms, reference: LockReference, is_held: bool) {
+        let Some(id) = terms.invoice_id else { return };
+        let holds = self.holds.entry(id).or_default();
+        if is_held {
+            holds.insert(reference, (terms.payer, terms.payment_id));
+        } else if holds.remove(&reference).is_some() {
+            self.changed.insert(id);
+        }
+        if holds.is_empty() {
+            self.holds.remove(&id);
+        }
     }
 
     /// Marks the invoice of `terms` as taken by their payment, and returns its memo. A record that
     /// was lost with the disk is rebuilt from the terms.
-    pub(super) fn take_invoice(
-        &mut self,
-        scope: &mut Scope<'_>,
-        terms: &Terms,
-    ) -> Result<String, StoreError> {
+    pub fn take(&mut self, scope: &mut Scope<'_>, terms: &Terms) -> Result<String, StoreError> {
         let Some(id) = terms.invoice_id else { return Ok(String::new()) };
-        self.invoices.remove(id);
-        let mut record = load_invoice(scope, id)?.unwrap_or_else(|| InvoiceRecord {
-            id,
-            amount: terms.amount,
-            memo: String::new(),
-            created_at: scope.now.wall,
-            expires_at: scope.now.wall,
-            taken_by: None,
+        let mut record = load_record(scope, id)?.unwrap_or_else(|| InvoiceRecord {
+            state: InvoiceState::Unknown,
+            ..self.add_record(scope, id, terms.amount, String::new(), Duration::ZERO)
         });
         if record.taken_by.is_none() && record.amount == terms.amount {
             record.taken_by = Some((terms.payer, terms.payment_id));
             scope.services.outbox.put(Key::Invoice(id), &record);
+            self.stop_taking_locks(id);
+            self.unfinished.entry(id).and_modify(|invoice| invoice.record = record.clone());
         }
         Ok(record.memo)
     }
+
+    /// Forgets the invoice of `terms`, whose payment is paid, and returns its memo.
+    pub fn mark_paid(
+        &mut self,
+        scope: &mut Scope<'_>,
+        terms: &Terms,
+    ) -> Result<String, StoreError> {
+        let memo = self.take(scope, terms)?;
+        if let Some(id) = terms.invoice_id {
+            let taken_by = self.unfinished.get(&id).and_then(|invoice| invoice.record.taken_by);
+            if taken_by == Some((terms.payer, terms.payment_id)) {
+                self.remove(scope.services, id);
+            }
+            self.changed.insert(id);
+        }
+        Ok(memo)
+    }
+
+    /// Makes invoice `id` take no new lock, unless it has expired. Returns the locks that hold it.
+    pub fn cancel(&mut self, scope: &mut Scope<'_>, id: InvoiceId) -> Vec<LockReference> {
+        self.stop_taking_locks(id);
+        let Some(invoice) = self.unfinished.get_mut(&id) else { return Vec::new() };
+        invoice.record.state = InvoiceState::Cancelling;
+        scope.services.outbox.put(Key::Invoice(id), &invoice.record);
+        self.holds.get(&id).into_iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.expiries.first().map(|(expires_at, _)| *expires_at)
+    }
+
+    /// Makes the invoices whose lifetime has ended take no new lock.
+    pub fn expire(&mut self, now: Instant) {
+        while let Some(&(expires_at, id)) = self.expiries.first()
+            && expires_at <= now
+        {
+            self.stop_taking_locks(id);
+        }
+    }
+
+    fn stop_taking_locks(&mut self, id: InvoiceId) {
+        let invoice = self.unfinished.get_mut(&id);
+        if let Some(expires_at) = invoice.and_then(|invoice| invoice.expires_at.take()) {
+            self.expiries.remove(&(expires_at, id));
+        }
+        self.changed.insert(id);
+    }
+
+    /// Stores the outcome of each invoice that nothing can pay any more, and announces the changes.
+    /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
+    pub fn finish_changed(&mut self, services: &mut Services) {
+        let store_state = services.completeness.get_store_state();
+        if store_state != HistoryState::Unverified {
+            for id in std::mem::take(&mut self.unverified) {
+                if store_state == HistoryState::Lost {
+                    self.finish(services, id, InvoiceState::Unknown);
+                }
+                self.changed.insert(id);
+            }
+        }
+        for id in std::mem::take(&mut self.changed) {
+            let is_awaited = self.holds.contains_key(&id) || self.unverified.contains(&id);
+            match self.unfinished.get(&id) {
+                Some(invoice) if invoice.expires_at.is_some() => continue,
+                Some(invoice) if !is_awaited => {
+                    let state = match invoice.record.state {
+                        InvoiceState::Cancelling => InvoiceState::Cancelled,
+                        _ => InvoiceState::Expired,
+                    };
+                    self.finish(services, id, state);
+                }
+                _ => {}
+            }
+            services.outbox.push(Effect::Invoice(id));
+        }
+    }
+
+    fn finish(&mut self, services: &mut Services, id: InvoiceId, state: InvoiceState) {
+        let record = self.remove(services, id);
+        services.outbox.put(Key::Invoice(id), &InvoiceRecord { state, ..record });
+    }
+
+    fn remove(&mut self, services: &mut Services, id: InvoiceId) -> InvoiceRecord {
+        self.unverified.remove(&id);
+        services.outbox.delete(Key::UnfinishedInvoice(id));
+        self.unfinished.remove(&id).expect("the invoice is unfinished").record
+    }
 }
 
-fn load_invoice(scope: &Scope<'_>, id: InvoiceId) -> Result<Option<InvoiceRecord>, StoreError> {
+fn load_record(scope: &Scope<'_>, id: InvoiceId) -> Result<Option<InvoiceRecord>, StoreError> {
     scope.load(Key::Invoice(id))
+}
+
+fn list_ids(
+    store: &dyn Store,
+    before: Option<u64>,
+    limit: usize,
+) -> Result<Vec<InvoiceId>, StoreError> {
+    let end = Key::for_invoice_order(before.unwrap_or(u64::MAX), FIRST_ID);
+    scan_records(store, Key::for_invoice_order(0, FIRST_ID), end, limit)
 }

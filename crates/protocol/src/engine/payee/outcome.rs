@@ -5,7 +5,7 @@ use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::ChannelId;
 use crate::message::{CompactReceipt, Message, hash_refusal};
-use crate::records::Activity;
+use crate::records::{Activity, HistoryState};
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 
@@ -30,6 +30,10 @@ impl Payee {
         let Some(mut payment) = self.payments.get(&key).cloned() else { return Ok(()) };
         let record = load_record(scope, key)?;
         let (payer, payment_id) = key;
+        let history = match record {
+            Some(IncomingRecord::Settling { .. }) => HistoryState::Lost,
+            _ => scope.services.get_history_state(),
+        };
         if let Some(IncomingRecord::Paid(receipt)) = &record
             && !std::mem::take(&mut payment.outcome_requests).is_empty()
         {
@@ -43,7 +47,11 @@ impl Payee {
                 continue;
             }
             let is_refused = match &record {
-                Some(IncomingRecord::Settling { hash: settling, .. }) => !covers(settling),
+                // The lock is gone, and this store never saw its settlement countersigned (P12).
+                Some(IncomingRecord::Settling { reference, hash: settling, .. }) => {
+                    let channel = scope.channels.get(reference.channel);
+                    !covers(settling) || channel.is_some_and(|it| it.is_resumed || it.is_closed())
+                }
                 None => hash.is_some(),
                 _ => true,
             };
@@ -53,7 +61,7 @@ impl Payee {
                 scope.services.send_to(
                     payer,
                     &payment.payer_locator,
-                    Message::Refusal { payment_id, hash, signature },
+                    Message::Refusal { payment_id, hash, history, signature },
                     None,
                 );
             }
@@ -76,7 +84,7 @@ impl Payee {
         if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
             return Ok(());
         }
-        let (memo, receipt) = (self.take_invoice(scope, &receipt.terms)?, Box::new(receipt));
+        let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
         scope
             .services
             .outbox

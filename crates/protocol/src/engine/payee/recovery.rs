@@ -21,10 +21,10 @@ impl Payee {
             last_hop.map(|known| (known.index, known.lock.clone(), known.proof.cloned())).collect();
         for (index, lock, proof) in locks {
             let reference = LockReference { channel: id, index };
-            match (self.locks.get_mut(&reference), proof) {
+            match (self.locks.get(&reference), proof) {
                 (None, _) => self.track_lock(scope, reference, &lock, None)?,
                 // The ledger paid it, by a proof that an earlier boot filed.
-                (Some(tracked), Some(proof)) => tracked.phase = Phase::Settling(proof),
+                (Some(_), Some(proof)) => self.set_phase(scope, reference, Phase::Settling(proof)),
                 (Some(_), None) => {}
             }
         }

@@ -8,9 +8,9 @@ use super::{Attempt, Payer};
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT};
-use crate::lock::{Hop, Lock, ReleaseCause, ReleaseReason};
+use crate::lock::{Hop, Lock, LockDetails, ReleaseCause, ReleaseReason};
 use crate::message::{Message, hash_accept};
-use crate::records::{Path, PaymentStatus};
+use crate::records::{HistoryState, Path, PaymentStatus};
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
 impl Payer {
@@ -30,10 +30,17 @@ impl Payer {
         let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
         let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum() };
         scope.services.trace_attempt(id, &terms.hash, &path);
-        let result = match Lock::new(&scope.services.identity, &terms, rest.to_vec(), &self.locator)
-        {
+        let details = LockDetails::new(
+            self.locator.clone(),
+            active.payment.deadline - active.payment.created_at,
+            scope.services.config.grace_period,
+        );
+        let is_channel_usable = scope.channels.get_newest(first.node).is_some_and(|channel| {
+            scope.services.completeness.is_among_first(channel.id, active.channel_count)
+        });
+        let result = match Lock::new(&scope.services.identity, &terms, rest.to_vec(), &details) {
             _ if attempt_count >= MAX_PARALLEL_ATTEMPT_COUNT => Err(ReleaseCause::TooManyLocks),
-            Some(lock) if route.len() <= MAX_HOP_COUNT => {
+            Some(lock) if is_channel_usable && route.len() <= MAX_HOP_COUNT => {
                 scope.offer_lock(first.node, Arc::new(lock), deadline)
             }
             _ => Err(ReleaseCause::UnknownPeer),
@@ -53,7 +60,7 @@ impl Payer {
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
         hash: SecretHash,
-        is_recovered: bool,
+        (is_recovered, payee_history): (bool, HistoryState),
         signature: &Signature,
     ) {
         self.expire_payments(scope);
@@ -68,13 +75,23 @@ impl Payer {
                     scope.services.reject_message();
                     return;
                 }
-                if !is_recovered
-                    || scope.services.config.has_defect(Defect::CommitOnRecoveredAccept)
+                if is_recovered
+                    && !scope.services.config.has_defect(Defect::CommitOnRecoveredAccept)
                 {
+                    // The payee may have forgotten that another payment paid the invoice.
+                    let cause = match payee_history {
+                        HistoryState::Complete => ReleaseCause::InvalidInvoice,
+                        _ => ReleaseCause::InvoiceUnknown,
+                    };
+                    self.fail_attempt(scope, hash, 0, cause);
+                } else if payee_history == HistoryState::Lost
+                    && terms.invoice_id.is_none()
+                    && self.may_be_paid(scope, id)
+                {
+                    self.set_status(scope, id, PaymentStatus::Unknown);
+                } else {
                     return self.commit_attempt(scope, terms);
                 }
-                // The payee may have forgotten that another payment paid the invoice.
-                self.fail_attempt(scope, hash, 0, ReleaseCause::InvalidInvoice);
             }
         }
         scope.services.send_to(payee, &[], Message::Abort { payment_id: id, hash }, None);

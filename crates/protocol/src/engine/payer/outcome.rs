@@ -1,11 +1,11 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
-use super::Payer;
+use super::{Payer, index_by_invoice};
 use crate::engine::Scope;
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::hash_refusal;
-use crate::records::{FailureReason, Order, Payment, PaymentStatus};
+use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, SecretHash, Terms};
 
@@ -37,6 +37,9 @@ impl Payer {
     ) -> Result<(), StoreError> {
         let Some(terms) = lock.open_own_terms(&scope.services.identity) else { return Ok(()) };
         match self.get_payment(&scope.services.outbox, scope.store, terms.payment_id)? {
+            Some(payment) if payment.status == PaymentStatus::Unknown => {
+                self.insert_payment(scope, payment, scope.now.monotonic);
+            }
             Some(payment) if payment.status.is_final() => return Ok(()),
             Some(_) => {}
             None => {
@@ -45,6 +48,7 @@ impl Payer {
                 let order = Order { id, payee, payee_locator, invoice_id, amount, memo };
                 let (created_at, status) = (scope.now.wall, PaymentStatus::Recovering);
                 self.insert_payment(
+                    scope,
                     Payment { order, created_at, deadline, status },
                     scope.now.monotonic,
                 );
@@ -60,6 +64,7 @@ impl Payer {
             Some(PaymentStatus::Committed { path, .. }) => Some(path.clone()),
             _ => None,
         };
+        index_by_invoice(scope.services, &self.active[&id].payment.order);
         self.set_status(scope, id, PaymentStatus::Saved { receipt: Box::new(receipt), path });
     }
 
@@ -68,6 +73,7 @@ impl Payer {
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
         hash: Option<SecretHash>,
+        payee_history: HistoryState,
         signature: &Signature,
     ) {
         let Some(active) = self.get_payment_to((payee, id)) else { return };
@@ -80,7 +86,7 @@ impl Payer {
         {
             scope.services.reject_message();
         } else if is_recovering {
-            self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Interrupted));
+            self.handle_payment_refusal(scope, id, payee_history);
         } else {
             self.refused.insert(id);
             self.fail_refused_payments(scope);

@@ -1,0 +1,117 @@
+//! What a node concludes from its store, and when it says that it cannot know (S10).
+
+use meshpay_conformance::Status;
+use meshpay_protocol::HistoryState::{Complete, Lost, Unverified};
+use meshpay_protocol::IdUse;
+
+use crate::*;
+
+/// Payer and payee were backed up before a payment, of which no channel shows anything now.
+fn create_forgotten_payment() -> World {
+    let mut world = create_line();
+    world.back_up(PAYER);
+    world.back_up(PAYEE);
+    for path in [&PATH[..], &[RELAY_2, PAYEE], &[PAYER, RELAY_1]] {
+        world.pay(path, AMOUNT);
+        world.deliver_all();
+    }
+    world
+}
+
+#[test]
+fn resume_shows_whether_history_is_lost_and_the_node_remembers_it() {
+    let mut world = create_forgotten_payment();
+    let mut states = Vec::new();
+    for boot in [World::reboot, World::restore, World::reboot] {
+        boot(&mut world, PAYER);
+        states.push(world.get_engine(PAYER).get_history_state());
+        world.deliver_all();
+        states.push(world.get_engine(PAYER).get_history_state());
+    }
+    assert_eq!(states, [Unverified, Complete, Unverified, Lost, Lost, Lost]);
+}
+
+#[test]
+fn payout_of_a_closed_channel_shows_lost_history() {
+    let mut world = create_forgotten_payment();
+    world.close_channel(PAYER, RELAY_1, false);
+    world.deliver_all();
+    world.visit_with_honest_nodes();
+    world.reboot(PAYER);
+    assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
+    world.restore_store(PAYER);
+    assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
+}
+
+#[test]
+fn payment_that_both_have_forgotten_is_neither_failed_nor_paid_again() {
+    for id_use in [IdUse::Repeat, IdUse::Unspecified] {
+        for lose_disk in [World::restore, World::wipe] {
+            let mut world = create_forgotten_payment();
+            lose_disk(&mut world, PAYER);
+            lose_disk(&mut world, PAYEE);
+            world.request_payment_as(PAYMENT, id_use);
+            world.start_attempt(PAYMENT, &PATH);
+            // Payer and payee hear from each other before they hear from any channel peer.
+            world.deliver_matching(|packet| !packet.is_channel_message());
+            world.run_until_stable(|_| true).unwrap();
+            assert_eq!(world.get_status(PAYMENT), Some(Status::Unknown));
+            assert_eq!(world.compute_gain(PAYEE), 2 * AMOUNT as i64);
+        }
+    }
+}
+
+#[test]
+fn nodes_that_have_both_lost_history_still_make_new_payments() {
+    let mut world = create_forgotten_payment();
+    world.wipe(PAYER);
+    world.wipe(PAYEE);
+    world.deliver_all();
+    let payment = world.pay(&PATH, AMOUNT);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+}
+
+#[test]
+fn rebooted_payer_with_no_lock_fails_without_the_payee() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    for _ in 0..2 {
+        world.reboot(PAYER);
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+    }
+    world.deliver_channel_messages();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+    assert_eq!(world.assert_heals(), REFUNDED);
+}
+
+#[test]
+fn restored_payer_with_no_lock_waits_for_the_payee_through_further_boots() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.back_up(PAYER);
+    world.start_attempt(PAYMENT, &PATH);
+    world.deliver_all();
+    world.pay(&[PAYER, RELAY_1], 5);
+    world.deliver_all();
+    for boot in [World::restore, World::reboot] {
+        boot(&mut world, PAYER);
+        world.deliver_channel_messages();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+    }
+    assert_eq!(world.assert_heals(), [-17, 6, 1, 10]);
+}
+
+/// A backup of the pending payment could not know that it has to ask about the new channel.
+#[test]
+fn payment_uses_no_channel_that_opened_after_its_start() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.back_up(PAYER);
+    world.open_channel([PAYER, PAYEE]);
+    world.deliver_all();
+    world.start_attempt(PAYMENT, &[PAYER, PAYEE]);
+    assert_eq!(world.get_causes(PAYMENT), [ReleaseCause::UnknownPeer]);
+    world.restore(PAYER);
+    assert_eq!(world.assert_heals(), REFUNDED);
+}
