@@ -7,8 +7,6 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::AdmissionOptions;
-
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -30,7 +28,6 @@ pub struct NodeConfig {
     pub ledger_interval_s: u64,
     /// How long the countersignature of a new lock waits for the lock's resolution.
     pub ack_delay_ms: u64,
-    pub admission: AdmissionOptions,
     pub mesh: MeshOptions,
     pub routing: RouterOptions,
     pub experiments: Experiments,
@@ -48,7 +45,6 @@ impl Default for NodeConfig {
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,
-            admission: AdmissionOptions::default(),
             mesh: MeshOptions::default(),
             routing: RouterOptions::default(),
             experiments: Experiments::default(),

@@ -17,7 +17,6 @@ mod visits;
 mod waiters;
 mod wallet;
 
-pub use admission::AdmissionOptions;
 pub use config::NodeConfig;
 pub use io::{Input, Output, RequestId};
 pub use meshpay_mesh::MIN_MTU_BYTES;

@@ -81,7 +81,7 @@ impl Node {
             max_hop_count,
             options: config.routing.clone(),
         };
-        let router = Router::new(router_config, derive_seed("router"), now.monotonic);
+        let mut router = Router::new(router_config, derive_seed("router"), now.monotonic);
         let engine_config = EngineConfig {
             kind,
             fees: config.fees,
@@ -91,7 +91,7 @@ impl Node {
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };
-        let admission = &Policy { options: &config.admission, mesh: &mesh, now: now.monotonic };
+        let admission = &Policy { mesh: &mesh, now: now.monotonic };
         let context = Context { now, store, admission };
         let engine = Engine::boot(
             context,
@@ -100,6 +100,10 @@ impl Node {
             channel_list,
             derive_seed("engine"),
         )?;
+        // The table is advice and is learned again, so a boot does not depend on reading it.
+        if let Ok(Some(bytes)) = engine.load_routing_table(store) {
+            router.restore_table(&bytes).ok();
+        }
         Ok(Self {
             key,
             transport: Transport::new(identity, engine.boot_nonce()),
@@ -236,8 +240,7 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, Context<'_>) -> T,
     ) -> T {
-        let admission =
-            &Policy { options: &self.config.admission, mesh: &self.mesh, now: now.monotonic };
+        let admission = &Policy { mesh: &self.mesh, now: now.monotonic };
         call(&mut self.engine, Context { now, store, admission })
     }
 

@@ -19,28 +19,21 @@ pub(crate) struct MeshRadio<'a> {
 
 impl Radio for MeshRadio<'_> {
     fn estimate_path(&self, destination: Address) -> PathEstimate {
-        let estimate = self.mesh.estimate_path(self.now, destination, None);
-        // In a partitioned town, a long live path rarely outlasts a payment.
-        let is_short = matches!(estimate, meshpay_mesh::PathEstimate::Live { hop_count: ..=3, .. });
-        if !is_short
-            && self.mesh.is_partitioned()
-            && let Some(delay) = self.mesh.estimate_carry_delay(self.now, destination, None)
-        {
-            return PathEstimate::Carried { delay };
-        }
-        match estimate {
+        let carried = || {
+            let delay = self.mesh.estimate_carry_delay(self.now, destination, None)?;
+            Some(PathEstimate::Carried { delay })
+        };
+        match self.mesh.estimate_path(self.now, destination, None) {
             meshpay_mesh::PathEstimate::Live { hop_count: 0, .. } => PathEstimate::Internet,
             meshpay_mesh::PathEstimate::Live { latency, hop_count } => PathEstimate::Live {
                 latency,
                 hop_count: u8::try_from(hop_count).unwrap_or(u8::MAX),
             },
             meshpay_mesh::PathEstimate::Unknown => PathEstimate::Unknown,
-            meshpay_mesh::PathEstimate::Unreachable => PathEstimate::Unreachable,
+            meshpay_mesh::PathEstimate::Unreachable => {
+                carried().unwrap_or(PathEstimate::Unreachable)
+            }
         }
-    }
-
-    fn is_partitioned(&self) -> bool {
-        self.mesh.is_partitioned()
     }
 
     fn filter_nearby_kiosks(&self, kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
@@ -62,6 +55,7 @@ pub(crate) enum Step {
     GiveUp(PaymentId, FailureReason),
     Send(meshpay_mesh::Message),
     AnnounceLocation,
+    StoreTable(Vec<u8>),
 }
 
 pub(crate) struct Pathfinder {
@@ -141,6 +135,7 @@ impl Pathfinder {
                 Output::GiveUp { search, reason } => {
                     self.payment_ids.get(&search).map(|&id| Step::GiveUp(id, reason))
                 }
+                Output::StoreTable(bytes) => Some(Step::StoreTable(bytes)),
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),
                 Output::Send { destination, is_to_kiosk, is_upkeep, payload } => {
                     let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));

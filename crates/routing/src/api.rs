@@ -78,11 +78,6 @@ pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
 
-    /// Whether most of the town is reachable only by walkers.
-    fn is_partitioned(&self) -> bool {
-        false
-    }
-
     /// Those of `kiosks` that are a few radio links away, through phones.
     fn filter_nearby_kiosks(&self, _kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
         Vec::new()
@@ -111,6 +106,8 @@ pub enum Output {
         /// The cause to report.
         reason: FailureReason,
     },
+    /// Store these bytes for [`Router::restore_table`](crate::Router::restore_table) at the next boot.
+    StoreTable(Vec<u8>),
     /// This phone has settled: tell its channel peers where it is, unless they know.
     AnnounceLocation,
     /// Send a routing message once.

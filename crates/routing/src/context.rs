@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::{Address, Instant, NodeKind, TokenBucket};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -22,6 +22,8 @@ pub struct Shared {
     pub table: Table,
     pub cache: Cache,
     pub fee_demands: FeeDemands,
+    /// Limits the edges that this node sends in queries.
+    pub query_budget: TokenBucket,
     pub random: ChaCha8Rng,
     pub outputs: VecDeque<Output>,
 }

@@ -2,18 +2,26 @@
 
 use std::time::Duration;
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Instant};
 
 use crate::Radio;
 use crate::bridges::REPORT_LIFETIME;
-use crate::carry::CarryDistances;
+use crate::context::Shared;
 use crate::graph::{Edge, Graph};
-use crate::path::{BLOCKED, Costs, add_penalty};
+use crate::path::{BLOCKED, Costs, add_penalty, find_path};
+use crate::reach::{Reach, estimate_reaches};
 use crate::units::{Delay, Tick};
 
-/// How many times longer everything takes where walkers carry the messages. Penalties are stated
-/// for a connected town, and are multiplied by it.
-const CARRY_SCALE: u32 = 600;
+/// Penalties are stated for a live route, and count once more per this much carry delay of the
+/// fastest route, since a retry takes that much longer.
+const CARRY_MS_PER_SCALE: u32 = 2000;
+const RARE_OUTAGE_LIVE_SHARE: f32 = 0.8;
+/// Added to a carried hop for the way between its ends, which their distances do not show.
+const CARRY_BASE_MS: u32 = 40_000;
+/// A carried channel between hubs is usually waiting for a countersignature, and so is a new lock.
+const BUSY_CHANNEL_FACTOR: f32 = 1.8;
+/// The share of the sum of two nodes' latencies that is expected between them.
+const LATENCY_SUM_FACTOR: f32 = 0.7;
 /// Signing, verifying and one commit at the receiver.
 const PROCESSING_MS: u32 = 5;
 /// The delay assumed for a channel that nobody has measured.
@@ -36,7 +44,7 @@ const STALE_BALANCE_RISK: f32 = 0.7;
 const FAILURE_MS: f32 = 400.0;
 /// Charged for a payment that leaves the sender no balance.
 const IMBALANCE_MS: f32 = 30.0;
-/// Charged in a partitioned town for locking a whole balance, since the fast channels are few.
+/// Charged on a carried route for locking a whole balance, since the fast channels are few.
 const SCARCITY_MS: f32 = 1500.0;
 /// The settlement and its countersignature cross the last hop too (P10).
 const LAST_HOP_EXTRA_DELAY_FACTOR: f32 = 1.3;
@@ -44,25 +52,55 @@ const LAST_HOP_EXTRA_DELAY_FACTOR: f32 = 1.3;
 /// Prices the hops of one graph at one instant.
 pub struct CostModel {
     now: Tick,
+    own: Address,
+    /// The factor of every penalty.
     scale: u32,
-    /// Present in a partitioned town.
-    distances: Option<CarryDistances>,
+    /// By vertex.
+    reaches: Vec<Reach>,
+    live_hub_share: f32,
 }
 
 impl CostModel {
-    pub fn new(graph: &Graph, own: Address, now: Tick, radio: &dyn Radio) -> Self {
-        if radio.is_partitioned() {
-            Self {
-                now,
-                scale: CARRY_SCALE,
-                distances: Some(CarryDistances::new(graph, own, radio)),
-            }
-        } else {
-            Self { now, scale: 1, distances: None }
-        }
+    /// A model that knows only the reports in `graph`, for choices that outlast the radio's state.
+    pub fn from_reports(graph: &Graph, own: Address, now: Tick) -> Self {
+        let reaches = vec![Reach::Guessed { delay_ms: 0 }; graph.get_vertices().len()];
+        Self { now, own, scale: 1, reaches, live_hub_share: 1.0 }
     }
 
-    /// Adds a penalty of `penalty_ms` in a connected town to `cost`.
+    /// A model for a payment between the vertices `ends`, as the node of `shared` sees the radio.
+    pub fn for_payment(
+        graph: &Graph,
+        ends: Option<[usize; 2]>,
+        shared: &Shared,
+        now: Instant,
+        radio: &dyn Radio,
+    ) -> Self {
+        let own = shared.config.address;
+        let (reaches, live_hub_share) = estimate_reaches(graph, own, radio);
+        let mut model = Self { now: shared.get_tick(now), own, scale: 1, reaches, live_hub_share };
+        if let Some(ends) = ends
+            && !model.is_outage_rare()
+        {
+            let costs = model.compute_radio_costs(graph);
+            let path = find_path(graph, &costs, ends, shared.config.max_hop_count.into());
+            let edges = path.iter().flatten().map(|hop| &graph.get_edges()[hop.edge]);
+            model.scale +=
+                edges.map(|edge| model.get_carry_ms(graph, edge) / CARRY_MS_PER_SCALE).sum::<u32>();
+        }
+        model
+    }
+
+    /// Whether nearly all hubs have a live path. A node without one is then down or soon back, so
+    /// probing and waiting do better than a lock that is carried.
+    pub fn is_outage_rare(&self) -> bool {
+        self.live_hub_share >= RARE_OUTAGE_LIVE_SHARE
+    }
+
+    pub fn get_reach(&self, vertex: usize) -> Reach {
+        self.reaches[vertex]
+    }
+
+    /// Adds to `cost` a penalty that is `penalty_ms` on a live route.
     pub fn add_penalty(&self, cost: &mut u32, penalty_ms: u32) {
         add_penalty(cost, penalty_ms.saturating_mul(self.scale));
     }
@@ -79,22 +117,41 @@ impl CostModel {
 
     /// The expected delay of a lock between the ends of `edge`, if it arrives.
     pub fn get_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
-        let reported_ms = self.get_reported_delay_ms(graph, edge);
-        let delay_ms = match &self.distances {
-            Some(distances) => distances.estimate_delay_ms(graph, edge, reported_ms),
-            None => reported_ms.unwrap_or(DEFAULT_DELAY_MS),
-        };
-        self.scale * PROCESSING_MS + delay_ms
+        self.get_live_delay_ms(graph, edge) + self.get_carry_ms(graph, edge)
     }
 
-    /// In a partitioned town, writes the expected delays into `edges` of `graph`, for a payer that
-    /// does not know where the phones on its route are.
-    pub fn record_carry_delays(&self, graph: &mut Graph, edges: &[usize]) {
-        for &index in edges.iter().filter(|_| self.distances.is_some()) {
-            let delay_ms =
-                self.get_delay_ms(graph, &graph.get_edges()[index]) - self.scale * PROCESSING_MS;
-            graph.update_edge(index, self.now, |state| state.delay = Delay::from_ms(delay_ms));
-        }
+    /// The delay of a lock on `edge` if a radio path joins its ends.
+    pub fn get_live_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
+        let reported_ms = self.get_reported_delay_ms(graph, edge);
+        let default_ms = match edge.get_ends().map(|end| self.reaches[end]) {
+            [Reach::Live { latency_ms: first }, Reach::Live { latency_ms: second }] => {
+                ((first + second) as f32 * LATENCY_SUM_FACTOR) as u32
+            }
+            _ => DEFAULT_DELAY_MS,
+        };
+        PROCESSING_MS + reported_ms.filter(|&ms| ms < Delay::MAX_LIVE_MS).unwrap_or(default_ms)
+    }
+
+    /// The time that a lock on `edge` is expected to wait or to be carried. Two nodes that are both
+    /// near this one are near each other, so the farther end predicts it.
+    pub fn get_carry_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
+        let reaches = edge.get_ends().map(|end| self.reaches[end]);
+        let distance_ms = reaches[0].get_carry_ms().max(reaches[1].get_carry_ms());
+        let vertices = graph.get_edge_vertices(edge);
+        let is_own = vertices.iter().any(|vertex| vertex.address == self.own);
+        let delay_ms = match self.get_reported_delay_ms(graph, edge) {
+            _ if reaches.iter().all(|reach| matches!(reach, Reach::Live { .. })) => 0,
+            None => distance_ms,
+            Some(..Delay::MAX_LIVE_MS) if !is_own => distance_ms / 2,
+            Some(reported_ms @ Delay::MAX_LIVE_MS..) if !is_own => {
+                distance_ms.midpoint(reported_ms)
+            }
+            Some(..Delay::MAX_LIVE_MS) => distance_ms,
+            Some(reported_ms) => reported_ms,
+        };
+        let is_busy = !is_own && vertices.iter().all(|vertex| vertex.is_hub());
+        let factor = if is_busy { BUSY_CHANNEL_FACTOR } else { 1.0 };
+        ((delay_ms + delay_ms.min(CARRY_BASE_MS)) as f32 * factor) as u32
     }
 
     /// The cost of each hop of `graph` for any amount.
@@ -116,19 +173,12 @@ impl CostModel {
                 };
                 let mut cost = radio_ms;
                 self.add_penalty(&mut cost, liquidity_ms);
-                if self.distances.is_some() {
-                    let balance_cents =
-                        edge.state.liquidity[side].get_max_cents().max(amount_cents);
-                    let share = amount_cents as f32 / balance_cents.max(1) as f32;
-                    self.add_penalty(&mut cost, (SCARCITY_MS * share) as u32);
-                }
-                // Where walkers carry the locks, the commit matters more than an early receipt.
-                if edge.get_ends()[1 - side] == target && self.distances.is_none() {
-                    add_penalty(
-                        &mut cost,
-                        (LAST_HOP_EXTRA_DELAY_FACTOR * self.get_delay_ms(graph, edge) as f32)
-                            as u32,
-                    );
+                let balance_cents = edge.state.liquidity[side].get_max_cents().max(amount_cents);
+                let share = amount_cents as f32 / balance_cents.max(1) as f32;
+                add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
+                if edge.get_ends()[1 - side] == target {
+                    let delay_ms = self.get_delay_ms(graph, edge) as f32;
+                    add_penalty(&mut cost, (LAST_HOP_EXTRA_DELAY_FACTOR * delay_ms) as u32);
                 }
                 cost
             })
@@ -149,12 +199,12 @@ impl CostModel {
         let age = self.get_age(graph, edge);
         let penalty_ms = match edge.state.delay {
             _ if age >= REPORT_LIFETIME => phone_count * UNLOCATED_PHONE_MS,
-            // In a partitioned town, this says only that the mesh had not learned the way yet.
-            Delay::UNREACHABLE if self.distances.is_none() => UNREACHABLE_MS,
+            // A carry delay already allows for the missing path.
+            Delay::UNREACHABLE if self.get_carry_ms(graph, edge) == 0 => UNREACHABLE_MS,
             Delay::UNKNOWN | Delay::UNREACHABLE => phone_count * UNLOCATED_PHONE_MS,
             _ => phone_count * LOCATED_PHONE_MS + age.as_secs() as u32 / DRIFT_SECONDS_PER_MS,
         };
-        self.get_delay_ms(graph, edge) + self.scale * penalty_ms
+        self.get_delay_ms(graph, edge) + penalty_ms
     }
 }
 

@@ -8,6 +8,7 @@ use crate::units::{Delay, Liquidity, Tick};
 
 /// A report that repeats a state after this long is passed on as a change.
 const RENEWAL_SECONDS: u32 = 120;
+const MIN_HUB_DEGREE: u8 = 6;
 
 /// What is known about one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +30,11 @@ impl Vertex {
 
     pub fn is_kiosk(&self) -> bool {
         self.kind == NodeKind::Kiosk
+    }
+
+    /// Whether many routes pass through the node, and the mesh keeps news of it.
+    pub fn is_hub(&self) -> bool {
+        self.is_kiosk() || self.degree >= MIN_HUB_DEGREE
     }
 
     /// Orders like `address`, in one comparison.

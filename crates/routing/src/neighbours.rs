@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use crate::bridges::Anchor;
 use crate::context::Shared;
 use crate::graph::Graph;
+use crate::reach::is_mostly_live;
 use crate::units::Tick;
 use crate::wire::{Message, Scope};
 use crate::{Output, Radio};
@@ -19,8 +20,8 @@ const FIRST_ROUND_DELAY: Duration = Duration::from_secs(4);
 const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
 /// The interval at which a phone checks whether it has settled.
 const PHONE_ROUND_INTERVAL: Duration = Duration::from_secs(30);
-/// The interval at which a phone pulls the backbone in a connected town, where it mostly asks a
-/// kiosk for each route, and in a partitioned one, where it carries the reports to other kiosks.
+/// The interval at which a phone pulls the backbone while most hubs are live, and while they are
+/// not, so that it carries the reports to other kiosks.
 const PHONE_PULL_INTERVALS: [Duration; 2] = [Duration::from_secs(900), Duration::from_secs(400)];
 /// The interval at which a cut-off kiosk pulls the backbone from a phone.
 const CARRIED_PULL_INTERVAL: Duration = Duration::from_secs(60);
@@ -91,7 +92,7 @@ impl Neighbours {
         mut kiosks: Vec<Address>,
         radio: &dyn Radio,
     ) {
-        if kiosks.is_empty() || radio.is_partitioned() {
+        if kiosks.is_empty() || !is_mostly_live(shared.table.get_graph(), radio) {
             self.pull_from_phone(shared, now, radio);
         }
         kiosks.sort_by_key(|kiosk| self.cursors.get(kiosk).map(|cursor| cursor.requested_at));
@@ -116,13 +117,14 @@ impl Neighbours {
                 shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
             }
         }
-        let interval = PHONE_PULL_INTERVALS[usize::from(radio.is_partitioned())];
+        let is_live = is_mostly_live(shared.table.get_graph(), radio);
+        let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];
         // A table that was pulled before the backbone had formed is pulled again soon.
         let interval = interval.min(Tick::default().get_age(tick) / 2);
         let is_due = self.pulled_at.is_none_or(|pulled_at| pulled_at.get_age(tick) >= interval);
         match kiosks.first() {
             Some(&kiosk) if is_due => {
-                let since = self.pulled_at.filter(|_| !radio.is_partitioned());
+                let since = self.pulled_at.filter(|_| is_live);
                 let since = since.map(|since| since.subtract_seconds(SPREAD_SECONDS));
                 self.request_table(shared, kiosk, Scope::Backbone, since, tick);
             }
@@ -183,7 +185,7 @@ impl Neighbours {
         self.pulled_at = cursor.pulled_at;
         let backbone = graph.filter_edges(|_, edge| graph.is_backbone(edge));
         if backbone.get_edge_count() > 0 {
-            shared.table.import_edges(source, &backbone, now, radio);
+            shared.table.import_edges(source, &backbone, now);
         }
         if backbone.get_edge_count() < graph.get_edge_count() {
             shared.table.import_bridges(graph, now, radio);

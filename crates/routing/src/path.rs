@@ -103,7 +103,7 @@ pub fn find_path(
 /// Adds `penalty` to a cost without blocking the hop.
 pub fn add_penalty(cost: &mut u32, penalty: u32) {
     if *cost != BLOCKED {
-        *cost = cost.saturating_add(penalty).min(BLOCKED / 64);
+        *cost = cost.saturating_add(penalty).min(BLOCKED / 16);
     }
 }
 

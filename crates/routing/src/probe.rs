@@ -4,7 +4,7 @@ use meshpay_protocol::ReleaseCause;
 
 use crate::context::Shared;
 use crate::wire::{Message, Probe};
-use crate::{ChannelInfo, PathEstimate, Radio};
+use crate::{ChannelInfo, Radio};
 
 /// Whether `channel` could take a lock now.
 fn check_channel(
@@ -16,8 +16,7 @@ fn check_channel(
     if channel.outbound_cents < amount_cents {
         return Err(ReleaseCause::NoLiquidity);
     }
-    let is_live =
-        channel.is_usable && radio.estimate_path(channel.peer) != PathEstimate::Unreachable;
+    let is_live = channel.is_usable && radio.estimate_path(channel.peer).may_be_live();
     if is_live { Ok(()) } else { Err(ReleaseCause::Unreachable) }
 }
 

@@ -77,33 +77,30 @@ pub fn answer_query(
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
     let known = query.graph.to_graph(tick)?;
-    let has_tree = known.get_edge_count() >= MIN_TREE_EDGE_COUNT && !radio.is_partitioned();
+    let has_tree = known.get_edge_count() >= MIN_TREE_EDGE_COUNT;
     let path_count = if has_tree { TREE_ANSWER_PATH_COUNT } else { ANSWER_PATH_COUNT };
     let mut graph = shared.create_snapshot(&known, now, radio);
     if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
         estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
-    let model = CostModel::new(&graph, shared.config.address, tick, radio);
+    let ends = graph.find_vertex(payer).zip(graph.find_vertex(query.payee)).map(Into::into);
+    let model = CostModel::for_payment(&graph, ends, shared, now, radio);
     let mut costs = model.compute_payment_costs(&graph, query.payee, query.amount_cents);
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
             costs[edge][side] = BLOCKED;
         }
     }
-    let mut edges = match (graph.find_vertex(payer), graph.find_vertex(query.payee)) {
-        (Some(source), Some(target)) => {
-            let max_hop_count = shared.config.max_hop_count.into();
-            find_diverse_edges(&graph, costs, &model, [source, target], max_hop_count, path_count)
-        }
-        _ => Vec::new(),
-    };
+    let max_hop_count = shared.config.max_hop_count.into();
+    let mut edges = ends.map_or_else(Vec::new, |ends| {
+        find_diverse_edges(&graph, costs, &model, ends, max_hop_count, path_count)
+    });
     let address = shared.config.address;
     let direction = if address == query.payee { Direction::Inbound } else { Direction::Outbound };
     if edges.is_empty() {
         let count = ANSWER_VICINITY_EDGE_COUNT;
         edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
     }
-    model.record_carry_delays(&mut graph, &edges);
     let graph = shared.encode_graph(&graph.select_edges(edges), now);
     shared.send_message(payer, &Message::Answer { search: query.search, graph, is_burst });
     Ok(())

@@ -1,6 +1,6 @@
 //! The router's interface: it dispatches inputs to the table, the upkeep and the searches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_protocol::ReleaseCause;
@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
+use crate::checkpoint::{Checkpointer, restore_table};
 use crate::context::Shared;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
@@ -17,6 +18,7 @@ use crate::pacing::Pacer;
 use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
 use crate::search::Search;
+use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::upkeep::Upkeep;
@@ -40,7 +42,8 @@ pub struct Router {
     shared: Shared,
     upkeep: Upkeep,
     neighbours: Neighbours,
-    searches: BTreeMap<SearchId, Search>,
+    searches: SearchSet,
+    checkpointer: Checkpointer,
     pacer: Pacer,
     query_limit: TokenBucket,
     probe_limit: TokenBucket,
@@ -55,6 +58,7 @@ impl Router {
             table: Table::new(&config),
             cache: Cache::default(),
             fee_demands: FeeDemands::default(),
+            query_budget: TokenBucket::default(),
             random: ChaCha8Rng::from_seed(seed),
             outputs: VecDeque::new(),
             config,
@@ -63,12 +67,18 @@ impl Router {
             upkeep: Upkeep::new(&mut shared, now),
             neighbours: Neighbours::new(&mut shared, now),
             shared,
-            searches: BTreeMap::new(),
+            searches: SearchSet::default(),
+            checkpointer: Checkpointer::new(now),
             pacer: Pacer::default(),
             query_limit: TokenBucket::default(),
             probe_limit: TokenBucket::default(),
             export_limit: TokenBucket::default(),
         }
+    }
+
+    /// Takes the bytes of an earlier boot's [`Output::StoreTable`]. Malformed ones change nothing.
+    pub fn restore_table(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        restore_table(&mut self.shared, bytes)
     }
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
@@ -83,9 +93,8 @@ impl Router {
         let has_resumed =
             previous.is_some_and(|previous| previous.is_resuming) && !channel.is_resuming;
         if has_resumed || usable_cents[0] < usable_cents[1] {
-            for search in self.searches.values_mut() {
-                search.handle_channel_improved(now, usable_cents, has_resumed);
-            }
+            self.searches
+                .wake_blocked(now, |search| has_resumed || search.is_helped_by(usable_cents));
         }
     }
 
@@ -93,13 +102,18 @@ impl Router {
     pub fn remove_channel(&mut self, now: Instant, peer: Address) {
         self.shared.table.remove_channel(peer);
         self.upkeep.remove_peer(&self.shared, now, peer);
-        self.searches.values_mut().for_each(|search| search.wake(now));
+        self.searches.wake_blocked(now, |_| true);
     }
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
     pub fn handle_peer_restarted(&mut self, now: Instant, peer: Address) {
         self.shared.fee_demands.remove_policy(peer);
         self.upkeep.reset_peer(&mut self.shared, now, peer);
+    }
+
+    /// Notes that a link came up or a peer became reachable, for the searches that wait for that.
+    pub fn handle_reachability_changed(&mut self, now: Instant) {
+        self.searches.wake_blocked(now, |_| true);
     }
 
     /// Handles the payload of another router's [`Output::Send`]. A malformed one changes nothing.
@@ -186,14 +200,14 @@ impl Router {
         if !(is_reply
             && self.neighbours.handle_reply(&mut self.shared, tick, source, &graph, radio))
         {
-            self.upkeep.handle_table(&mut self.shared, now, source, &graph, radio);
+            self.upkeep.handle_table(&mut self.shared, now, source, &graph);
         }
         Ok(())
     }
 
     fn prepare_import(&mut self, now: Tick, radio: &dyn Radio) {
         self.shared.table.publish_opened_channels(now, radio);
-        let overlay_edge_count = self.count_overlay_edges();
+        let overlay_edge_count = self.searches.get_overlay_edge_count();
         self.shared.table.reserve_edges(overlay_edge_count + Cache::MAX_EDGE_COUNT);
     }
 
@@ -212,16 +226,20 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
         self.upkeep.handle_timeout(&mut self.shared, now, radio);
         self.neighbours.handle_timeout(&mut self.shared, now, radio);
-        let due = self.searches.iter().filter(|(_, search)| search.get_next_deadline() <= now);
-        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+        self.checkpointer.handle_timeout(&mut self.shared, now);
+        for id in self.searches.list_due_ids(now) {
             self.update_search(now, id, radio, |_, _| {});
         }
     }
 
     /// The time of the next call of [`Self::handle_timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let upkeep = [self.upkeep.get_next_deadline(), self.neighbours.get_next_deadline()];
-        self.searches.values().map(Search::get_next_deadline).chain(upkeep).min()
+        let upkeep = [
+            self.upkeep.get_next_deadline(),
+            self.neighbours.get_next_deadline(),
+            self.checkpointer.get_next_deadline(),
+        ];
+        upkeep.into_iter().chain(self.searches.get_next_deadline()).min()
     }
 
     /// Takes the next action.
@@ -251,7 +269,7 @@ impl Router {
     ) {
         let tick = self.shared.get_tick(now);
         let hints = decode_hints(request.hints, tick).unwrap_or_default();
-        self.searches.insert(search, Search::new(search, request, hints, now, radio));
+        self.searches.insert(search, Search::new(search, request, hints, now));
         self.update_search(now, search, radio, |_, _| {});
     }
 
@@ -273,7 +291,7 @@ impl Router {
 
     /// Ends a search, with the route that the payee accepted, if any.
     pub fn finish_search(&mut self, _now: Instant, search: SearchId, route: Option<&[Address]>) {
-        if let (Some(search), Some(route)) = (self.searches.remove(&search), route) {
+        if let (Some(search), Some(route)) = (self.searches.remove(search), route) {
             search.cache_route(&mut self.shared, route);
         }
     }
@@ -286,36 +304,22 @@ impl Router {
         radio: &dyn Radio,
         update: impl FnOnce(&mut Search, &mut Shared),
     ) {
-        let Some(mut search) = self.searches.remove(&id) else { return };
+        let Some(mut search) = self.searches.remove(id) else { return };
         update(&mut search, &mut self.shared);
         // Searches may take a third of the limit, and the table gives way to them.
         let max_edge_count = self.shared.table.get_channel_limit() / 3;
-        let share = (max_edge_count / (self.searches.len() + 1)).max(MIN_OVERLAY_EDGE_COUNT);
-        let free_count = max_edge_count.saturating_sub(self.count_overlay_edges());
+        let share = (max_edge_count / (self.searches.get_count() + 1)).max(MIN_OVERLAY_EDGE_COUNT);
+        let free_count = max_edge_count.saturating_sub(self.searches.get_overlay_edge_count());
         match search.advance(&mut self.shared, now, free_count.max(share), radio) {
             Ok(()) => {
-                self.shrink_overlays(max_edge_count - search.get_overlay_edge_count());
+                self.searches.shrink_overlays(max_edge_count - search.get_overlay_edge_count());
                 self.searches.insert(id, search);
             }
             Err(reason) => self.shared.outputs.push_back(Output::GiveUp { search: id, reason }),
         }
         let tick = self.shared.get_tick(now);
         self.prepare_import(tick, radio);
-        self.shared.table.enforce_limit(tick, radio);
-    }
-
-    /// Shrinks the largest overlays until all together hold at most `max_edge_count` edges.
-    fn shrink_overlays(&mut self, max_edge_count: usize) {
-        while self.count_overlay_edges() > max_edge_count {
-            let searches = self.searches.values_mut().rev();
-            if let Some(largest) = searches.max_by_key(|search| search.get_overlay_edge_count()) {
-                largest.shrink_overlay();
-            }
-        }
-    }
-
-    fn count_overlay_edges(&self) -> usize {
-        self.searches.values().map(Search::get_overlay_edge_count).sum()
+        self.shared.table.enforce_limit(tick);
     }
 
     /// An upper bound of the number of other nodes' channels that this router holds: a channel
@@ -323,7 +327,7 @@ impl Router {
     pub fn get_known_channel_count(&self) -> usize {
         self.shared.table.get_foreign_edge_count()
             + self.shared.cache.get_edge_count()
-            + self.count_overlay_edges()
+            + self.searches.get_overlay_edge_count()
     }
 
     /// The kiosks that the table names.
@@ -344,6 +348,6 @@ impl Router {
             + self.shared.cache.get_size_bytes()
             + self.upkeep.get_size_bytes()
             + self.neighbours.get_size_bytes()
-            + self.searches.values().map(Search::get_size_bytes).sum::<usize>()
+            + self.searches.get_size_bytes()
     }
 }

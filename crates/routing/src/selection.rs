@@ -128,7 +128,7 @@ pub fn select_table(
 
 /// Pairs of edges that lead through a phone from one of the root's kiosks, or from the root itself
 /// if it is a kiosk, to another kiosk. One of these starts or ends most short routes.
-pub fn list_own_bridges(graph: &Graph, root: usize) -> Vec<[usize; 2]> {
+fn list_own_bridges(graph: &Graph, root: usize) -> Vec<[usize; 2]> {
     let vertices = graph.get_vertices();
     let mut is_own_kiosk = vec![false; vertices.len()];
     is_own_kiosk[root] = vertices[root].is_kiosk();

@@ -104,6 +104,18 @@ impl Table {
         (self.town_channel_count / 10).clamp(MIN_CHANNEL_LIMIT, self.max_channel_limit)
     }
 
+    pub fn get_town_channel_count(&self) -> usize {
+        self.town_channel_count
+    }
+
+    /// Takes the edges that an earlier boot held, as far as they fit.
+    pub fn restore_edges(&mut self, graph: &Graph, town_channel_count: usize) {
+        self.town_channel_count = self.town_channel_count.max(town_channel_count);
+        let edge_count = self.get_channel_limit() - SEARCH_RESERVE_COUNT;
+        self.graph.merge(&self.remove_own_edges(graph).filter_edges(|index, _| index < edge_count));
+        self.foreign_edge_count = self.graph.count_foreign_edges(self.address);
+    }
+
     pub fn get_sketch(&self) -> &Sketch {
         &self.sketch
     }
@@ -203,7 +215,7 @@ impl Table {
         let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
         let mut own = self.measure_channels(peers, now, radio);
         if let (NodeKind::Phone, Some(answers)) = (self.kind, overlays.last()) {
-            adopt_delays(&mut own, answers, now, radio.is_partitioned());
+            adopt_delays(&mut own, answers, now);
         }
         graph.overwrite(&own);
         graph
@@ -239,24 +251,18 @@ impl Table {
     }
 
     /// Only this node reports its own channels to itself.
-    fn remove_own_edges(&self, graph: &Graph) -> Graph {
+    pub fn remove_own_edges(&self, graph: &Graph) -> Graph {
         let root = graph.find_vertex(self.address).unwrap_or(usize::MAX);
         graph.filter_edges(|_, edge| edge.find_side(root).is_none())
     }
 
     /// Merges another node's edges and drops what exceeds the limit. Returns whether the table
     /// gained or changed an edge.
-    pub fn import_edges(
-        &mut self,
-        source: Address,
-        offered: &Graph,
-        now: Tick,
-        radio: &dyn Radio,
-    ) -> bool {
+    pub fn import_edges(&mut self, source: Address, offered: &Graph, now: Tick) -> bool {
         self.graph.merge(&self.remove_own_edges(offered));
         self.graph.copy_vertex(offered, source);
         self.update_census(source, offered);
-        self.enforce_limit(now, radio);
+        self.enforce_limit(now);
         self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
     }
 
@@ -274,7 +280,7 @@ impl Table {
     }
 
     /// Drops the least useful edges if there are too many.
-    pub fn enforce_limit(&mut self, now: Tick, radio: &dyn Radio) {
+    pub fn enforce_limit(&mut self, now: Tick) {
         let bridge_count = self.bridges.get_graph().get_edge_count();
         let edge_count =
             self.get_channel_limit().saturating_sub(self.reserved_count + bridge_count);
@@ -290,7 +296,7 @@ impl Table {
                 root,
                 edge_count,
                 self.max_hop_count,
-                &CostModel::new(&self.graph, self.address, now, radio),
+                &CostModel::from_reports(&self.graph, self.address, now),
             ),
             None => Graph::default(),
         };
@@ -307,7 +313,7 @@ impl Table {
             now,
             radio,
         );
-        self.enforce_limit(now, radio);
+        self.enforce_limit(now);
     }
 
     /// This phone's best funded channels with kiosks, if it can join two kiosks.
@@ -377,7 +383,7 @@ fn estimate_lock_delay(channel: &ChannelInfo, radio: &dyn Radio) -> Delay {
 }
 
 /// Replaces a phone's guesses about the live paths to its peers by a kiosk's recent estimates.
-fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick, is_partitioned: bool) {
+fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
     for index in 0..own.get_edge_count() {
         let edge = own.get_edges()[index];
         let [first, second] = own.get_edge_vertices(&edge).map(|vertex| vertex.address);
@@ -386,7 +392,7 @@ fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick, is_partitioned: boo
         let is_live =
             edge.state.delay.get_ms().is_none_or(|delay_ms| delay_ms < Delay::MAX_LIVE_MS)
                 && edge.state.delay != Delay::UNREACHABLE;
-        if (is_live || is_partitioned)
+        if is_live
             && answered.state.delay != Delay::UNKNOWN
             && answered.observed_at.get_age(now) < REPORT_INTERVAL
         {

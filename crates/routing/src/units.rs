@@ -51,7 +51,7 @@ impl Delay {
     const STEP_MS: u32 = 8;
     const LINEAR_LIMIT_MS: u32 = 1024;
     const LINEAR_CLASS_COUNT: u32 = Self::LINEAR_LIMIT_MS / Self::STEP_MS;
-    const MAX_MS: u32 = 2 * 3600 * 1000;
+    pub const MAX_MS: u32 = 2 * 3600 * 1000;
     /// A longer delay means that walkers carry the messages.
     pub const MAX_LIVE_MS: u32 = 5000;
 

@@ -172,13 +172,12 @@ impl Upkeep {
         now: Instant,
         source: Address,
         graph: &Graph,
-        radio: &dyn Radio,
     ) {
         let tick = shared.get_tick(now);
         let Some(cursor) = self.peers.get_mut(&source) else { return };
         (cursor.exchanged_at, cursor.has_answered) = (Some(tick), true);
         let previous_count = shared.table.get_foreign_edge_count();
-        if shared.table.import_edges(source, graph, tick, radio) {
+        if shared.table.import_edges(source, graph, tick) {
             self.schedule_push(shared, now);
         }
         if shared.table.get_foreign_edge_count() > previous_count && !shared.table.is_sufficient() {

@@ -38,6 +38,7 @@ impl Node {
             Step::GiveUp(id, reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
             }
+            Step::StoreTable(bytes) => self.engine.store_routing_table(&bytes),
             Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
             Step::Send(message) => self.mesh.send(now.monotonic, message),
         }

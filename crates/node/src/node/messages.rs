@@ -26,6 +26,7 @@ impl Node {
                     self.mesh.estimate_path(instant, address, None),
                     PathEstimate::Live { hop_count: 0 | 1, .. }
                 );
+                self.pathfinder.router.handle_reachability_changed(instant);
                 self.retransmitter.handle_reachable(instant, address, is_neighbor)
             }
             meshpay_mesh::Event::Undeliverable { destination, .. } => {

@@ -45,6 +45,8 @@ pub(crate) enum Key {
     HistoryLoss,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
     FundingLock(ChannelId, Side, [u8; 8]),
+    /// The router's table, which the engine does not interpret.
+    RoutingTable,
 }
 
 impl Key {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 
+use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
@@ -18,6 +19,16 @@ use crate::terms::{InvoiceId, PaymentId};
 use crate::view::Refusal;
 
 impl Engine {
+    /// Stores the router's table with the next commit.
+    pub fn store_routing_table(&mut self, bytes: &[u8]) {
+        self.services.outbox.put(Key::RoutingTable, &bytes);
+    }
+
+    /// The bytes of the last [`store_routing_table`](Self::store_routing_table).
+    pub fn load_routing_table(&self, store: &dyn Store) -> Result<Option<Vec<u8>>, StoreError> {
+        self.services.outbox.get(store, Key::RoutingTable)
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);

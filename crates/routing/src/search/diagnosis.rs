@@ -115,7 +115,7 @@ impl Search {
         full_hop
     }
 
-    /// The hop that rules out the fastest path, if no path is usable.
+    /// The hop that rules out the best path.
     fn find_blocked_hop(
         &self,
         shared: &Shared,
@@ -127,8 +127,10 @@ impl Search {
         {
             return Some(([payer, own.peer], ReleaseCause::Unreachable));
         }
-        if plan.find_path(&plan.costs).is_some() {
-            return None;
+        if let Some(path) = plan.find_path(&plan.costs) {
+            let hop =
+                iter_hops(payer, &plan.get_route(&path)).nth(plan.find_carried_hop(&path)?)?;
+            return Some((hop, ReleaseCause::Unreachable));
         }
         let path = plan.find_path(&plan.model.compute_radio_costs(&plan.graph))?;
         let index = path.iter().position(|hop| plan.costs[hop.edge][hop.side] == BLOCKED)?;

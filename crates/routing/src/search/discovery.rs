@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
-use rand::seq::IteratorRandom;
+use meshpay_base::{Address, Instant, NodeKind, Rate};
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::plan::Plan;
 use super::{Search, iter_hops};
@@ -12,9 +12,11 @@ use crate::context::Shared;
 use crate::graph::Graph;
 use crate::path::Hop;
 use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, select_access_edges};
-use crate::selection::list_own_bridges;
 use crate::wire::{Message, Query};
 
+/// The edges that a node sends in queries, at about 15 bytes each. A payer with many payments would
+/// otherwise fill its links with them, and lose its probes too. Interactive payments do not wait.
+const QUERY_EDGE_RATE: Rate = Rate::per_second(150, 1000);
 const MAX_ROUND_COUNT: u32 = 16;
 /// The delay between two rounds grows by this factor, up to the maximum.
 const ROUND_DELAY_FACTOR: f64 = 1.6;
@@ -27,10 +29,9 @@ const UNCONNECTED_QUERIES_PER_ROUND: usize = 4;
 /// The ways out, and the ways in, that a query names.
 const QUERY_EDGE_COUNT: usize = 8;
 
-/// How long an interactive payment waits for the answer of a nearby kiosk.
-const KIOSK_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
-const KIOSK_ANSWER_LIFETIME: Duration = Duration::from_secs(15);
-const QUERY_BRIDGE_COUNT: usize = 24;
+/// How long an interactive payment waits for the answer of a node nearby.
+const NEIGHBOR_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+const NEIGHBOR_ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 /// The edges of the payer's path tree that a query names if the known paths are poor.
 const QUERY_TREE_EDGE_COUNT: usize = 128;
 
@@ -43,14 +44,14 @@ pub struct Discovery {
     /// The responders that were sent more than the ways out and the ways in.
     tree_receivers: Vec<Address>,
     pub has_answer: bool,
-    /// When a nearby kiosk was last asked, and whether its answer is outstanding.
-    kiosk_query: Option<(Instant, bool)>,
+    /// When a node nearby was last asked, and whether its answer is outstanding.
+    neighbor_query: Option<(Instant, bool)>,
 }
 
 impl Discovery {
     pub fn handle_answer(&mut self) {
         self.has_answer = true;
-        self.kiosk_query = self.kiosk_query.map(|(asked_at, _)| (asked_at, false));
+        self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, false));
     }
 
     /// When another round may start.
@@ -85,17 +86,20 @@ impl Search {
     ) {
         let mut channels = shared.table.get_own_channels().values();
         let is_funded = channels.any(|channel| channel.outbound_cents >= self.amount_cents);
-        if !is_funded || !self.discovery.start_round(now, self.schedule.query_delay) {
+        if !is_funded
+            || !self.is_query_allowed(shared, now)
+            || !self.discovery.start_round(now, self.schedule.query_delay)
+        {
             return;
         }
         let (graph, is_connected) = (&plan.graph, plan.is_connected());
         let query_count =
             if is_connected { QUERIES_PER_ROUND } else { UNCONNECTED_QUERIES_PER_ROUND };
-        let tree_edges = select_tree_edges(plan, path, radio);
+        let tree_edges = select_tree_edges(plan, path);
         let [_, ways_in] = self.select_ways(shared, graph);
         let is_wide = !is_connected || self.discovery.round_count >= TREE_ROUND_PERIOD;
         let near_payee = graph.select_edges(ways_in);
-        for responder in self.list_responders(shared, graph, radio).into_iter().take(query_count) {
+        for responder in self.list_responders(shared, plan, radio).into_iter().take(query_count) {
             // The tree is large, and only a table from the payee's side of the town adds to it.
             let needs_tree = !self.discovery.tree_receivers.contains(&responder)
                 && (responder == self.payee
@@ -110,8 +114,8 @@ impl Search {
         }
     }
 
-    /// Gets a recent answer from a nearby kiosk before a phone locks. Returns until when to wait.
-    pub(super) fn wait_for_kiosk(
+    /// Gets a recent answer from a node nearby before the payer locks. Returns until when to wait.
+    pub(super) fn wait_for_neighbor(
         &mut self,
         shared: &mut Shared,
         now: Instant,
@@ -119,28 +123,28 @@ impl Search {
         path: &[Hop],
         radio: &dyn Radio,
     ) -> Option<Instant> {
-        if shared.config.kind == NodeKind::Kiosk || !shared.config.options.ask_kiosk_first {
-            return None;
-        }
         let is_recent = self
             .discovery
-            .kiosk_query
-            .is_some_and(|(asked_at, _)| now - asked_at < KIOSK_ANSWER_LIFETIME);
-        if !is_recent && self.ask_adjacent_kiosk(shared, now, plan, path, radio) {
-            self.discovery.kiosk_query = Some((now, true));
+            .neighbor_query
+            .is_some_and(|(asked_at, _)| now - asked_at < NEIGHBOR_ANSWER_LIFETIME);
+        if !is_recent
+            && self.is_query_allowed(shared, now)
+            && self.ask_neighbor(shared, now, plan, path, radio)
+        {
+            self.discovery.neighbor_query = Some((now, true));
         }
         let timeout = if self.schedule.is_interactive {
-            KIOSK_ANSWER_TIMEOUT
+            NEIGHBOR_ANSWER_TIMEOUT
         } else {
-            5 * KIOSK_ANSWER_TIMEOUT
+            5 * NEIGHBOR_ANSWER_TIMEOUT
         };
-        let (asked_at, is_awaited) = self.discovery.kiosk_query?;
+        let (asked_at, is_awaited) = self.discovery.neighbor_query?;
         Some(asked_at + timeout).filter(|&until| is_awaited && now < until)
     }
 
-    /// Asks an adjacent kiosk, the payee if it is one, and returns whether there is one. Its table
-    /// is newer than a phone's, and its answer takes two radio links.
-    fn ask_adjacent_kiosk(
+    /// Asks the payee if it is adjacent and its table may hold a better path, and otherwise a kiosk
+    /// nearby, whose table is newer than a phone's. Returns whether it asked anyone.
+    fn ask_neighbor(
         &mut self,
         shared: &mut Shared,
         now: Instant,
@@ -148,18 +152,29 @@ impl Search {
         path: &[Hop],
         radio: &dyn Radio,
     ) -> bool {
+        let graph = &plan.graph;
+        if radio.estimate_path(self.payee).is_nearby() {
+            let tree_edges = select_tree_edges(plan, path);
+            if !tree_edges.is_empty() {
+                self.send_query(shared, now, graph, self.payee, &tree_edges);
+                return true;
+            }
+        }
+        if shared.config.kind == NodeKind::Kiosk || !shared.config.options.ask_kiosk_first {
+            return false;
+        }
         let kiosk =
             shared.list_nearby_kiosks(radio).into_iter().min_by_key(|&kiosk| kiosk != self.payee);
-        let graph = &plan.graph;
-        // A few hundred bytes more cost nothing beside a walker's minutes.
-        let root = graph.find_vertex(shared.config.address).filter(|_| radio.is_partitioned());
-        let bridges = root.map(|root| list_own_bridges(graph, root)).unwrap_or_default();
-        let bridges = &bridges[..bridges.len().min(QUERY_BRIDGE_COUNT)];
-        let mut edges = bridges.as_flattened().to_vec();
-        if kiosk == Some(self.payee) {
-            edges.extend(select_tree_edges(plan, path, radio));
-        }
+        let edges = if plan.get_carry_delay(path).is_zero() {
+            Vec::new()
+        } else {
+            select_tree_edges(plan, path)
+        };
         kiosk.inspect(|&kiosk| self.send_query(shared, now, graph, kiosk, &edges)).is_some()
+    }
+
+    fn is_query_allowed(&self, shared: &mut Shared, now: Instant) -> bool {
+        self.schedule.is_interactive || shared.query_budget.try_consume(now, QUERY_EDGE_RATE, 1)
     }
 
     fn select_ways(&self, shared: &Shared, graph: &Graph) -> [Vec<usize>; 2] {
@@ -188,6 +203,7 @@ impl Search {
         ways_out.extend(extra_edges);
         let ways_in = ways_in.into_iter().filter(|_| responder != self.payee);
         let known = graph.select_edges(ways_out.into_iter().chain(ways_in));
+        shared.query_budget.consume(now, QUERY_EDGE_RATE, known.get_edge_count());
         let query = Query {
             search: self.id.0,
             payee: self.payee,
@@ -218,8 +234,9 @@ impl Search {
     }
 
     /// The nodes whose tables may hold a path, those not yet asked first: the payee, the nearest
-    /// kiosk, then in turns the nodes on the ways out and on the ways in.
-    fn list_responders(&self, shared: &Shared, graph: &Graph, radio: &dyn Radio) -> Vec<Address> {
+    /// kiosk, then in turns the nodes on the ways out and on the ways in, then any neighbor.
+    fn list_responders(&self, shared: &mut Shared, plan: &Plan, radio: &dyn Radio) -> Vec<Address> {
+        let graph = &plan.graph;
         let ways = self.select_ways(shared, graph);
         let kiosk = shared.list_nearby_kiosks(radio).first().copied();
         let edges = (0..QUERY_EDGE_COUNT)
@@ -232,11 +249,16 @@ impl Search {
         {
             if address != shared.config.address
                 && !responders.contains(&address)
+                && plan.is_live(address)
                 && radio.estimate_path(address).may_be_live()
             {
                 responders.push(address);
             }
         }
+        let mut neighbors = radio.get_neighbours();
+        neighbors.retain(|(address, _)| !responders.contains(address));
+        neighbors.shuffle(&mut shared.random);
+        responders.extend(neighbors.into_iter().map(|(address, _)| address));
         // Nothing can replace the answer of a payee whose ways in are unknown.
         let is_repeated = |address: &Address| *address == self.payee && ways[1].is_empty();
         responders.sort_by_key(|address| {
@@ -247,9 +269,9 @@ impl Search {
     }
 }
 
-/// If `path` is missing or poor, the edges with which a responder can join both nodes' tables.
-fn select_tree_edges(plan: &Plan, path: &[Hop], radio: &dyn Radio) -> Vec<usize> {
-    if plan.is_poor(path) && !radio.is_partitioned() {
+/// If `path` is missing, poor or carried, the edges with which a responder can join both nodes' tables.
+fn select_tree_edges(plan: &Plan, path: &[Hop]) -> Vec<usize> {
+    if plan.is_poor(path) || !plan.get_carry_delay(path).is_zero() {
         plan.list_tree_edges(QUERY_TREE_EDGE_COUNT)
     } else {
         Vec::new()

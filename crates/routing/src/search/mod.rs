@@ -24,8 +24,9 @@ use self::schedule::{INTERACTIVE_DURATION, Schedule};
 use crate::context::Shared;
 use crate::fees::sum_fees;
 use crate::graph::Graph;
+use crate::path;
 use crate::units::{Delay, Liquidity};
-use crate::{Output, PathEstimate, Radio, SearchId, SearchRequest};
+use crate::{Output, Radio, SearchId, SearchRequest};
 
 const MAX_ATTEMPT_COUNT: u32 = 24;
 /// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
@@ -34,12 +35,13 @@ const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
 const MAX_REFUSAL_COUNT: u32 = 2;
 /// A faster route is not worth the round trip to a kiosk.
 const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
-/// How often a search with a distant deadline looks for a new route, since nodes move.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(90);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
-const MIN_DELAY_FACTOR: f32 = 0.75;
+/// Carry delays have a long tail, so many locks take far less than expected.
+const MIN_DELAY_FACTOR: f32 = 0.3;
+/// A hop that failed on a carried route is excluded for at least this share of the route's delay.
+const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
 /// The hedge delay starts after this multiple of the route's expected delay.
 const HEDGE_DELAY_FACTOR: f32 = 1.5;
 /// A deadline that another node finds expired this long before its time shows a wrong clock.
@@ -81,6 +83,11 @@ pub struct Search {
     /// The cheapest route of the last step, if none was affordable.
     unaffordable: Option<Unaffordable>,
     has_had_link: bool,
+    /// The route that the search chose last, and its expected carry delay.
+    last_route: Route,
+    carry_delay: Duration,
+    /// From when a change in the mesh or in a channel makes a search without a usable route look again.
+    replan_from: Option<Instant>,
     failures: Failures,
     discovery: Discovery,
     probes: Probes,
@@ -94,16 +101,10 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(
-        id: SearchId,
-        request: SearchRequest<'_>,
-        hints: Graph,
-        now: Instant,
-        radio: &dyn Radio,
-    ) -> Self {
+    pub fn new(id: SearchId, request: SearchRequest<'_>, hints: Graph, now: Instant) -> Self {
         let SearchRequest { payee, amount_cents, deadline, is_invoice, .. } = request;
         let timeout = deadline - now;
-        let schedule = Schedule::new(timeout, Duration::ZERO, is_invoice, radio.is_partitioned());
+        let schedule = Schedule::new(timeout, Duration::ZERO, is_invoice);
         Self {
             id,
             payee,
@@ -123,6 +124,9 @@ impl Search {
             final_reason: None,
             unaffordable: None,
             has_had_link: false,
+            last_route: Route::new(),
+            carry_delay: Duration::ZERO,
+            replan_from: None,
             failures: Failures::default(),
             discovery: Discovery::default(),
             probes: Probes::default(),
@@ -150,27 +154,27 @@ impl Search {
             + routes.sum::<usize>()
     }
 
-    /// Makes a search that waits for an own channel look again, if that channel now covers it.
-    pub fn handle_channel_improved(
-        &mut self,
-        now: Instant,
-        [old_cents, new_cents]: [u64; 2],
-        has_resumed: bool,
-    ) {
-        let was_short = old_cents < self.amount_cents || self.unaffordable.is_some();
-        if self.hedge_at <= now && (has_resumed || (was_short && self.amount_cents <= new_cents)) {
-            self.wake_at = now;
-        }
+    /// Whether the search has no usable route, and has not been told of a change since.
+    pub fn is_blocked(&self) -> bool {
+        self.replan_from.is_some()
     }
 
-    /// Makes the search due.
-    pub fn wake(&mut self, now: Instant) {
-        self.wake_at = now;
+    /// Whether an own channel whose balance rose from `old_cents` to `new_cents` can now be used.
+    pub fn is_helped_by(&self, [old_cents, new_cents]: [u64; 2]) -> bool {
+        (old_cents < self.amount_cents || self.unaffordable.is_some())
+            && self.amount_cents <= new_cents
+    }
+
+    /// Makes a blocked search look again, unless it has just done so.
+    pub fn unblock(&mut self, now: Instant) {
+        if let Some(time) = self.replan_from.take() {
+            self.wake_at = self.wake_at.min(time.max(now));
+        }
     }
 
     /// Whether this is the first word from another node about a payment that is not urgent.
     fn is_deferrable(&self) -> bool {
-        !self.schedule.is_interactive
+        !self.is_invoice
             && self.timeout > MAX_INTERACTIVE_TIMEOUT
             && self.attempt_count == 0
             && !self.discovery.has_answer
@@ -273,7 +277,10 @@ impl Search {
         let hop = [from, route[index]];
         // A refusal near the payer costs little radio time, and a radio path may return in seconds.
         let has_backoff = index > 1 || now - self.started_at > INTERACTIVE_DURATION;
-        let retry_delay = shared.add_jitter(self.schedule.retry_delay);
+        let carried_delay = self.carry_delay.mul_f32(CARRIED_RETRY_DELAY_FACTOR);
+        let min_delay =
+            if index == 0 { Duration::ZERO } else { carried_delay.min(self.timeout / 50) };
+        let retry_delay = shared.add_jitter(self.schedule.retry_delay.max(min_delay));
         self.failures.record_failure(now, hop, cause, retry_delay, has_backoff);
         if index > 0 {
             self.cache_failure(shared, now, hop, cause, radio);
@@ -330,22 +337,26 @@ impl Search {
         self.wake_at = self.give_up_at;
         self.check_own_channels(shared, now)?;
         let mut peers = shared.table.get_own_channels().keys();
-        self.has_had_link = self.has_had_link
-            || !radio.get_neighbours().is_empty()
-            || peers.any(|&peer| radio.estimate_path(peer) != PathEstimate::Unreachable);
+        let has_link = !radio.get_neighbours().is_empty()
+            || peers.any(|&peer| radio.estimate_path(peer).may_be_live());
+        self.has_had_link |= has_link;
+        self.replan_from = None;
         let elapsed = now - self.started_at;
-        self.schedule =
-            Schedule::new(self.timeout, elapsed, self.is_invoice, radio.is_partitioned());
+        self.schedule = Schedule::new(self.timeout, elapsed, self.is_invoice);
         let mut plan = self.create_plan(shared, now, radio);
         if now >= self.give_up_at || self.payee == shared.config.address {
             return Err(self.diagnose_failure(shared, &plan));
         }
+        self.watch_carried_attempts(now, &plan);
         if now < self.deferred_until {
             self.wake_at = self.wake_at.min(self.deferred_until);
+        } else if !has_link {
+            // Nobody could take a lock away, and a route that is chosen later is chosen better.
+            self.schedule_replan(now);
         } else if self.is_attempt_allowed(now) {
             self.try_next_route(shared, now, &mut plan, radio);
         }
-        self.send_probes(shared, now, &plan, radio);
+        self.send_probes(shared, now, &plan);
         if self.open_attempts.is_empty() {
             let has_locks =
                 shared.table.get_own_channels().values().any(|own| own.locked_cents > 0);
@@ -367,6 +378,21 @@ impl Search {
         }
         self.trim_overlay(&plan, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
         Ok(())
+    }
+
+    /// Brings the hedge of carried attempts forward once a live path has appeared.
+    fn watch_carried_attempts(&mut self, now: Instant, plan: &Plan) {
+        if self.open_attempts.is_empty() || self.carry_delay.is_zero() || self.hedge_at <= now {
+            return;
+        }
+        match plan.find_path(&plan.costs).filter(|path| plan.get_carry_delay(path).is_zero()) {
+            Some(path) => {
+                self.carry_delay = Duration::ZERO;
+                self.hedge_at =
+                    self.hedge_at.min(now + plan.get_delay(&path) + self.schedule.hedge_delay);
+            }
+            None => self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]),
+        }
     }
 
     fn is_attempt_open(&self, route: &[Address]) -> bool {
@@ -391,6 +417,7 @@ impl Search {
         radio: &dyn Radio,
     ) {
         if let Some((hops, delay)) = self.take_confirmed_route(shared, now, plan) {
+            self.carry_delay = Duration::ZERO;
             self.start_attempt(shared, now, hops, delay, HEDGE_DELAY_FACTOR);
             self.is_last_attempt_confirmed = true;
             return self.probes.schedule_round(self.hedge_at);
@@ -398,37 +425,64 @@ impl Search {
         if self.open_attempts.len() >= self.schedule.max_parallel_count {
             return;
         }
-        let (path, hops) = self.find_affordable_path(shared, now, plan).unwrap_or_default();
+        let (path, hops) = self.select_path(shared, now, plan).unwrap_or_default();
         let delay = plan.get_delay(&path);
+        let route = plan.get_route(&path);
+        if !route.is_empty() {
+            self.last_route.clone_from(&route);
+        }
         let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
-        if can_improve && let Some(time) = self.wait_for_kiosk(shared, now, plan, &path, radio) {
+        if can_improve && let Some(time) = self.wait_for_neighbor(shared, now, plan, &path, radio) {
             return self.schedule_wake(now, [Some(time)]);
         }
-        let route = plan.get_route(&path);
         let is_new = !route.is_empty() && !self.is_attempt_open(&route);
         let is_doubtful =
             plan.is_doubtful(&path) || self.probes.iter_overdue_routes(now).nth(1).is_some();
         if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
             self.send_queries(shared, now, plan, &path, radio);
         }
-        let is_in_time =
-            self.schedule.is_interactive || now + delay.mul_f32(MIN_DELAY_FACTOR) < self.give_up_at;
-        if !is_new || !is_in_time {
-            let times = [
-                self.discovery.get_next_round(),
-                self.failures.get_next_expiry(now),
-                Some(now + REVIEW_INTERVAL),
-            ];
-            self.schedule_wake(now, times);
-        } else if let Some(time) = self.wait_for_probes(shared, now, plan, &path, radio) {
+        if !is_new {
+            self.schedule_replan(now);
+            return self.schedule_wake(
+                now,
+                [self.discovery.get_next_round(), self.failures.get_next_expiry(now)],
+            );
+        }
+        self.carry_delay = plan.get_carry_delay(&path);
+        if let Some(time) = self.wait_for_probes(shared, now, plan, &path) {
             self.schedule_wake(now, [Some(time)]);
         } else {
-            let is_urgent = self.schedule.is_interactive && plan.is_poor(&path);
+            let is_urgent =
+                self.schedule.is_interactive && self.carry_delay.is_zero() && plan.is_poor(&path);
             let hedge_factor =
                 if is_urgent { POOR_PATH_HEDGE_DELAY_FACTOR } else { HEDGE_DELAY_FACTOR };
             plan.penalize_route(&route);
             self.start_attempt(shared, now, hops, delay, hedge_factor);
         }
+    }
+
+    /// The cheapest path if it can arrive in time, and otherwise the cheapest that may be live.
+    fn select_path(
+        &mut self,
+        shared: &Shared,
+        now: Instant,
+        plan: &mut Plan,
+    ) -> Option<(Vec<path::Hop>, Vec<Hop>)> {
+        let (path, hops) = self.find_affordable_path(shared, now, plan)?;
+        let min_delay = plan.get_carry_delay(&path).mul_f32(MIN_DELAY_FACTOR);
+        if now + min_delay < self.give_up_at {
+            return Some((path, hops));
+        }
+        let mut costs = plan.costs.clone();
+        plan.block_vertices(&mut costs, |reach| !reach.may_be_live());
+        let path = plan.find_path(&costs)?;
+        let hops = self.price_route(shared, now, &plan.graph, &plan.get_route(&path)).ok()?;
+        Some((path, hops))
+    }
+
+    fn schedule_replan(&mut self, now: Instant) {
+        self.replan_from = Some(now + self.schedule.replan_interval / 8);
+        self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]);
     }
 
     /// Makes the search due at the first of `times` that is after `now`.
@@ -448,9 +502,12 @@ impl Search {
         let route = hops.iter().map(|hop| hop.node).collect();
         self.open_attempts.push(Attempt { route, fee: sum_fees(&hops), delay });
         shared.outputs.push_back(Output::Attempt { search: self.id, route: hops });
-        self.probes.handle_attempt_started(now + delay);
+        self.probes.handle_attempt_started(now + delay.saturating_sub(self.carry_delay));
         self.attempt_count += 1;
         self.is_last_attempt_confirmed = false;
+        if !self.carry_delay.is_zero() {
+            self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]);
+        }
         self.hedge_at = now
             + delay.mul_f32(hedge_factor)
             + self.schedule.get_hedge_delay(self.open_attempts.len());

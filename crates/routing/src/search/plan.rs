@@ -9,9 +9,10 @@ use super::{Search, iter_hops};
 use crate::Radio;
 use crate::context::Shared;
 use crate::cost::CostModel;
-use crate::graph::Graph;
+use crate::graph::{Edge, Graph};
 use crate::path::{BLOCKED, Costs, Hop, PathTree, find_diverse_edges, find_path};
 use crate::query::{Direction, select_access_edges};
+use crate::reach::Reach;
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
@@ -106,12 +107,52 @@ impl Plan {
         hops.into_iter().take(edge_count).map(|(_, edge)| edge).collect()
     }
 
+    /// Blocks every hop into a vertex whose reach satisfies `predicate`.
+    pub fn block_vertices(&self, costs: &mut Costs, predicate: impl Fn(Reach) -> bool) {
+        for (edge, cost) in self.graph.get_edges().iter().zip(costs) {
+            for (side, end) in edge.get_ends().into_iter().enumerate() {
+                if predicate(self.model.get_reach(end)) {
+                    cost[1 - side] = BLOCKED;
+                }
+            }
+        }
+    }
+
+    /// The index of the first hop of `path` into a node that has no live radio path.
+    pub fn find_carried_hop(&self, path: &[Hop]) -> Option<usize> {
+        path.iter().position(|hop| !self.model.get_reach(hop.get_target(&self.graph)).may_be_live())
+    }
+
+    /// Whether a message to `address` is expected to arrive without being carried.
+    pub fn is_live(&self, address: Address) -> bool {
+        let vertex = self.graph.find_vertex(address);
+        vertex.is_none_or(|vertex| self.model.get_reach(vertex).get_carry_ms() == 0)
+    }
+
     /// The time that a lock is expected to take along `path`.
     pub fn get_delay(&self, path: &[Hop]) -> Duration {
-        let delays_ms = path
-            .iter()
-            .map(|hop| self.model.get_delay_ms(&self.graph, &self.graph.get_edges()[hop.edge]));
-        Duration::from_millis(delays_ms.map(u64::from).sum())
+        self.get_live_delay(path) + self.get_carry_delay(path)
+    }
+
+    /// The time that a lock takes along `path` if every hop has a radio path.
+    pub fn get_live_delay(&self, path: &[Hop]) -> Duration {
+        self.sum_delays(path, CostModel::get_live_delay_ms)
+    }
+
+    /// The time that a lock along `path` is expected to be carried. Zero where outages are rare:
+    /// a payer then waits for the path to return, or tries another.
+    pub fn get_carry_delay(&self, path: &[Hop]) -> Duration {
+        if self.model.is_outage_rare() {
+            return Duration::ZERO;
+        }
+        self.sum_delays(path, CostModel::get_carry_ms)
+    }
+
+    fn sum_delays(&self, path: &[Hop], get_ms: fn(&CostModel, &Graph, &Edge) -> u32) -> Duration {
+        let edges = path.iter().map(|hop| &self.graph.get_edges()[hop.edge]);
+        Duration::from_millis(
+            edges.map(|edge| u64::from(get_ms(&self.model, &self.graph, edge))).sum(),
+        )
     }
 }
 
@@ -119,7 +160,8 @@ impl Search {
     pub(super) fn create_plan(&self, shared: &Shared, now: Instant, radio: &dyn Radio) -> Plan {
         let address = shared.config.address;
         let graph = shared.create_snapshot(&self.overlay, now, radio);
-        let model = CostModel::new(&graph, address, shared.get_tick(now), radio);
+        let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
+        let model = CostModel::for_payment(&graph, ends, shared, now, radio);
         let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
         for channel in shared.table.get_own_channels().values() {
             if !channel.can_send(self.amount_cents)
@@ -137,7 +179,6 @@ impl Search {
                 penalize_vertex(&graph, &mut costs, &model, relay, OVERDUE_PROBE_PENALTY_MS);
             }
         }
-        let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
         let max_hop_count = shared.config.max_hop_count.into();
         let mut plan = Plan { graph, model, costs, payer: address, ends, max_hop_count };
         self.open_attempts.iter().for_each(|attempt| plan.penalize_route(&attempt.route));
@@ -193,7 +234,7 @@ impl Search {
         self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
     }
 
-    /// Drops at least a quarter of the overlay, keeping the payee's best ways in.
+    /// Drops at least a quarter of the overlay, keeping the last route and then the best ways in.
     pub fn shrink_overlay(&mut self) {
         let edge_count = 3 * self.overlay.get_edge_count() / 4;
         let ways_in = select_access_edges(
@@ -203,6 +244,11 @@ impl Search {
             self.amount_cents,
             edge_count,
         );
-        self.overlay = self.overlay.select_edges(ways_in);
+        let hops = self.last_route.windows(2).rev();
+        let mut kept: Vec<usize> =
+            hops.filter_map(|hop| Some(self.overlay.find_edge(hop[0], hop[1])?.0)).collect();
+        let others: Vec<usize> = ways_in.into_iter().filter(|edge| !kept.contains(edge)).collect();
+        kept.extend(others);
+        self.overlay = self.overlay.select_edges(kept.into_iter().take(edge_count));
     }
 }

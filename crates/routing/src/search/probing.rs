@@ -88,14 +88,21 @@ impl Search {
         now: Instant,
         plan: &Plan,
         path: &[Hop],
-        radio: &dyn Radio,
     ) -> Option<Instant> {
         let options = &shared.config.options;
         let is_risky = self.attempt_count > 0
             || self.probes.sent_count > 0
             || plan.count_unlocated_relays(path) > 0
+            || plan.find_carried_hop(path).is_some()
             || (!self.schedule.is_interactive && plan.graph.is_phone(self.payee));
-        let is_useful = options.probe_risky_routes && is_risky && !radio.is_partitioned();
+        // A probe is not carried. An interactive payment also probes for a live alternative.
+        let is_live = plan.get_carry_delay(path).is_zero();
+        let is_useful = options.probe_risky_routes
+            && if self.schedule.is_interactive {
+                is_risky || !is_live
+            } else {
+                is_risky && is_live
+            };
         if path.len() == 1 || !is_useful {
             return None;
         }
@@ -120,19 +127,11 @@ impl Search {
     }
 
     /// Probes the cheapest routes that overlap little, if a round is due.
-    pub(super) fn send_probes(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        plan: &Plan,
-        radio: &dyn Radio,
-    ) {
-        if radio.is_partitioned() {
-            return;
-        }
+    pub(super) fn send_probes(&mut self, shared: &mut Shared, now: Instant, plan: &Plan) {
         if self.probes.next_round_at.take_if(|time| *time <= now).is_some() {
             self.run_probe_round(shared, now, plan);
-            if self.probes.sent_count < MAX_PROBE_COUNT {
+            let is_useful = self.schedule.is_interactive || self.carry_delay.is_zero();
+            if is_useful && self.probes.sent_count < MAX_PROBE_COUNT {
                 let interval = self.schedule.hedge_delay.max((now - self.deferred_until) / 4);
                 self.probes.schedule_round(now + interval);
             }
@@ -143,6 +142,7 @@ impl Search {
     fn run_probe_round(&mut self, shared: &mut Shared, now: Instant, plan: &Plan) {
         self.probes.entries.retain(|probe| probe.is_current(now) || probe.round_trip.is_none());
         let mut costs = plan.costs.clone();
+        plan.block_vertices(&mut costs, |reach| !reach.may_be_live());
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let counts = if self.schedule.is_interactive {
             INTERACTIVE_PROBE_COUNTS
@@ -244,5 +244,5 @@ impl Search {
 }
 
 fn get_probe_timeout(plan: &Plan, path: &[Hop]) -> Duration {
-    2 * plan.get_delay(path) + PROBE_TIMEOUT_MARGIN
+    2 * plan.get_live_delay(path) + PROBE_TIMEOUT_MARGIN
 }

@@ -20,6 +20,8 @@ pub struct Schedule {
     pub hedge_delay: Duration,
     /// The least time for which a failed hop is excluded.
     pub retry_delay: Duration,
+    /// How often a search without a usable route looks again, since nodes move.
+    pub replan_interval: Duration,
     /// The wait for the answers to the first round of queries.
     pub query_delay: Duration,
     /// How long a search without any usable route waits for balances or tables to change.
@@ -30,14 +32,9 @@ pub struct Schedule {
 impl Schedule {
     /// The schedule that applies `elapsed` after the start. An invoice with a distant deadline is
     /// interactive at first, and is then treated like a payment to an address.
-    pub fn new(
-        timeout: Duration,
-        elapsed: Duration,
-        is_invoice: bool,
-        is_partitioned: bool,
-    ) -> Self {
+    pub fn new(timeout: Duration, elapsed: Duration, is_invoice: bool) -> Self {
         let is_short = timeout <= MAX_INTERACTIVE_TIMEOUT;
-        if is_invoice && (is_short || (!is_partitioned && elapsed < INTERACTIVE_DURATION)) {
+        if is_invoice && (is_short || elapsed < INTERACTIVE_DURATION) {
             return Self {
                 is_interactive: true,
                 give_up_delay: if is_short {
@@ -47,6 +44,7 @@ impl Schedule {
                 },
                 hedge_delay: MIN_RETRY_DELAY,
                 retry_delay: MIN_RETRY_DELAY,
+                replan_interval: Duration::from_millis(400),
                 query_delay: MIN_QUERY_DELAY,
                 idle_timeout: INTERACTIVE_DURATION,
                 max_parallel_count: 4,
@@ -55,16 +53,9 @@ impl Schedule {
         Self {
             is_interactive: false,
             give_up_delay: timeout,
-            hedge_delay: if is_partitioned {
-                timeout / 16
-            } else {
-                (timeout / 20).clamp(MIN_RETRY_DELAY, Duration::from_secs(6))
-            },
-            retry_delay: if is_partitioned {
-                timeout / 50
-            } else {
-                (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(10))
-            },
+            hedge_delay: (timeout / 20).clamp(MIN_RETRY_DELAY, Duration::from_secs(6)),
+            retry_delay: (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(10)),
+            replan_interval: (timeout / 50).clamp(MIN_RETRY_DELAY, Duration::from_secs(30)),
             query_delay: (timeout / 100).clamp(MIN_QUERY_DELAY, Duration::from_secs(5)),
             idle_timeout: timeout / 2,
             max_parallel_count: 3,

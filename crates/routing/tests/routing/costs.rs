@@ -30,10 +30,10 @@ fn delays_from_a_neighbour_change_the_route() {
 }
 
 #[test]
-fn partitioned_town_routes_by_the_payers_own_carry_delays() {
+fn carried_route_follows_the_payers_own_carry_delays() {
     for (far_relay, expected_relay) in [(1, 2), (2, 1)] {
         let mut network = create_diamond();
-        network.mesh.is_fragmented = true;
+        network.fragment_mesh(Duration::from_secs(60));
         for kiosk in 0..5 {
             let delay_s = if kiosk == far_relay { 400 } else { 20 };
             network.mesh.delays.insert([kiosk, 5], Duration::from_secs(delay_s));
@@ -46,7 +46,7 @@ fn partitioned_town_routes_by_the_payers_own_carry_delays() {
 #[test]
 fn lock_that_cannot_arrive_by_its_deadline_is_not_offered() {
     let mut network = create_diamond();
-    network.mesh.is_fragmented = true;
+    network.fragment_mesh(Duration::from_secs(60));
     network.mesh.delays.extend((0..5).map(|kiosk| ([kiosk, 5], Duration::from_secs(900))));
     let payment = network.pay_address(5, 6, 600);
     assert!(matches!(payment.result, Some(Err(_))));

@@ -90,18 +90,22 @@ fn towns_learn_their_routes_over_the_radio_in_five_minutes() {
 }
 
 #[test]
-fn fragmented_town_routes_without_any_message() {
+fn fragmented_town_routes_without_any_message_also_after_a_reboot() {
     let mut network = create_town(30, 600);
     network.run_before_storm();
-    network.mesh.is_fragmented = true;
-    let (paid_share, _) = measure_success_shares(&mut network);
-    assert!(paid_share >= 0.98, "{paid_share}");
+    network.fragment_mesh(Duration::from_secs(2));
+    for is_rebooted in [false, true] {
+        (0..600).filter(|_| is_rebooted).for_each(|node| network.reboot_node(node));
+        let (paid_share, _) = measure_success_shares(&mut network);
+        assert!(paid_share >= 0.98, "{paid_share}, is_rebooted: {is_rebooted}");
+    }
 }
 
 #[test]
-fn rebooted_payer_pays_at_once_and_refills_its_table() {
+fn wiped_payer_pays_at_once_and_refills_its_table() {
     let mut network = create_town(30, 600);
     network.run_before_storm();
+    network.stored_tables.clear();
     network.reboot_node(500);
     assert!(matches!(network.pay_invoice(500, 300, 10).result, Some(Ok(_))));
     network.run_for(Duration::from_secs(60));
@@ -158,7 +162,7 @@ fn new_search_keeps_its_hints_for_a_retry_beside_many_stalled_ones() {
         let mut network = create_town(30, 600);
         network.run_before_storm();
         // No message arrives from now on, so only the hints name the payee's new channels.
-        network.mesh.is_fragmented = true;
+        network.fragment_mesh(Duration::from_secs(2));
         for kiosk in [6, 7] {
             network.set_channel([kiosk, 500], [BALANCE_CENTS; 2]);
         }
@@ -176,7 +180,7 @@ fn new_search_keeps_its_hints_for_a_retry_beside_many_stalled_ones() {
 #[test]
 fn hints_of_version_1_lead_to_the_payee() {
     let mut network = create_line(3);
-    network.mesh.is_fragmented = true;
+    network.fragment_mesh(Duration::from_secs(60));
     // Two phones in the order of their addresses, and one channel with 8,192 cents at each end.
     let [low, high] = [2, 1].map(|node| [&get_address(node).0[..], &[2, 0]].concat());
     let hints = [&[1, 2], &low[..], &high, &[1, 0, 1, 48, 48, 0, 0]].concat();

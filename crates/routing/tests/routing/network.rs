@@ -30,8 +30,8 @@ fn get_node(Address([a, b, c, d, ..]): Address) -> usize {
 pub struct Mesh {
     pub kinds: Vec<NodeKind>,
     pub has_internet: bool,
-    /// Routing messages are lost, while locks are still carried.
-    pub is_fragmented: bool,
+    /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
+    pub carry_delay: Option<Duration>,
     /// Their peers know that these nodes are unreachable.
     pub flat_nodes: BTreeSet<usize>,
     /// These nodes swallow what they get.
@@ -57,8 +57,8 @@ impl Radio for NodeRadio<'_> {
         let latency = mesh.delays.get(&[source.min(target), source.max(target)]);
         match mesh.has_internet {
             _ if mesh.flat_nodes.contains(&target) => PathEstimate::Unreachable,
-            _ if mesh.is_fragmented => {
-                latency.map_or(PathEstimate::Unreachable, |&delay| PathEstimate::Carried { delay })
+            _ if mesh.carry_delay.is_some() => {
+                PathEstimate::Carried { delay: latency.copied().or(mesh.carry_delay).unwrap() }
             }
             false if mesh.are_neighbours(source, target) => {
                 PathEstimate::Live { latency: LINK_DELAY, hop_count: 1 }
@@ -71,10 +71,6 @@ impl Radio for NodeRadio<'_> {
                 PathEstimate::Live { latency: *latency.unwrap_or(&MESSAGE_DELAY), hop_count: 5 }
             }
         }
-    }
-
-    fn is_partitioned(&self) -> bool {
-        self.0.is_fragmented
     }
 
     fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
@@ -111,6 +107,7 @@ pub struct Network {
     /// A change takes effect at once, and is advertised from the next boot.
     pub fees: BTreeMap<usize, FeePolicy>,
     pub max_open_attempt_count: usize,
+    pub stored_tables: BTreeMap<usize, Vec<u8>>,
     pub now: Instant,
     pub upkeep_byte_count: usize,
     pub max_known_channel_count: usize,
@@ -136,6 +133,7 @@ impl Network {
             mesh: Mesh { kinds, ..Mesh::default() },
             fees: BTreeMap::new(),
             max_open_attempt_count: 8,
+            stored_tables: BTreeMap::new(),
             now: Instant(0),
             upkeep_byte_count: 0,
             max_known_channel_count: 0,
@@ -198,10 +196,22 @@ impl Network {
 
     pub fn reboot_node(&mut self, node: usize) {
         self.routers[node] = self.create_router(node);
+        if let Some(bytes) = self.stored_tables.get(&node) {
+            self.routers[node].restore_table(bytes).unwrap();
+        }
         for peer in self.balances[node].clone().into_keys() {
             self.report_channel(node, peer);
             self.routers[peer].handle_peer_restarted(self.now, get_address(node));
             self.drain_outputs(peer);
+        }
+    }
+
+    /// Ends every live path. Each node without a neighbor gets one, which can carry its locks.
+    pub fn fragment_mesh(&mut self, carry_delay: Duration) {
+        self.mesh.carry_delay = Some(carry_delay);
+        let node_count = self.routers.len();
+        for node in 0..node_count {
+            self.mesh.neighbours.entry(node).or_insert_with(|| vec![(node + 1) % node_count]);
         }
     }
 
@@ -366,7 +376,10 @@ impl Network {
                     let is_adjacent = self.mesh.are_neighbours(node, target);
                     self.payment.discovery_message_count +=
                         usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
-                    if !self.mesh.is_fragmented && !self.is_deaf(node) && !self.is_deaf(target) {
+                    if self.mesh.carry_delay.is_none()
+                        && !self.is_deaf(node)
+                        && !self.is_deaf(target)
+                    {
                         self.schedule_event(
                             self.now + if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY },
                             target,
@@ -379,6 +392,9 @@ impl Network {
                 }
                 Output::Attempt { .. } => {}
                 Output::AnnounceLocation => {}
+                Output::StoreTable(bytes) => {
+                    self.stored_tables.insert(node, bytes);
+                }
                 Output::GiveUp { reason, .. } => self.payment.result = Some(Err(reason)),
             }
         }
