@@ -19,6 +19,8 @@ pub enum Kind {
     ClosePayment,
     Receipt,
     Refusal,
+    Funder,
+    Beneficiary,
 }
 
 /// An authenticated message from one boot of `sender`.
@@ -49,6 +51,8 @@ impl Packet {
             Message::ClosePayment { .. } => Kind::ClosePayment,
             Message::Receipt(_) => Kind::Receipt,
             Message::Refusal { .. } => Kind::Refusal,
+            Message::Funder(_) => Kind::Funder,
+            Message::Beneficiary(_) => Kind::Beneficiary,
         }
     }
 

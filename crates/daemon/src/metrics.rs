@@ -41,7 +41,7 @@ impl Default for Metrics {
 impl Metrics {
     pub fn count_event(&self, event: &WalletEvent) {
         match event {
-            WalletEvent::Invoice(_) => return,
+            WalletEvent::Invoice(_) | WalletEvent::Reservation(_) => return,
             WalletEvent::Received(_) => self.received_payments.inc(),
             WalletEvent::Payment(payment) => match payment.status {
                 PaymentStatus::Saved { .. } => self.saved_payments.inc(),

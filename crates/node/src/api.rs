@@ -8,7 +8,7 @@ use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::TextError;
 use meshpay_protocol::{
     Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
-    PaymentId, Receipt, Refusal,
+    PaymentId, Receipt, Refusal, ReservationId, ReservationView,
 };
 pub use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait};
 
@@ -57,6 +57,16 @@ pub enum Request {
     /// Starts a cooperative close, or with `force` a unilateral one. The node submits the close
     /// when it reaches the ledger. [`Response::Channel`], at once.
     CloseChannel { id: ChannelId, force: bool },
+    /// Reserves `amount` at the node of the invoice or address `target`, so that later payments to it
+    /// need no relay. `max_fee` bounds the fees for the whole amount, with the default of a payment.
+    /// Routes are tried for `timeout`. [`Response::Reservation`], at once.
+    OpenReservation { target: String, amount: Amount, max_fee: Option<Amount>, timeout: Duration },
+    /// Gives the unspent part of a reservation back to its funder; either end may ask.
+    /// [`Response::Reservation`], at once.
+    CloseReservation { id: ReservationId },
+    /// [`Response::Reservations`]: those of both roles that still hold money or look for a route, and
+    /// the latest that failed.
+    ListReservations,
     /// Visits the ledger now. [`Response::Info`].
     VisitLedger,
 }
@@ -102,6 +112,8 @@ pub enum Response {
     History(Vec<HistoryEntry>),
     Channels(Vec<ChannelView>),
     Channel(Box<ChannelView>),
+    Reservation(Box<ReservationView>),
+    Reservations(Vec<ReservationView>),
     /// The ledger waits for the peer's agreement to the channel with this id.
     Proposed(ChannelId),
 }
@@ -176,6 +188,8 @@ pub enum WalletEvent {
     Payment(Box<Payment>),
     /// A payment to this node is paid. Its terms name the payer, the payment and the invoice.
     Received(Box<Receipt>),
+    /// A reservation of either role has a new phase.
+    Reservation(Box<ReservationView>),
     /// The status of this invoice may have changed.
     Invoice(InvoiceId),
 }
@@ -213,6 +227,9 @@ pub enum ApiError {
     /// The node has no record with this id, but its history is lost or not verified yet.
     #[error("this wallet has no record of {subject} {id}, but cannot know whether it was paid: {}", describe_history(*.history))]
     Unrecorded { subject: &'static str, id: String, history: HistoryState },
+    /// No reservation has this id.
+    #[error("no reservation has id {0}")]
+    UnknownReservation(ReservationId),
     /// The protocol refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -227,6 +244,8 @@ pub enum ApiError {
 fn describe_history(history: HistoryState) -> &'static str {
     match history {
         HistoryState::Lost => "it has lost part of its history",
-        _ => "its channel peers or the ledger have not confirmed its history since it started",
+        _ => {
+            "its history is not confirmed since it started, by its channel peers, the ledger or the end of its reservations"
+        }
     }
 }

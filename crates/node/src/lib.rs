@@ -11,6 +11,7 @@ mod fifo_map;
 mod io;
 mod node;
 mod pathfinding;
+mod reservations;
 mod retransmit;
 mod transport;
 mod visits;

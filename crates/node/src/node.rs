@@ -23,6 +23,7 @@ use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
 use crate::pathfinding::{MeshRadio, Pathfinder};
+use crate::reservations::Reservations;
 use crate::retransmit::Retransmitter;
 use crate::transport::Transport;
 use crate::visits::Visits;
@@ -43,11 +44,12 @@ pub struct Node {
     pub(crate) transport: Transport,
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
+    pub(crate) reservations: Reservations,
     retransmitter: Retransmitter,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
     links: BTreeSet<LinkId>,
-    outputs: VecDeque<Output>,
+    pub(crate) outputs: VecDeque<Output>,
     /// The outputs that wait for the engine's barriers, which come in the same order.
     held_outputs: VecDeque<Output>,
     /// Whether an input arrived since the components last exchanged their outputs.
@@ -112,6 +114,7 @@ impl Node {
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
             visits: Visits::new(now.monotonic),
+            reservations: Reservations::default(),
             retransmitter: Retransmitter::default(),
             delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
             challenge_limit: ChallengeLimit::default(),

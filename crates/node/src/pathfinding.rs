@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh};
+use meshpay_protocol::limits::MAX_PARALLEL_ATTEMPT_COUNT;
 use meshpay_protocol::{
-    ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus, ReleaseCause,
+    Amount, ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus,
+    ReleaseCause, ReservationId,
 };
 use meshpay_routing::{ChannelInfo, Output, PathEstimate, Radio, Router, SearchId, SearchRequest};
 
@@ -49,10 +51,28 @@ impl Radio for MeshRadio<'_> {
     }
 }
 
+/// What a route is needed for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SearchSubject {
+    Payment(PaymentId),
+    Reservation(ReservationId),
+}
+
+/// The parameters of a search.
+#[derive(Debug)]
+pub(crate) struct RouteRequest {
+    pub payee: Address,
+    pub hints: Vec<u8>,
+    pub amount: Amount,
+    pub max_fee: Amount,
+    pub deadline: Instant,
+    pub is_invoice: bool,
+}
+
 /// What the pathfinder asks of the node.
 pub(crate) enum Step {
-    Attempt(PaymentId, Vec<Hop>),
-    GiveUp(PaymentId, FailureReason),
+    Attempt(SearchSubject, Vec<Hop>),
+    GiveUp(SearchSubject, FailureReason),
     Send(meshpay_mesh::Message),
     AnnounceLocation,
     StoreTable(Vec<u8>),
@@ -60,14 +80,14 @@ pub(crate) enum Step {
 
 pub(crate) struct Pathfinder {
     pub router: Router,
-    payment_ids: BTreeMap<SearchId, PaymentId>,
-    search_ids: BTreeMap<PaymentId, SearchId>,
+    subjects: BTreeMap<SearchId, SearchSubject>,
+    search_ids: BTreeMap<SearchSubject, SearchId>,
     search_count: u64,
 }
 
 impl Pathfinder {
     pub fn new(router: Router) -> Self {
-        Self { router, payment_ids: BTreeMap::new(), search_ids: BTreeMap::new(), search_count: 0 }
+        Self { router, subjects: BTreeMap::new(), search_ids: BTreeMap::new(), search_count: 0 }
     }
 
     pub fn update_channel(&mut self, now: Instant, peer: Address, channel: &ChannelView) {
@@ -90,14 +110,27 @@ impl Pathfinder {
     pub fn start_search(
         &mut self,
         radio: &MeshRadio<'_>,
-        id: PaymentId,
-        request: SearchRequest<'_>,
+        subject: SearchSubject,
+        request: &RouteRequest,
     ) {
+        let request = SearchRequest {
+            payee: request.payee,
+            hints: &request.hints,
+            amount_cents: request.amount.0,
+            max_fee_cents: request.max_fee.0,
+            // Every funding lock that arrives stays, so none is hedged.
+            max_open_attempt_count: match subject {
+                SearchSubject::Payment(_) => MAX_PARALLEL_ATTEMPT_COUNT,
+                SearchSubject::Reservation(_) => 1,
+            },
+            deadline: request.deadline,
+            is_invoice: request.is_invoice,
+        };
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
         self.router.start_search(radio.now, search_id, request, radio);
-        self.search_ids.insert(id, search_id);
-        self.payment_ids.insert(search_id, id);
+        self.search_ids.insert(subject, search_id);
+        self.subjects.insert(search_id, subject);
     }
 
     /// Ends the search of `payment` if it is decided.
@@ -107,8 +140,18 @@ impl Pathfinder {
             PaymentStatus::Committed { path, .. } => Some(&path.nodes[..]),
             _ => None,
         };
-        if let Some(search_id) = self.search_ids.remove(&payment.order.id) {
-            self.payment_ids.remove(&search_id);
+        self.finish_search(now, SearchSubject::Payment(payment.order.id), route);
+    }
+
+    /// Ends the search of `subject`, if it has one. `route` is the one that succeeded.
+    pub fn finish_search(
+        &mut self,
+        now: Instant,
+        subject: SearchSubject,
+        route: Option<&[Address]>,
+    ) {
+        if let Some(search_id) = self.search_ids.remove(&subject) {
+            self.subjects.remove(&search_id);
             self.router.finish_search(now, search_id, route);
         }
     }
@@ -117,11 +160,11 @@ impl Pathfinder {
     pub fn handle_attempt_failed(
         &mut self,
         radio: &MeshRadio<'_>,
-        id: PaymentId,
+        subject: SearchSubject,
         (route, hop_index): (&[Address], usize),
         cause: ReleaseCause,
     ) {
-        if let Some(&search_id) = self.search_ids.get(&id) {
+        if let Some(&search_id) = self.search_ids.get(&subject) {
             self.router.handle_attempt_failed(radio.now, search_id, route, hop_index, cause, radio);
         }
     }
@@ -130,10 +173,10 @@ impl Pathfinder {
         loop {
             let step = match self.router.poll_output()? {
                 Output::Attempt { search, route } => {
-                    self.payment_ids.get(&search).map(|&id| Step::Attempt(id, route))
+                    self.subjects.get(&search).map(|&subject| Step::Attempt(subject, route))
                 }
                 Output::GiveUp { search, reason } => {
-                    self.payment_ids.get(&search).map(|&id| Step::GiveUp(id, reason))
+                    self.subjects.get(&search).map(|&subject| Step::GiveUp(subject, reason))
                 }
                 Output::StoreTable(bytes) => Some(Step::StoreTable(bytes)),
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),

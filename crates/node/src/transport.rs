@@ -14,6 +14,7 @@ use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
+use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
 use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
@@ -80,11 +81,8 @@ impl Transport {
         let Outgoing { receiver, receiver_key, locator, message, .. } = outgoing;
         // A channel peer has the key unless its channel list is old, which is rare.
         let is_for_peer = matches!(outgoing.topic, Some(Topic::Channel(_)));
-        let include_key = retry_count >= if is_for_peer { 3 } else { 1 }
-            || matches!(
-                message,
-                Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_)
-            );
+        let include_key =
+            retry_count >= if is_for_peer { 3 } else { 1 } || may_reach_stranger(message);
         let payload = match (receiver_key, message) {
             (Some(key), Message::Update { echo, update })
                 if self.record_update(*receiver, update.signature) && retry_count == 0 =>
@@ -110,8 +108,8 @@ impl Transport {
         self.last_signatures.insert(receiver, signature) != Some(signature)
     }
 
-    /// Decodes and authenticates a payload from `source`, which is a channel peer if `peer_key` is
-    /// present. Returns `None` if it is invalid or exceeds the rate for strangers.
+    /// Decodes and authenticates a payload from `source`, whose `peer_key` is present if it is the other
+    /// end of a channel or a virtual channel. Returns `None` if it is invalid or exceeds the rate for strangers.
     pub fn unpack<'a>(
         &mut self,
         now: Instant,
@@ -173,6 +171,17 @@ pub(crate) fn decode_locator(bytes: &[u8]) -> Option<Locator> {
     if bytes.is_empty() { None } else { decode(bytes).ok() }
 }
 
+/// Whether the receiver of `message` may not know the sender's key, although its disk is intact.
+fn may_reach_stranger(message: &Message) -> bool {
+    match message {
+        Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_) => true,
+        // The receiver may have finished with the virtual channel.
+        Message::Funder(message) => matches!(message.request, Some(FunderRequest::Close(_))),
+        Message::Beneficiary(message) => message.status != BeneficiaryStatus::Open,
+        _ => false,
+    }
+}
+
 /// What ends a lock goes before what only starts one.
 fn get_priority(message: &Message) -> Priority {
     let is_resolution = |operation: &Operation| {
@@ -201,6 +210,8 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         {
             Some(1)
         }
+        Message::Funder(message) => derive(&message.condition.id.0),
+        Message::Beneficiary(message) => derive(&message.condition.id.0),
         Message::Accept { hash, .. } | Message::Abort { hash, .. } => derive(&hash.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt) => derive(&receipt.hash.0),

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PARALLEL_ATTEMPT_COUNT, MAX_TIMEOUT};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
     Amount, ChannelId, ChannelPhase, Engine, FailureReason, InvoiceId, InvoiceRecord,
     InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
 };
-use meshpay_routing::SearchRequest;
 
 use crate::api::{
     ApiError, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo,
@@ -17,7 +16,7 @@ use crate::api::{
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
-use crate::pathfinding::MeshRadio;
+use crate::pathfinding::{MeshRadio, RouteRequest};
 use crate::transport::encode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
@@ -135,6 +134,22 @@ impl Node {
                 self.engine.close_channel(id, force)?;
                 self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
             }
+            Request::OpenReservation { target, amount, max_fee, timeout } => {
+                let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) =
+                    target.parse()?;
+                self.check_other_node(&payee)?;
+                check_amount(amount)?;
+                check_timeout(timeout)?;
+                let amounts = (amount, get_fee_limit(amount, max_fee));
+                Response::Reservation(Box::new(
+                    self.open_reservation(now, &payee, amounts, timeout)?,
+                ))
+            }
+            Request::CloseReservation { id } => {
+                let view = self.close_reservation(now, store, id);
+                Response::Reservation(Box::new(view.ok_or(ApiError::UnknownReservation(id))?))
+            }
+            Request::ListReservations => Response::Reservations(self.list_reservations()),
             Request::VisitLedger => {
                 self.visits.add_request(now.monotonic, request_id, None);
                 return Ok(None);
@@ -175,21 +190,18 @@ impl Node {
             RequestError::Store(error) => Failure::Store(error),
         })?;
         if needs_attempts {
-            let max_fee =
-                request.max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT));
-            let (address, radio) =
-                (payee.key.to_address(), MeshRadio { mesh: &self.mesh, now: now.monotonic });
+            let (address, max_fee) =
+                (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
             self.transport.remember_key(address, payee.key);
-            let search = SearchRequest {
+            let search = RouteRequest {
                 payee: address,
-                hints: &payee.hints,
-                amount_cents: amount.0,
-                max_fee_cents: max_fee.0,
-                max_open_attempt_count: MAX_PARALLEL_ATTEMPT_COUNT,
+                hints: payee.hints,
+                amount,
+                max_fee,
                 deadline,
                 is_invoice,
             };
-            self.pathfinder.start_search(&radio, id, search);
+            self.start_attempts(now, store, id, search);
         }
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
     }
@@ -302,6 +314,11 @@ fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
     check_memo(&memo)?;
     let payee_locator = payee.locator.clone();
     Ok((Order { id: request.id, payee: payee.key, payee_locator, invoice_id, amount, memo }, payee))
+}
+
+/// `max_fee`, or else the default for `amount`.
+pub(crate) fn get_fee_limit(amount: Amount, max_fee: Option<Amount>) -> Amount {
+    max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT))
 }
 
 fn check_amount(amount: Amount) -> Result<(), ApiError> {

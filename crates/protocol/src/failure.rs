@@ -64,6 +64,17 @@ pub enum FailureReason {
 }
 
 impl FailureReason {
+    /// The reason that the payee's `cause` gives, if no other attempt can change it.
+    pub fn from_payee_cause(cause: ReleaseCause) -> Option<Self> {
+        match cause {
+            ReleaseCause::InvalidInvoice => Some(Self::InvalidInvoice),
+            ReleaseCause::InvoiceTaken => Some(Self::InvoiceTaken),
+            ReleaseCause::InvoiceCancelled => Some(Self::InvoiceCancelled),
+            ReleaseCause::InvoiceUnknown => Some(Self::InvoiceUnknown),
+            _ => None,
+        }
+    }
+
     /// The class of the reason, as the API and result files name it.
     pub fn as_str(&self) -> &'static str {
         match self {

@@ -16,6 +16,7 @@ mod lock;
 pub mod message;
 pub mod migration;
 mod records;
+mod reservation;
 pub mod state;
 mod store;
 mod terms;
@@ -35,6 +36,9 @@ pub use message::Message;
 pub use records::{
     Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceRecord, InvoiceState,
     InvoiceStatus, Order, Path, Payment, PaymentStatus,
+};
+pub use reservation::{
+    ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{

@@ -40,6 +40,8 @@ pub const MAX_VISIT_BYTES: usize = 192 << 10;
 pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
 /// Attempts of one payment that run in parallel.
 pub const MAX_PARALLEL_ATTEMPT_COUNT: usize = 8;
+/// Virtual channels of one funder that are not finished.
+pub const MAX_RESERVATION_COUNT: usize = 256;
 /// Invoices of one payee that are neither paid nor expired.
 pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 
@@ -54,6 +56,8 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(15 * DAY_S);
 pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
 /// How far after its own clock a relay admits the expiry of a funding lock (V1).
 pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
+/// How long after the expiry a beneficiary ends a funding lock without its funder's request (V7).
+pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(30 * DAY_S);
 /// How long a party has to answer a unilateral close (L2).
 pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
 /// From a lock's deadline to its claim expiry (L1).

@@ -1,7 +1,13 @@
 //! The messages between two nodes, before encryption.
 
+mod voucher;
+
 use meshpay_base::{Address, define_bytes};
 use serde::{Deserialize, Serialize};
+pub use voucher::{
+    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
+    HighestClaim, VoucherCommit, VoucherDecision, VoucherOffer,
+};
 
 use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
@@ -53,6 +59,10 @@ pub enum Message {
         history: HistoryState,
         signature: Signature,
     },
+    /// From the funder of a virtual channel to its beneficiary.
+    Funder(Box<FunderMessage>),
+    /// From the beneficiary of a virtual channel to its funder.
+    Beneficiary(Box<BeneficiaryMessage>),
 }
 
 /// The sender's position in a channel (C1).

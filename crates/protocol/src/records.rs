@@ -7,6 +7,7 @@ use crate::amount::Amount;
 pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
+use crate::reservation::ReservationId;
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret};
 
 /// What a client asked to pay.
@@ -37,6 +38,8 @@ pub struct Path {
     pub nodes: Vec<Address>,
     /// What the payer pays on top of the amount.
     pub fee: Amount,
+    /// Present if a voucher paid. `nodes` is then the route of the reservation's funding lock.
+    pub reservation: Option<ReservationId>,
 }
 
 /// The stage of a [`Payment`] (P9).

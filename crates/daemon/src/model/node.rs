@@ -141,12 +141,18 @@ pub enum Event {
         #[schema(value_type = String)]
         id: meshpay_protocol::InvoiceId,
     },
+    /// A reservation of either role has a new phase.
+    Reservation {
+        #[schema(value_type = String)]
+        id: meshpay_protocol::ReservationId,
+    },
 }
 
 impl From<&api::WalletEvent> for Event {
     fn from(event: &api::WalletEvent) -> Self {
         match event {
             api::WalletEvent::Payment(payment) => Self::Payment { payment: (&**payment).into() },
+            api::WalletEvent::Reservation(view) => Self::Reservation { id: view.id },
             api::WalletEvent::Invoice(id) => Self::Invoice { id: *id },
             api::WalletEvent::Received(receipt) => Self::Received { receipt: (&**receipt).into() },
         }

@@ -226,6 +226,10 @@ fn log_event(event: &WalletEvent) {
             let status = payment.status.as_str();
             tracing::debug!(payment = %payment.order.id, status, "payment in progress");
         }
+        WalletEvent::Reservation(view) => {
+            let (phase, peer) = (view.phase.as_str(), view.peer.to_address());
+            tracing::debug!(reservation = %view.id, phase, %peer, "reservation changed");
+        }
         WalletEvent::Invoice(_) => {}
         WalletEvent::Received(receipt) => tracing::info!(
             payment = %receipt.terms.payment_id,

@@ -1,18 +1,18 @@
 //! Carries out the engine's effects and the router's steps.
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_protocol::{ChannelPhase, Effect, Payment, Store};
+use meshpay_protocol::{ChannelPhase, Effect, Payment, PaymentStatus, Store};
 
 use super::Node;
 use crate::api::{Response, WalletEvent};
 use crate::io::Output;
-use crate::pathfinding::{MeshRadio, Step};
+use crate::pathfinding::{MeshRadio, SearchSubject, Step};
 
 impl Node {
     /// Passes outputs between the components, and starts a commit. It sets `needs_exchange` again
     /// if an effect may have caused more work.
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
-        self.handle_effects(now);
+        self.handle_effects(now, store);
         self.run_pathfinder(now, store);
         self.start_due_visit(now.monotonic);
         if let Some(batch) =
@@ -21,7 +21,7 @@ impl Node {
             self.counters.commit_count += 1;
             self.outputs.push_back(Output::Commit(batch));
         }
-        self.needs_exchange = self.handle_effects(now);
+        self.needs_exchange = self.handle_effects(now, store);
     }
 
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
@@ -32,10 +32,18 @@ impl Node {
 
     fn take_step(&mut self, now: Now, store: &dyn Store, step: Step) {
         match step {
-            Step::Attempt(id, hops) => self.call_engine(now, store, |engine, context| {
-                engine.start_attempt(context, id, &hops)
-            }),
-            Step::GiveUp(id, reason) => {
+            Step::Attempt(SearchSubject::Reservation(id), hops) => {
+                self.start_funding_lock(now, store, id, &hops)
+            }
+            Step::GiveUp(SearchSubject::Reservation(id), reason) => {
+                self.give_up_reservation(now.monotonic, id, reason)
+            }
+            Step::Attempt(SearchSubject::Payment(id), hops) => {
+                self.call_engine(now, store, |engine, context| {
+                    engine.start_attempt(context, id, &hops)
+                })
+            }
+            Step::GiveUp(SearchSubject::Payment(id), reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
             }
             Step::StoreTable(bytes) => self.engine.store_routing_table(&bytes),
@@ -45,7 +53,7 @@ impl Node {
     }
 
     /// Returns whether there was any effect.
-    fn handle_effects(&mut self, now: Now) -> bool {
+    fn handle_effects(&mut self, now: Now, store: &dyn Store) -> bool {
         let (instant, mut has_effect) = (now.monotonic, false);
         while let Some(effect) = self.engine.poll_effect() {
             has_effect = true;
@@ -58,7 +66,19 @@ impl Node {
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, route, hop_index, cause } => {
                     let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                    self.pathfinder.handle_attempt_failed(&radio, id, (&route, hop_index), cause);
+                    self.pathfinder.handle_attempt_failed(
+                        &radio,
+                        SearchSubject::Payment(id),
+                        (&route, hop_index),
+                        cause,
+                    );
+                }
+                Effect::VoucherFailed { id, cause } => {
+                    self.handle_failed_voucher(now, store, id, cause)
+                }
+                Effect::Reservation(view) => self.announce_reservation(instant, view),
+                Effect::FundingFailed { view, hop_index, cause } => {
+                    self.handle_failed_funding(instant, *view, hop_index, cause)
                 }
                 Effect::Received(receipt) => {
                     self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))
@@ -80,6 +100,9 @@ impl Node {
 
     fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
         self.pathfinder.handle_status(now, &payment);
+        if payment.status != PaymentStatus::Pending {
+            self.reservations.cancel_deferred_search(payment.order.id);
+        }
         self.outputs.push_back(Output::Wallet(WalletEvent::Payment(payment.clone())));
         for id in self.waiters.take_satisfied(&payment) {
             self.outputs

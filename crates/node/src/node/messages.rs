@@ -48,7 +48,8 @@ impl Node {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
-        let is_valid = match self.transport.unpack(instant, source, peer_key, session, payload) {
+        let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
+        let is_valid = match self.transport.unpack(instant, source, known_key, session, payload) {
             Some(Received::Protocol { message, .. })
                 if is_detoured
                     && !self.challenge_limit.admit_detoured(instant, &message, session) =>

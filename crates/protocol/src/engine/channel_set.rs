@@ -14,6 +14,7 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
+pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
 pub(super) use locks::Absence;
 use meshpay_base::{Address, Instant};

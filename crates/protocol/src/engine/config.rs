@@ -88,6 +88,12 @@ pub enum Defect {
     EndOnRedeem,
     /// A relay ends its incoming funding lock without the final claim of the outgoing one.
     EndWithoutClaim,
+    /// A funder fails a committed voucher on the beneficiary's refusal, while its lock is open.
+    FailOnRefusal,
+    /// A beneficiary takes a voucher whatever its total is.
+    AnyVoucherTotal,
+    /// A beneficiary with no record of a virtual channel refuses before its last hop has resumed.
+    RefuseBeforeResume,
 }
 
 impl EngineConfig {

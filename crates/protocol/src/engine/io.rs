@@ -10,6 +10,7 @@ use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::message::Message;
 use crate::records::Payment;
+use crate::reservation::{ReservationKey, ReservationView};
 use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId, Receipt};
 use crate::view::Refusal;
@@ -60,6 +61,10 @@ pub enum Topic {
     Accept(LockReference),
     /// The question whether this node has a channel with another (S9).
     ChannelQuery(Address),
+    /// The funder's offer, commit or close request.
+    Funder(ReservationKey),
+    /// The beneficiary's funding accept, accept of a voucher or request to close.
+    Beneficiary(ReservationKey),
 }
 
 /// A message to send.
@@ -91,6 +96,13 @@ pub enum Effect {
     /// An attempt was released. The node before `route[hop_index]` refused it: the payer for index
     /// 0, and the payee for `route.len()`.
     AttemptFailed { id: PaymentId, route: Vec<Address>, hop_index: usize, cause: ReleaseCause },
+    /// No voucher will pay the pending payment `id`. `cause` is present if the payee rejected one.
+    VoucherFailed { id: PaymentId, cause: Option<ReleaseCause> },
+    /// A virtual channel of which this node is an end has a new phase.
+    Reservation(Box<ReservationView>),
+    /// A funding lock of this node was released before the beneficiary accepted it. `hop_index` is
+    /// as in [`Effect::AttemptFailed`].
+    FundingFailed { view: Box<ReservationView>, hop_index: usize, cause: ReleaseCause },
     /// A payment to this node is paid.
     Received(Box<Receipt>),
     /// The status of this invoice may have changed.

@@ -4,9 +4,11 @@
 //! channel and returns one atomic batch, so whatever arrives during an fsync shares the next
 //! signature and the next fsync.
 
+mod beneficiary;
 mod channel_set;
 mod completeness;
 mod config;
+mod funder;
 mod io;
 mod ledger_actions;
 mod ledger_client;
@@ -15,14 +17,17 @@ mod payee;
 mod payer;
 mod relay;
 mod requests;
+mod reservation_table;
 mod roles;
 mod services;
 mod trace;
 mod views;
 
+use beneficiary::Beneficiary;
 use channel_set::{ChannelSet, MessageTimes};
 use completeness::Completeness;
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
+use funder::Funder;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
@@ -76,7 +81,11 @@ impl Engine {
             Some(_) => return Err(StoreError::ForeignIdentity),
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
-        roles.payer.load_payments(scope)?;
+        roles.funder = Funder::load(scope)?;
+        let has_reservation =
+            |payee: NodeKey| roles.funder.find_peer_key(payee.to_address()).is_some();
+        roles.payer.load_payments(scope, has_reservation)?;
+        roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;
         roles.payee.invoices.load(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
         Ok(Self { services, channels, roles, ledger_client })
@@ -124,6 +133,12 @@ impl Engine {
             Message::Refusal { payment_id, hash, history, signature } => {
                 roles.payer.handle_refusal(scope, (sender, payment_id), hash, history, &signature);
             }
+            Message::Funder(message) => {
+                roles.beneficiary.handle_message(scope, &mut roles.payee, sender, *message)?;
+            }
+            Message::Beneficiary(message) => {
+                roles.funder.handle_message(scope, &mut roles.payer, sender, *message)?;
+            }
         }
         let deadlines = times.map(|times| {
             let (clock, now) = (&mut scope.services.clock, context.now.monotonic);
@@ -142,6 +157,8 @@ impl Engine {
         if scope.services.config.has_defect(Defect::RefundOnClock) {
             roles.relay.release_overdue_locks(scope);
         }
+        roles.funder.handle_timeout(scope, &mut roles.payer);
+        roles.beneficiary.handle_timeout(scope, &mut roles.payee);
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout) and
@@ -150,7 +167,13 @@ impl Engine {
         // The end of a commit is followed by a flush, which expires the queued locks.
         let is_idle = !self.services.outbox.is_committing();
         let queued = is_idle.then(|| self.channels.get_next_deadline()).flatten();
-        let roles = [self.roles.payer.get_next_deadline(), self.roles.payee.get_next_deadline()];
+        let Roles { payer, payee, funder, beneficiary, .. } = &self.roles;
+        let roles = [
+            payer.get_next_deadline(),
+            payee.get_next_deadline(),
+            funder.get_next_deadline(),
+            beneficiary.get_next_deadline(),
+        ];
         roles.into_iter().flatten().chain(queued).min()
     }
 
@@ -162,6 +185,8 @@ impl Engine {
             Topic::Payment(id) => roles.payer.send_message(services, id),
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
             Topic::ChannelQuery(peer) => roles.relay.send_channel_query(services, peer),
+            Topic::Funder(key) => roles.funder.retransmit(services, key),
+            Topic::Beneficiary(key) => roles.beneficiary.retransmit(services, key),
         }
     }
 
@@ -176,6 +201,7 @@ impl Engine {
         roles.withdraw_unviable_locks(scope);
         roles.payer.finish_recoveries(scope);
         roles.payee.invoices.finish_changed(scope.services);
+        roles.funder.offer_vouchers(scope, &roles.payer);
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {

@@ -10,6 +10,7 @@ use crate::codec::{decode_versioned, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
+use crate::reservation::ReservationKey;
 use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId};
@@ -47,6 +48,12 @@ pub(crate) enum Key {
     FundingLock(ChannelId, Side, [u8; 8]),
     /// The router's table, which the engine does not interpret.
     RoutingTable,
+    /// A virtual channel at its funder. Each kind of record is followed by its finished kind.
+    Reservation(ReservationKey),
+    FinishedReservation(ReservationKey),
+    /// A virtual channel at its beneficiary.
+    IncomingReservation(ReservationKey),
+    FinishedIncomingReservation(ReservationKey),
 }
 
 impl Key {

@@ -3,12 +3,15 @@
 mod invoices;
 mod outcome;
 mod recovery;
+mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use invoices::Hold;
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
+pub(super) use vouchers::Payability;
 
 use super::outbox::Key;
 use super::{Scope, Services, Topic};
@@ -121,7 +124,7 @@ impl Payee {
     fn remove_lock(&mut self, reference: LockReference) -> IncomingLock {
         let tracked = self.locks.remove(&reference).expect("the lock is tracked");
         let key = (tracked.terms.payer, tracked.terms.payment_id);
-        self.invoices.set_hold(&tracked.terms, reference, false);
+        self.invoices.set_hold(&tracked.terms, Hold::Lock(reference), false);
         if let Some(timeout) = tracked.phase.get_timeout() {
             self.timeouts.remove(&(timeout, reference));
         }
@@ -138,7 +141,7 @@ impl Payee {
             self.timeouts.remove(&(timeout, reference));
         }
         let IncomingLock { lock, terms, phase } = tracked;
-        self.invoices.set_hold(terms, reference, phase.holds_invoice());
+        self.invoices.set_hold(terms, Hold::Lock(reference), phase.holds_invoice());
         match phase {
             Phase::Accepted { timeout } => self.timeouts.extend(timeout.map(|at| (at, reference))),
             Phase::Settling(proof) => {

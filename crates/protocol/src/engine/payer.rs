@@ -3,6 +3,7 @@
 mod attempts;
 mod outcome;
 mod recovery;
+mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -142,7 +143,7 @@ impl Payer {
     }
 
     /// Whether a request with the id of the active payment may have been paid in lost history.
-    fn may_be_paid(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
+    pub fn may_be_paid(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
         self.active[&id].may_reuse_id && scope.services.get_history_state() == HistoryState::Lost
     }
 
@@ -235,7 +236,8 @@ impl Payer {
             return false;
         };
         let message = match &payment.status {
-            PaymentStatus::Committed { secret, path } => {
+            // The funder repeats the commit of a voucher.
+            PaymentStatus::Committed { secret, path } if path.reservation.is_none() => {
                 let last_hop = path.nodes.iter().nth_back(1).copied();
                 let last_hop = last_hop.unwrap_or(services.identity.address());
                 Message::Secret { payment_id, secret: *secret, last_hop }

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use meshpay_base::NodeKind;
+use meshpay_base::{Address, NodeKind};
 
 use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Signed, Visit, VisitNonce};
-use crate::lock::{ChannelId, Hop};
+use crate::lock::{ChannelId, Hop, ReleaseCause};
 use crate::records::{
     FailureReason, HistoryState, IdUse, InvoiceRecord, InvoiceStatus, Order, Payment,
 };
+use crate::reservation::{ReservationId, ReservationOrder, ReservationView};
 use crate::state::Opening;
 use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
@@ -54,6 +55,61 @@ impl Engine {
         roles.payer.start_attempt(scope, id, route);
     }
 
+    /// Pays the pending payment `id` with a voucher, if an open reservation covers it for at most
+    /// `max_fee`. Returns whether one does. If the voucher fails,
+    /// [`Effect::VoucherFailed`](super::Effect::VoucherFailed) follows.
+    pub fn request_voucher(
+        &mut self,
+        context: Context<'_>,
+        id: PaymentId,
+        max_fee: Amount,
+    ) -> bool {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.funder.request_voucher(scope, &roles.payer, id, max_fee)
+    }
+
+    /// A new name for a reservation.
+    pub fn draw_reservation_id(&mut self) -> ReservationId {
+        ReservationId(self.services.draw_random())
+    }
+
+    /// Offers a funding lock for `order` along `route`, which is as in
+    /// [`start_attempt`](Self::start_attempt). Unless this node refuses it at once,
+    /// [`Effect::Reservation`](super::Effect::Reservation) or
+    /// [`Effect::FundingFailed`](super::Effect::FundingFailed) follows.
+    pub fn start_reservation(
+        &mut self,
+        context: Context<'_>,
+        order: &ReservationOrder,
+        route: &[Hop],
+    ) -> Result<(), ReleaseCause> {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.funder.start_reservation(scope, order, route)
+    }
+
+    /// Closes the reservation `id` as its funder, or asks for that as its beneficiary. Returns whether
+    /// it exists.
+    pub fn close_reservation(&mut self, context: Context<'_>, id: ReservationId) -> bool {
+        let (scope, roles) = &mut self.enter_scope(context);
+        let is_outgoing = roles.funder.close_reservation(scope, &mut roles.payer, id);
+        roles.beneficiary.close_reservation(scope, &mut roles.payee, id) || is_outgoing
+    }
+
+    /// The reservations that this node funds, until their funding lock has ended.
+    pub fn iter_reservations(&self) -> impl Iterator<Item = ReservationView> {
+        self.roles.funder.iter_views(&self.channels)
+    }
+
+    /// The reservations of other nodes at this one, until their funding lock has ended.
+    pub fn iter_incoming_reservations(&self) -> impl Iterator<Item = ReservationView> {
+        self.roles.beneficiary.iter_views(&self.channels)
+    }
+
+    /// The key of `peer`, if it is the other end of a virtual channel.
+    pub fn find_reservation_peer_key(&self, peer: Address) -> Option<NodeKey> {
+        self.roles.funder.find_peer_key(peer).or_else(|| self.roles.beneficiary.find_peer_key(peer))
+    }
+
     /// Fails the payment `id` if it is pending (P5).
     pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
         let (scope, roles) = &mut self.enter_scope(context);
@@ -81,7 +137,12 @@ impl Engine {
 
     /// Whether the store has a record of every payment and invoice that this node ever had (S10).
     pub fn get_history_state(&self) -> HistoryState {
-        self.services.get_history_state()
+        match self.services.get_history_state() {
+            HistoryState::Complete if self.roles.funder.may_miss_vouchers() => {
+                HistoryState::Unverified
+            }
+            state => state,
+        }
     }
 
     /// The payments that are not final.

@@ -1,6 +1,9 @@
-//! Passes what happens on a channel to the role that it concerns: payer, payee or relay.
+//! Passes what happens on a channel to the role that it concerns: payer, payee, relay, funder or
+//! beneficiary.
 
+use super::beneficiary::Beneficiary;
 use super::channel_set::{ChannelChange, LockDeadlines, find_deadline};
+use super::funder::Funder;
 use super::payee::Payee;
 use super::payer::Payer;
 use super::relay::Relay;
@@ -10,12 +13,15 @@ use crate::lock::{ChannelId, Lock, LockReference, ReleaseReason};
 use crate::records::Activity;
 use crate::store::StoreError;
 
-/// The components that offer and resolve locks. None can reach the state of another.
+/// The components that offer and resolve locks. The ends of a virtual channel pay and are paid
+/// through the methods of `payer` and `payee`; no component can reach the state of another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Roles {
     pub payer: Payer,
     pub payee: Payee,
     pub relay: Relay,
+    pub funder: Funder,
+    pub beneficiary: Beneficiary,
 }
 
 impl Roles {
@@ -52,6 +58,12 @@ impl Roles {
         }
         if is_recovery || has_new_fence {
             self.relay.reconcile_locks(scope, &[id]);
+        }
+        if is_recovery || has_new_fence || scope.channels[id].is_closing() {
+            self.funder.reconcile(scope, &mut self.payer);
+        }
+        if is_recovery {
+            self.beneficiary.reconcile(scope, &mut self.payee, Some(id));
         }
         self.payee.finish_resolved_locks(scope, id)
     }
@@ -98,10 +110,18 @@ impl Roles {
         channel: ChannelId,
         event: &FundingEvent,
     ) -> Result<(), StoreError> {
+        let FundingEvent { is_outgoing, index, ref entry, step } = *event;
         if event.is_relayed() {
             self.relay.handle_funding_event(scope, channel, event);
+            Ok(())
+        } else if is_outgoing {
+            let reason = if let FundingStep::Ended(reason) = step { reason } else { None };
+            let lock = (scope.channels[channel].peer_address, entry);
+            self.funder.handle_lock_change(scope, &mut self.payer, lock, reason)
+        } else {
+            let location = LockReference { channel, index };
+            self.beneficiary.handle_lock_change(scope, &mut self.payee, location, entry)
         }
-        Ok(())
     }
 
     /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
@@ -122,8 +142,13 @@ impl Roles {
         }
         for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
             let reason = ReleaseReason::new(cause, lock.route.len() + 1);
-            if let Some(incoming) = lock.reference {
-                scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason));
+            match lock.reference {
+                Some(incoming) => {
+                    scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason))
+                }
+                None => {
+                    self.funder.handle_withdrawal(scope, &mut self.payer, &lock.condition, reason)
+                }
             }
         }
     }
@@ -138,6 +163,8 @@ impl Roles {
             self.reconcile_own_locks(scope, *id)?;
         }
         self.relay.reconcile_locks(scope, ids);
+        self.funder.reconcile(scope, &mut self.payer);
+        self.beneficiary.reconcile(scope, &mut self.payee, None);
         Ok(())
     }
 

@@ -9,8 +9,10 @@ use super::payee::PaymentKey;
 use super::{Effect, Services};
 use crate::channel::{Channel, FundingEvent, FundingStep, LockEvent, LockStep};
 use crate::codec::hash;
+use crate::funding::FundingCondition;
 use crate::funding::FundingEntry;
 use crate::lock::{Lock, ReleaseCause};
+use crate::message::VoucherOffer;
 use crate::records::Path;
 use crate::state::Side;
 use crate::terms::{PaymentId, SecretHash};
@@ -189,6 +191,24 @@ impl Services {
             hash: to_fingerprint(hash),
             hop_index: u8::try_from(hop_index).unwrap_or(u8::MAX),
             cause: cause.as_str().to_owned(),
+        });
+    }
+
+    pub fn trace_reservation(&mut self, condition: &FundingCondition, path: &Path) {
+        self.trace(|| NodeEvent::Reservation {
+            reservation: Fingerprint(condition.to_digest().truncate()),
+            route: path.nodes.clone(),
+            capacity: condition.capacity.0,
+            fee: path.fee.0,
+        });
+    }
+
+    pub fn trace_voucher(&mut self, condition: &FundingCondition, offer: &VoucherOffer) {
+        self.trace(|| NodeEvent::Voucher {
+            payment: PaymentName(offer.payment_id.0),
+            hash: to_fingerprint(&offer.hash),
+            reservation: Fingerprint(condition.to_digest().truncate()),
+            total: offer.total.0,
         });
     }
 

@@ -147,7 +147,7 @@ freeze! {
         amount: Amount,
         memo: String,
     }
-    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount }
+    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None }
     pub enum FailureReason => crate::FailureReason {
         NoRoute,
         NoLiquidity,

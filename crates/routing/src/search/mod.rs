@@ -249,16 +249,12 @@ impl Search {
         radio: &dyn Radio,
     ) {
         self.refusal_count += 1;
-        self.final_reason = match cause {
-            ReleaseCause::InvalidInvoice => Some(FailureReason::InvalidInvoice),
-            ReleaseCause::InvoiceTaken => Some(FailureReason::InvoiceTaken),
-            ReleaseCause::InvoiceCancelled => Some(FailureReason::InvoiceCancelled),
-            ReleaseCause::InvoiceUnknown => Some(FailureReason::InvoiceUnknown),
+        self.final_reason = FailureReason::from_payee_cause(cause).or(match cause {
             _ if self.refusal_count < MAX_REFUSAL_COUNT => None,
             ReleaseCause::DeadlineTooFar => Some(FailureReason::Clock),
             ReleaseCause::Restarted | ReleaseCause::Expired => None,
             _ => Some(FailureReason::Refused),
-        };
+        });
         // The last relay may have altered the lock, so another one is preferred.
         self.record_failure(shared, now, route, route.len() - 1, ReleaseCause::InvalidTerms, radio);
     }

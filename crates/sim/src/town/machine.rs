@@ -231,7 +231,9 @@ impl Machine {
                 return context.send_frame(link, bytes, payment_byte_count);
             }
             Output::Commit(_)
-            | Output::Wallet(WalletEvent::Payment(_) | WalletEvent::Invoice(_)) => return,
+            | Output::Wallet(
+                WalletEvent::Payment(_) | WalletEvent::Invoice(_) | WalletEvent::Reservation(_),
+            ) => return,
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
             Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
             Output::Ledger(visit) => Report::Visit(visit),

@@ -20,7 +20,6 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// A funding lock in a committed state, or in the ledger's outcome of a closed channel.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct KnownFundingLock<'a> {
-    #[allow(dead_code)]
     pub location: LockReference,
     pub is_outgoing: bool,
     pub entry: &'a FundingEntry,
@@ -93,7 +92,6 @@ impl ChannelSet {
 
     /// Whether the funding locks that came with the one at `location` hold more of their offerer's
     /// funds than `limits` allow. A funder may reserve any share of its own funds.
-    #[allow(dead_code)]
     pub fn is_funding_share_exceeded(
         &self,
         limits: &FundingLimits,
@@ -133,7 +131,6 @@ impl ChannelSet {
 
     /// Withdraws this node's own funding lock from the channel with `peer`, unless it is signed.
     /// Returns whether it did.
-    #[allow(dead_code)]
     pub fn cancel_own_funding_lock(&mut self, peer: Address, condition: &FundingCondition) -> bool {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
         let queued = &mut self.touch(id).funding_queue.locks;

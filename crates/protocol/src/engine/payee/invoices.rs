@@ -14,7 +14,7 @@ use crate::limits::MAX_OPEN_INVOICE_COUNT;
 use crate::lock::{LockReference, ReleaseCause};
 use crate::records::{HistoryState, InvoiceRecord, InvoiceState, InvoiceStatus};
 use crate::store::{Store, StoreError};
-use crate::terms::{InvoiceId, Terms};
+use crate::terms::{InvoiceId, SecretHash, Terms};
 use crate::view::Refusal;
 
 const FIRST_ID: InvoiceId = InvoiceId([0; 8]);
@@ -27,11 +27,21 @@ pub(in crate::engine) struct Invoices {
     expiries: BTreeSet<(Instant, InvoiceId)>,
     /// The unfinished invoices of earlier boots, until the channels have verified the store (S10).
     unverified: BTreeSet<InvoiceId>,
-    /// The locks that may still pay each invoice, with their payments.
-    holds: BTreeMap<InvoiceId, BTreeMap<LockReference, PaymentKey>>,
+    /// The locks and vouchers that may still pay each invoice, with their payments.
+    holds: BTreeMap<InvoiceId, BTreeMap<Hold, PaymentKey>>,
     /// The invoices that [`Invoices::finish_changed`] looks at.
     changed: BTreeSet<InvoiceId>,
     next_sequence: u64,
+    /// Whether a voucher may have paid the invoices of earlier boots on a newer copy of the store.
+    /// No channel would show that.
+    may_miss_vouchers: bool,
+}
+
+/// What keeps other payments away from an invoice, and its outcome open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Hold {
+    Lock(LockReference),
+    Voucher(SecretHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -149,8 +159,7 @@ impl Invoices {
         if let Some(cause) = self.check_commit(scope, terms)? {
             return Ok(Some(cause));
         }
-        let mut holders = self.holds.get(&id).into_iter().flat_map(BTreeMap::values);
-        let is_held = holders.any(|key| *key != (terms.payer, terms.payment_id));
+        let is_held = self.is_held_by_other(terms);
         if self.is_open(id, scope.now.monotonic) {
             return Ok(is_held.then_some(ReleaseCause::InvoiceTaken));
         }
@@ -185,13 +194,25 @@ impl Invoices {
         }))
     }
 
-    /// Notes whether the lock at `reference` may still pay the invoice of `terms`.
-    pub fn set_hold(&mut self, terms: &Terms, reference: LockReference, is_held: bool) {
+    /// Whether a payment other than that of `terms` may still pay their invoice.
+    pub fn is_held_by_other(&self, terms: &Terms) -> bool {
+        let holds = terms.invoice_id.and_then(|id| self.holds.get(&id));
+        let mut holders = holds.into_iter().flat_map(BTreeMap::values);
+        holders.any(|key| *key != (terms.payer, terms.payment_id))
+    }
+
+    /// Notes that a virtual channel was open in an earlier boot.
+    pub fn expect_vouchers(&mut self) {
+        self.may_miss_vouchers = true;
+    }
+
+    /// Notes whether `hold` may still pay the invoice of `terms`.
+    pub(super) fn set_hold(&mut self, terms: &Terms, hold: Hold, is_held: bool) {
         let Some(id) = terms.invoice_id else { return };
         let holds = self.holds.entry(id).or_default();
         if is_held {
-            holds.insert(reference, (terms.payer, terms.payment_id));
-        } else if holds.remove(&reference).is_some() {
+            holds.insert(hold, (terms.payer, terms.payment_id));
+        } else if holds.remove(&hold).is_some() {
             self.changed.insert(id);
         }
         if holds.is_empty() {
@@ -239,7 +260,10 @@ impl Invoices {
         let Some(invoice) = self.unfinished.get_mut(&id) else { return Vec::new() };
         invoice.record.state = InvoiceState::Cancelling;
         scope.services.outbox.put(Key::Invoice(id), &invoice.record);
-        self.holds.get(&id).into_iter().flat_map(BTreeMap::keys).copied().collect()
+        let holds = self.holds.get(&id).into_iter().flat_map(BTreeMap::keys);
+        holds
+            .filter_map(|hold| if let Hold::Lock(lock) = hold { Some(*lock) } else { None })
+            .collect()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
@@ -266,7 +290,10 @@ impl Invoices {
     /// Stores the outcome of each invoice that nothing can pay any more, and announces the changes.
     /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
     pub fn finish_changed(&mut self, services: &mut Services) {
-        let store_state = services.completeness.get_store_state();
+        let store_state = match self.may_miss_vouchers {
+            true => HistoryState::Lost,
+            false => services.completeness.get_store_state(),
+        };
         if store_state != HistoryState::Unverified {
             for id in std::mem::take(&mut self.unverified) {
                 if store_state == HistoryState::Lost {

@@ -75,7 +75,7 @@ impl Payee {
     }
 
     /// Shows the payment of `receipt` as paid, once.
-    pub(super) fn confirm_payment(
+    pub fn confirm_payment(
         &mut self,
         scope: &mut Scope<'_>,
         receipt: Receipt,

@@ -14,6 +14,16 @@ use crate::records::{HistoryState, Path, PaymentStatus};
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
 impl Payer {
+    /// The terms and the secret of a new attempt of the active payment `id` (P2).
+    pub fn draw_attempt(&self, scope: &mut Scope<'_>, id: PaymentId) -> (Terms, Secret) {
+        let (active, secret) = (&self.active[&id], Secret(scope.services.draw_random()));
+        // The estimate of the time may have improved since the payment started.
+        let date =
+            scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
+        let payer = scope.services.identity.key();
+        (active.payment.order.make_terms(payer, secret.to_hash(), date), secret)
+    }
+
     /// Offers a lock along `route` if the payment `id` is pending.
     pub fn start_attempt(&mut self, scope: &mut Scope<'_>, id: PaymentId, route: &[Hop]) {
         let Some(active) = self.active.get(&id) else { return };
@@ -22,13 +32,9 @@ impl Payer {
             return;
         }
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
-        let secret = Secret(scope.services.draw_random());
-        // The estimate of the time may have improved since the payment started.
-        let date = scope.services.clock.get_time(scope.now) + (deadline - scope.now.monotonic);
-        let payer = scope.services.identity.key();
-        let terms = active.payment.order.make_terms(payer, secret.to_hash(), date);
+        let (terms, secret) = self.draw_attempt(scope, id);
         let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
-        let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum() };
+        let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum(), reservation: None };
         scope.services.trace_attempt(id, &terms.hash, &path);
         let details = LockDetails::new(
             self.locator.clone(),

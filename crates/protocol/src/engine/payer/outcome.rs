@@ -14,11 +14,8 @@ impl Payer {
         let terms = &receipt.terms;
         let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
         let payment = &active.payment;
-        let is_possible = match &payment.status {
-            PaymentStatus::Committed { secret, .. } => terms.hash == secret.to_hash(),
-            // Only an attempt from before a disk loss can be paid.
-            _ => !active.attempts.contains(&terms.hash),
-        };
+        // Besides the committed attempt, only one from before a disk loss can be paid.
+        let is_possible = !active.attempts.contains(&terms.hash);
         let is_expected =
             is_possible && payment.order.is_for(terms.payee, terms.invoice_id, terms.amount);
         if is_expected && receipt.verify() {
@@ -61,7 +58,11 @@ impl Payer {
     pub(super) fn save_payment(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
         let id = receipt.terms.payment_id;
         let path = match self.get_active_status(id) {
-            Some(PaymentStatus::Committed { path, .. }) => Some(path.clone()),
+            Some(PaymentStatus::Committed { secret, path })
+                if secret.to_hash() == receipt.terms.hash =>
+            {
+                Some(path.clone())
+            }
             _ => None,
         };
         index_by_invoice(scope.services, &self.active[&id].payment.order);
@@ -78,6 +79,8 @@ impl Payer {
     ) {
         let Some(active) = self.get_payment_to((payee, id)) else { return };
         let is_recovering = active.payment.status == PaymentStatus::Recovering;
+        // Only the end of the funding lock can fail a voucher (V10).
+        let is_voucher = matches!(&active.payment.status, PaymentStatus::Committed { path, .. } if path.reservation.is_some());
         if !hash.map_or(is_recovering, |hash| self.is_committed_hash(id, hash)) {
             return;
         }
@@ -87,7 +90,7 @@ impl Payer {
             scope.services.reject_message();
         } else if is_recovering {
             self.handle_payment_refusal(scope, id, payee_history);
-        } else {
+        } else if !is_voucher {
             self.refused.insert(id);
             self.fail_refused_payments(scope);
         }

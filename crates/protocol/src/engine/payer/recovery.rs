@@ -9,6 +9,7 @@ use super::Payer;
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
+use crate::keys::NodeKey;
 use crate::records::{HistoryState, Payment, PaymentStatus};
 use crate::store::StoreError;
 use crate::terms::PaymentId;
@@ -22,13 +23,18 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) enum Recovery {
     /// It was pending, and no channel held a lock of it.
     Unlocked,
-    /// It was pending with a lock, so a newer store may have committed it without a signature.
+    /// It was pending with a lock or a reservation, so a newer store may have committed it without a signature.
     Locked,
 }
 
 impl Payer {
-    /// Loads the unfinished payments. The channels must be loaded.
-    pub fn load_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+    /// Loads the unfinished payments. The channels must be loaded. `has_reservation` tells whether a
+    /// voucher, which leaves no trace on a channel, may have paid a payee.
+    pub fn load_payments(
+        &mut self,
+        scope: &mut Scope<'_>,
+        has_reservation: impl Fn(NodeKey) -> bool,
+    ) -> Result<(), StoreError> {
         let first = PaymentId([0; 16]);
         let (start, end) = (Key::ActivePayment(first), Key::FinalPayment(first));
         let payments = scan_records::<Payment>(scope.store, start, end, usize::MAX)?;
@@ -36,7 +42,7 @@ impl Payer {
         for payment in payments {
             let (id, mut status) = (payment.order.id, payment.status.clone());
             if status == PaymentStatus::Pending {
-                let is_locked = locked.contains(&id);
+                let is_locked = locked.contains(&id) || has_reservation(payment.order.payee);
                 let recovery = if is_locked { Recovery::Locked } else { Recovery::Unlocked };
                 scope.services.outbox.put(Key::PaymentRecovery(id), &recovery);
                 status = if scope.services.config.has_defect(Defect::FailAfterBoot) {

@@ -1,0 +1,245 @@
+//! Finds routes for reservations, and pays from a reservation before it looks for a route.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
+use meshpay_protocol::text::Contact;
+use meshpay_protocol::{
+    Amount, FailureReason, Hop, PaymentId, Refusal, ReleaseCause, ReservationId, ReservationOrder,
+    ReservationPhase, ReservationView, Store,
+};
+
+use crate::api::WalletEvent;
+use crate::io::Output;
+use crate::node::Node;
+use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::transport::encode_locator;
+
+/// The failed reservations that a node still lists, so that a client can learn why.
+const MAX_FAILED_COUNT: usize = 32;
+
+/// What a node keeps of reservations besides the engine's records. A boot loses it.
+#[derive(Debug, Default)]
+pub(crate) struct Reservations {
+    /// The reservations whose search is running, each with its view while it has no funding lock.
+    searches: BTreeMap<ReservationId, (ReservationOrder, ReservationView)>,
+    failed: VecDeque<ReservationView>,
+    /// The searches of the payments that a voucher is expected to pay.
+    deferred_searches: BTreeMap<PaymentId, RouteRequest>,
+}
+
+impl Reservations {
+    /// Forgets the deferred search of the payment `id`, which is no longer pending.
+    pub fn cancel_deferred_search(&mut self, id: PaymentId) {
+        self.deferred_searches.remove(&id);
+    }
+}
+
+impl Node {
+    /// Starts to reserve `capacity` at `beneficiary`, for at most `max_fee` in all. New routes are
+    /// tried for `timeout`, one at a time; a funding lock that is under way then may still arrive.
+    pub(crate) fn open_reservation(
+        &mut self,
+        now: Now,
+        beneficiary: &Contact,
+        (capacity, max_fee): (Amount, Amount),
+        timeout: Duration,
+    ) -> Result<ReservationView, Refusal> {
+        if self.list_outgoing_reservations().len() >= MAX_RESERVATION_COUNT {
+            let limit = MAX_RESERVATION_COUNT;
+            return Err(Refusal::LimitReached { subject: "reservations", limit });
+        }
+        let order = ReservationOrder {
+            id: self.engine.draw_reservation_id(),
+            beneficiary: beneficiary.key,
+            beneficiary_locator: beneficiary.locator.clone(),
+            funder_locator: encode_locator(self.mesh.get_locator()),
+            capacity,
+            lifetime: MAX_EXPIRY_DISTANCE,
+        };
+        let view = ReservationView {
+            id: order.id,
+            is_outgoing: true,
+            peer: beneficiary.key,
+            capacity,
+            paid: Amount::ZERO,
+            redeemed: Amount::ZERO,
+            locked: Amount::ZERO,
+            expiry: now.wall + order.lifetime,
+            phase: ReservationPhase::Opening,
+            path: None,
+        };
+        self.reservations.searches.insert(order.id, (order, view.clone()));
+        let request = RouteRequest {
+            payee: beneficiary.key.to_address(),
+            hints: beneficiary.hints.clone(),
+            amount: capacity,
+            max_fee,
+            deadline: now.monotonic + timeout,
+            is_invoice: false,
+        };
+        let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
+        self.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
+        Ok(view)
+    }
+
+    /// Closes the reservation `id` at either end. Returns its view, or `None` if there is none.
+    pub(crate) fn close_reservation(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: ReservationId,
+    ) -> Option<ReservationView> {
+        let find = |node: &Self| node.list_reservations().into_iter().find(|view| view.id == id);
+        let before = find(self)?;
+        self.finish_reservation_search(now.monotonic, id, None);
+        self.call_engine(now, store, |engine, context| engine.close_reservation(context, id));
+        let phase = ReservationPhase::Closed;
+        find(self).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
+    }
+
+    /// The reservations that this node funds, or looks for a route for.
+    pub(crate) fn list_outgoing_reservations(&self) -> Vec<ReservationView> {
+        let searching = self.reservations.searches.values().map(|(_, view)| view);
+        let mut views = Vec::from_iter(self.engine.iter_reservations());
+        let unlocked = searching.filter(|view| views.iter().all(|other| other.id != view.id));
+        views.extend(Vec::from_iter(unlocked.cloned()));
+        views
+    }
+
+    /// The reservations of both roles, and the latest that failed.
+    pub(crate) fn list_reservations(&self) -> Vec<ReservationView> {
+        let mut views = self.list_outgoing_reservations();
+        views.extend(self.engine.iter_incoming_reservations());
+        views.extend(self.reservations.failed.iter().cloned());
+        views
+    }
+
+    /// Offers a funding lock along the `route` that the router has found.
+    pub(crate) fn start_funding_lock(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: ReservationId,
+        route: &[Hop],
+    ) {
+        let Some((order, _)) = self.reservations.searches.get(&id).cloned() else { return };
+        let result = self.call_engine(now, store, |engine, context| {
+            engine.start_reservation(context, &order, route)
+        });
+        if let Err(cause) = result {
+            let nodes = Vec::from_iter(route.iter().map(|hop| hop.node));
+            self.report_failed_route(now.monotonic, id, (&nodes, 0), cause);
+        }
+    }
+
+    /// Ends the search of the reservation `id`, which has failed unless a funding lock is under way.
+    pub(crate) fn give_up_reservation(
+        &mut self,
+        now: Instant,
+        id: ReservationId,
+        reason: FailureReason,
+    ) {
+        let view = self.finish_reservation_search(now, id, None);
+        if let Some(view) = view.filter(|_| self.engine.iter_reservations().all(|it| it.id != id)) {
+            self.fail_reservation(view, reason);
+        }
+    }
+
+    /// Acts on the release of the funding lock of `view`, before the beneficiary accepted it.
+    pub(crate) fn handle_failed_funding(
+        &mut self,
+        now: Instant,
+        view: ReservationView,
+        hop_index: usize,
+        cause: ReleaseCause,
+    ) {
+        match view.path.as_ref().filter(|_| self.reservations.searches.contains_key(&view.id)) {
+            Some(path) => self.report_failed_route(now, view.id, (&path.nodes, hop_index), cause),
+            None => self.fail_reservation(view, FailureReason::Timeout),
+        }
+    }
+
+    /// Tells the clients of the new phase in `view`.
+    pub(crate) fn announce_reservation(&mut self, now: Instant, view: Box<ReservationView>) {
+        if let Some(path) = &view.path {
+            let route = (view.phase == ReservationPhase::Open).then_some(&path.nodes[..]);
+            self.finish_reservation_search(now, view.id, route);
+        }
+        self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(view)));
+    }
+
+    fn report_failed_route(
+        &mut self,
+        now: Instant,
+        id: ReservationId,
+        failure: (&[Address], usize),
+        cause: ReleaseCause,
+    ) {
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        self.pathfinder.handle_attempt_failed(
+            &radio,
+            SearchSubject::Reservation(id),
+            failure,
+            cause,
+        );
+    }
+
+    fn finish_reservation_search(
+        &mut self,
+        now: Instant,
+        id: ReservationId,
+        route: Option<&[Address]>,
+    ) -> Option<ReservationView> {
+        self.pathfinder.finish_search(now, SearchSubject::Reservation(id), route);
+        self.reservations.searches.remove(&id).map(|(_, view)| view)
+    }
+
+    fn fail_reservation(&mut self, view: ReservationView, reason: FailureReason) {
+        let view = ReservationView { phase: ReservationPhase::Failed(reason), ..view };
+        self.reservations.failed.retain(|other| other.id != view.id);
+        self.reservations.failed.push_front(view.clone());
+        self.reservations.failed.truncate(MAX_FAILED_COUNT);
+        self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(Box::new(view))));
+    }
+
+    /// Pays the new payment `id` with a voucher if a reservation covers it, and else along a route.
+    pub(crate) fn start_attempts(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: PaymentId,
+        request: RouteRequest,
+    ) {
+        let max_fee = request.max_fee;
+        let has_voucher = self.call_engine(now, store, |engine, context| {
+            engine.request_voucher(context, id, max_fee)
+        });
+        self.reservations.deferred_searches.insert(id, request);
+        if !has_voucher {
+            self.handle_failed_voucher(now, store, id, None);
+        }
+    }
+
+    /// Starts the search of the payment `id`, unless the payee's `cause` holds for any route.
+    pub(crate) fn handle_failed_voucher(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: PaymentId,
+        cause: Option<ReleaseCause>,
+    ) {
+        let Some(request) = self.reservations.deferred_searches.remove(&id) else { return };
+        match cause.and_then(FailureReason::from_payee_cause) {
+            Some(reason) => {
+                self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason));
+            }
+            None => {
+                let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
+                self.pathfinder.start_search(&radio, SearchSubject::Payment(id), &request);
+            }
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! The beneficiary of virtual channels: it accepts funding locks, redeems its claims and ends the
+//! locks (V2, V6, V7).
+
+mod vouchers;
+
+use std::sync::Arc;
+
+use meshpay_base::{Address, Instant};
+use serde::{Deserialize, Serialize};
+
+use super::channel_set::{ChannelSet, KnownFundingLock};
+use super::outbox::Key;
+use super::payee::Payee;
+use super::reservation_table::{ReservationRecord, ReservationTable};
+use super::{Effect, Scope, Services, Topic};
+use crate::amount::Amount;
+use crate::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
+use crate::keys::NodeKey;
+use crate::limits::UNREQUESTED_END_DELAY;
+use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
+use crate::message::{
+    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, HighestClaim, Message, VoucherOffer,
+};
+use crate::reservation::{ReservationId, ReservationKey, ReservationPhase, ReservationView};
+use crate::store::StoreError;
+use crate::terms::{Receipt, SecretHash};
+
+/// The virtual channels that pay this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Beneficiary {
+    reservations: ReservationTable<IncomingReservation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct IncomingReservation {
+    condition: FundingCondition,
+    funder_locator: Vec<u8>,
+    /// The channel on which the first funding lock arrived.
+    last_hop: ChannelId,
+    /// It only advances, and at most to [`BeneficiaryStatus::Closed`].
+    status: BeneficiaryStatus,
+    /// The highest claim.
+    claim: Option<Arc<FundingClaim>>,
+    /// The accepted vouchers that hold an invoice. Each directly follows `claim`.
+    holds: Vec<VoucherOffer>,
+    /// The latest commits that were refused.
+    refused: Vec<SecretHash>,
+}
+
+impl ReservationRecord for IncomingReservation {
+    const ACTIVE_KEY: fn(ReservationKey) -> Key = Key::IncomingReservation;
+    const FINISHED_KEY: fn(ReservationKey) -> Key = Key::FinishedIncomingReservation;
+
+    fn get_key(&self) -> ReservationKey {
+        ReservationKey::at_beneficiary(&self.condition)
+    }
+}
+
+impl IncomingReservation {
+    fn get_total(&self) -> Amount {
+        get_claim_total(self.claim.as_ref())
+    }
+
+    fn advance_status(&mut self, status: BeneficiaryStatus) {
+        self.status = self.status.max(status);
+    }
+
+    /// The last-hop locks of this virtual channel that hold exactly its capacity, open or ended.
+    fn iter_locks<'a>(
+        &'a self,
+        channels: &'a ChannelSet,
+    ) -> impl Iterator<Item = KnownFundingLock<'a>> {
+        channels.iter_funding_locks(&self.condition).filter(|known| {
+            let lock = &known.entry.lock;
+            !known.is_outgoing && lock.route.is_empty() && lock.has_exact_amount()
+        })
+    }
+
+    /// Keeps the valid `claim` if it is the highest. Unless it pays a voucher that holds an invoice,
+    /// this node has lost the record of some payment.
+    fn adopt_claim(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        claim: Arc<FundingClaim>,
+    ) -> Result<(), StoreError> {
+        if claim.voucher.total <= self.get_total() {
+            return Ok(());
+        }
+        let condition = &self.condition;
+        match self.holds.iter().find(|offer| offer.to_voucher(condition) == claim.voucher) {
+            Some(offer) => {
+                let terms = offer.to_terms(condition);
+                payee.confirm_payment(scope, Receipt { terms, signature: claim.proof.receipt })?;
+            }
+            None => scope.services.record_history_loss(),
+        }
+        self.claim = Some(claim);
+        // The total of each earlier voucher is now too low for a commit to pass (V5).
+        self.release_holds(payee, |_| true);
+        Ok(())
+    }
+
+    fn release_holds(&mut self, payee: &mut Payee, is_released: impl Fn(&SecretHash) -> bool) {
+        for offer in self.holds.extract_if(.., |offer| is_released(&offer.hash)) {
+            payee.set_voucher_hold(&offer.to_terms(&self.condition), false);
+        }
+    }
+
+    /// Asks for the close from the expiry on, or when a last hop closes. Without the funder's
+    /// request only the ledger's time closes the virtual channel (V7).
+    fn follow_last_hops(&mut self, scope: &Scope<'_>) {
+        let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
+        let mut locks = self.iter_locks(scope.channels).peekable();
+        // An old channel list may lack the last hop (S9).
+        let is_gone = locks.peek().is_none() && scope.channels.get(self.last_hop).is_some();
+        let is_closing = locks.any(|known| !scope.channels[known.location.channel].accepts_locks());
+        drop(locks);
+        if is_gone || expiry + UNREQUESTED_END_DELAY <= clock.get_signed_time() {
+            self.advance_status(BeneficiaryStatus::Closed);
+        } else if is_closing || expiry <= clock.get_time(scope.now) {
+            self.advance_status(BeneficiaryStatus::CloseRequested);
+        }
+    }
+
+    /// Queues the highest claim for each open lock, and its end once the channel is closed. Returns
+    /// whether any lock is open.
+    fn redeem_locks(&self, channels: &mut ChannelSet) -> bool {
+        let open = self.iter_locks(channels).filter(|known| !known.entry.is_ended);
+        let locations = Vec::from_iter(open.map(|known| known.location));
+        for location in &locations {
+            if self.status == BeneficiaryStatus::Closed {
+                channels.end_funding_lock(*location, &self.condition, self.claim.clone(), None);
+            } else if let Some(claim) = &self.claim {
+                channels.redeem_funding_lock(*location, &self.condition, claim.clone());
+            }
+        }
+        !locations.is_empty()
+    }
+
+    fn expects_answer(&self) -> bool {
+        self.status.expects_answer() || !self.holds.is_empty()
+    }
+
+    /// This end's position, for a funder whose total is at least `known_total`.
+    fn make_message(&self, known_total: Amount) -> BeneficiaryMessage {
+        BeneficiaryMessage {
+            condition: CompactCondition::new(&self.condition),
+            status: self.status,
+            claim: HighestClaim::new(self.claim.as_ref(), known_total),
+            accepted: self.holds.iter().map(|offer| offer.hash).collect(),
+            decision: None,
+        }
+    }
+
+    fn send(&self, services: &mut Services, message: BeneficiaryMessage) {
+        let topic = self.expects_answer().then(|| Topic::Beneficiary(self.get_key()));
+        let message = Message::Beneficiary(Box::new(message));
+        services.send_to(self.condition.funder, &self.funder_locator, message, topic);
+    }
+
+    fn describe(&self, channels: &ChannelSet) -> ReservationView {
+        let FundingCondition { id, funder: peer, capacity, expiry, .. } = self.condition;
+        let entries = Vec::from_iter(self.iter_locks(channels).map(|known| known.entry));
+        let phase = match self.status {
+            _ if entries.iter().all(|entry| entry.is_ended) => ReservationPhase::Closed,
+            BeneficiaryStatus::Accepted | BeneficiaryStatus::Open => ReservationPhase::Open,
+            _ => ReservationPhase::Closing,
+        };
+        ReservationView {
+            id: id.to_reservation_id(),
+            is_outgoing: false,
+            peer,
+            capacity,
+            paid: self.get_total(),
+            redeemed: entries.iter().map(|it| it.get_total()).max().unwrap_or(self.get_total()),
+            locked: entries.iter().map(|entry| entry.get_locked_amount()).sum(),
+            expiry,
+            phase,
+            path: None,
+        }
+    }
+}
+
+impl Beneficiary {
+    pub fn load(scope: &mut Scope<'_>, payee: &mut Payee) -> Result<Self, StoreError> {
+        let beneficiary = Self { reservations: ReservationTable::load(scope)? };
+        for reservation in beneficiary.reservations.iter() {
+            payee.invoices.expect_vouchers();
+            for offer in &reservation.holds {
+                payee.set_voucher_hold(&offer.to_terms(&reservation.condition), true);
+            }
+            beneficiary.retransmit(scope.services, reservation.get_key());
+        }
+        Ok(beneficiary)
+    }
+
+    /// The virtual channels with an open funding lock.
+    pub fn iter_views<'a>(
+        &'a self,
+        channels: &'a ChannelSet,
+    ) -> impl Iterator<Item = ReservationView> {
+        self.reservations.iter().map(|reservation| reservation.describe(channels))
+    }
+
+    /// The key of `peer`, if it has a reservation at this node.
+    pub fn find_peer_key(&self, peer: Address) -> Option<NodeKey> {
+        self.reservations.iter_with(peer).next().map(|it| it.condition.funder)
+    }
+
+    /// Acts on the arrival, recovery or change of the last-hop lock `entry` at `location` (V2).
+    pub fn handle_lock_change(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        location: LockReference,
+        entry: &FundingEntry,
+    ) -> Result<(), StoreError> {
+        let condition = entry.lock.condition;
+        let Some(funder_locator) = entry.lock.open_terms(&scope.services.identity) else {
+            let reason = ReleaseReason::new(ReleaseCause::InvalidTerms, 0);
+            scope.channels.end_funding_lock(location, &condition, None, Some(reason));
+            return Ok(());
+        };
+        let old = self.reservations.find(scope, ReservationKey::at_beneficiary(&condition))?;
+        let mut new = old.clone().unwrap_or_else(|| IncomingReservation {
+            condition,
+            funder_locator,
+            last_hop: location.channel,
+            status: BeneficiaryStatus::Accepted,
+            claim: None,
+            holds: Vec::new(),
+            refused: Vec::new(),
+        });
+        if let Some(claim) = entry.claim.clone() {
+            new.adopt_claim(scope, payee, claim)?;
+        }
+        if entry.is_ended {
+            new.advance_status(BeneficiaryStatus::Closed);
+        } else if old.is_none() && !is_admissible(scope, location, &condition) {
+            new.advance_status(BeneficiaryStatus::CloseRequested);
+        }
+        self.apply_and_announce(scope, payee, old.as_ref(), new);
+        Ok(())
+    }
+
+    /// Asks the funder to close the reservation `id`. Returns whether it exists.
+    pub fn close_reservation(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        id: ReservationId,
+    ) -> bool {
+        let matches =
+            self.reservations.iter().filter(|it| it.condition.id.to_reservation_id() == id);
+        let matches = Vec::from_iter(matches.cloned());
+        for old in &matches {
+            let mut new = old.clone();
+            new.advance_status(BeneficiaryStatus::CloseRequested);
+            self.apply(scope, payee, Some(old), &mut new);
+            self.retransmit(scope.services, old.get_key());
+        }
+        !matches.is_empty()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.reservations.get_next_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, payee: &mut Payee) {
+        if self.reservations.poll_upkeep(scope.now.monotonic) {
+            self.reconcile(scope, payee, None);
+        }
+    }
+
+    /// Follows the time and the last hops, or only `last_hop`, where no event has told of a change.
+    pub fn reconcile(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        last_hop: Option<ChannelId>,
+    ) {
+        let affected =
+            self.reservations.iter().filter(|it| last_hop.is_none_or(|id| id == it.last_hop));
+        for old in Vec::from_iter(affected.cloned()) {
+            self.apply_and_announce(scope, payee, Some(&old), old.clone());
+        }
+    }
+
+    /// Sends the funding accept, the request to close or the accepts of the reservation `key` again.
+    /// Returns `false` if the funder has answered them.
+    pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
+        let unanswered = self.reservations.get(key).filter(|it| it.expects_answer());
+        if let Some(reservation) = unanswered {
+            reservation.send(services, reservation.make_message(Amount::ZERO));
+        }
+        unanswered.is_some()
+    }
+
+    /// As [`apply`](Self::apply), and tells the funder of a new status that it must answer.
+    fn apply_and_announce(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        old: Option<&IncomingReservation>,
+        mut new: IncomingReservation,
+    ) {
+        self.apply(scope, payee, old, &mut new);
+        if old.is_none_or(|old| old.status != new.status) {
+            self.retransmit(scope.services, new.get_key());
+        }
+    }
+
+    /// Draws the consequences of the last hops and of the time for `new`, redeems its claim, and
+    /// stores it in place of `old`.
+    fn apply(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        old: Option<&IncomingReservation>,
+        new: &mut IncomingReservation,
+    ) {
+        new.follow_last_hops(scope);
+        let is_closed = new.status == BeneficiaryStatus::Closed;
+        if is_closed {
+            new.release_holds(payee, |_| true);
+        }
+        assert!(new.get_total() <= new.condition.capacity, "no claim exceeds the capacity");
+        let has_open_lock = new.redeem_locks(scope.channels);
+        let is_finished = is_closed && !has_open_lock;
+        let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
+        if old.is_none_or(|old| old.status != new.status) || is_finished != was_finished {
+            scope.services.outbox.push(Effect::Reservation(Box::new(new.describe(scope.channels))));
+        }
+        if old != Some(new) || is_finished != was_finished {
+            self.reservations.put(scope, new.clone(), is_finished);
+        }
+    }
+}
+
+/// Whether this node wants the new funding lock at `location`. If not, it asks for the close (V2).
+fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &FundingCondition) -> bool {
+    scope.check_expiry(condition).is_ok()
+        && !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location)
+}

@@ -1,0 +1,419 @@
+//! The funder of virtual channels: it opens and closes them, and follows their first hop (V1, V6,
+//! V7, V10).
+
+mod answers;
+mod vouchers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use meshpay_base::{Address, Instant};
+use serde::{Deserialize, Serialize};
+use vouchers::{LiveOffer, VoucherRequest};
+
+use super::channel_set::{Absence, ChannelSet};
+use super::outbox::Key;
+use super::payer::Payer;
+use super::reservation_table::{ReservationRecord, ReservationTable};
+use super::{Effect, Scope, Services, Topic};
+use crate::amount::Amount;
+use crate::funding::{
+    FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, get_claim_total,
+};
+use crate::keys::NodeKey;
+use crate::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
+use crate::lock::{Hop, ReleaseCause, ReleaseReason};
+use crate::message::{
+    CompactCondition, FunderMessage, FunderRequest, HighestClaim, Message, VoucherCommit,
+};
+use crate::records::Path;
+use crate::reservation::{
+    ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
+};
+use crate::store::StoreError;
+use crate::terms::SecretHash;
+
+/// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait
+/// doubles with each reminder.
+const FIRST_REMINDER_UPKEEP_COUNT: u32 = 4;
+
+/// The virtual channels that this node funds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Funder {
+    reservations: ReservationTable<Reservation>,
+    /// The vouchers that may still be committed, one per reservation. They are never stored (P2).
+    offers: BTreeMap<ReservationKey, LiveOffer>,
+    /// The payments that wait for their turn, by payee.
+    queues: BTreeMap<Address, VecDeque<VoucherRequest>>,
+    /// For how many upkeeps the first hop has not shown the highest claim, or the close.
+    lag_counts: BTreeMap<ReservationKey, u32>,
+    /// The reservations that the store held at the boot.
+    loaded_keys: Vec<ReservationKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Reservation {
+    condition: FundingCondition,
+    path: Path,
+    beneficiary_locator: Vec<u8>,
+    phase: Phase,
+    /// The highest claim.
+    claim: Option<Arc<FundingClaim>>,
+    /// The committed voucher that has no receipt yet (V4).
+    commit: Option<VoucherCommit>,
+    /// Whether the beneficiary refused `commit`.
+    is_commit_refused: bool,
+    /// Whether the funding lock on the first hop has ended, or provably does not exist.
+    has_lock_ended: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Phase {
+    Opening,
+    Open,
+    /// No voucher is signed or committed any more, and the close request is repeated.
+    Closing,
+    /// The beneficiary has answered the close request.
+    Closed,
+}
+
+impl ReservationRecord for Reservation {
+    const ACTIVE_KEY: fn(ReservationKey) -> Key = Key::Reservation;
+    const FINISHED_KEY: fn(ReservationKey) -> Key = Key::FinishedReservation;
+
+    fn get_key(&self) -> ReservationKey {
+        ReservationKey::at_funder(&self.condition)
+    }
+}
+
+impl Reservation {
+    /// The record of `lock`, which this node offers `first_hop`.
+    fn new(lock: &FundingLock, first_hop: Address, phase: Phase) -> Self {
+        let condition = lock.condition;
+        let nodes = [first_hop].into_iter().chain(lock.route.iter().map(|hop| hop.node)).collect();
+        let fee = lock.amount.saturating_sub(condition.capacity);
+        Self {
+            condition,
+            path: Path { nodes, fee, reservation: Some(condition.id.to_reservation_id()) },
+            beneficiary_locator: Vec::new(),
+            phase,
+            claim: None,
+            commit: None,
+            is_commit_refused: false,
+            has_lock_ended: false,
+        }
+    }
+
+    fn get_total(&self) -> Amount {
+        get_claim_total(self.claim.as_ref())
+    }
+
+    /// What the first hop pays for `total` (V1).
+    fn compute_payout(&self, total: Amount) -> Amount {
+        let amount = [self.condition.capacity, self.path.fee].into_iter().sum();
+        self.condition.compute_payout(amount, total)
+    }
+
+    fn close(&mut self) {
+        self.phase = self.phase.max(Phase::Closing);
+    }
+
+    /// Whether no payment and no money depends on the record, and the beneficiary needs no claim.
+    fn is_finished(&self) -> bool {
+        self.has_lock_ended
+            && self.commit.is_none()
+            && (self.phase == Phase::Closed || self.claim.is_none())
+    }
+
+    fn find_lock<'a>(&'a self, channels: &'a ChannelSet) -> Option<&'a FundingEntry> {
+        let mut locks = channels.iter_funding_locks(&self.condition);
+        let own = locks.find(|known| known.is_outgoing && known.entry.lock.reference.is_none());
+        own.map(|known| known.entry)
+    }
+
+    /// Whether the first hop has no funding lock, and never will.
+    fn is_lock_absent(&self, channels: &ChannelSet) -> bool {
+        let first_hop = self.path.nodes[0];
+        let mut uncommitted =
+            channels.iter_with(first_hop).flat_map(|it| it.iter_uncommitted_funding_locks());
+        !uncommitted.any(|lock| lock.reference.is_none() && lock.condition == self.condition)
+            && matches!(channels.classify_absence(first_hop), Absence::Proven)
+    }
+
+    fn get_public_phase(&self) -> ReservationPhase {
+        match self.phase {
+            _ if self.has_lock_ended => ReservationPhase::Closed,
+            Phase::Opening => ReservationPhase::Opening,
+            Phase::Open => ReservationPhase::Open,
+            Phase::Closing | Phase::Closed => ReservationPhase::Closing,
+        }
+    }
+
+    fn describe(&self, channels: &ChannelSet) -> ReservationView {
+        let FundingCondition { id, beneficiary: peer, capacity, expiry, .. } = self.condition;
+        let (redeemed, locked) = match self.find_lock(channels) {
+            Some(entry) => (entry.get_total(), entry.get_locked_amount()),
+            None if self.has_lock_ended => (self.get_total(), Amount::ZERO),
+            None => (Amount::ZERO, self.compute_payout(capacity)),
+        };
+        ReservationView {
+            id: id.to_reservation_id(),
+            is_outgoing: true,
+            peer,
+            capacity,
+            paid: self.get_total(),
+            redeemed,
+            locked,
+            expiry,
+            phase: self.get_public_phase(),
+            path: Some(self.path.clone()),
+        }
+    }
+}
+
+impl Funder {
+    pub fn load(scope: &mut Scope<'_>) -> Result<Self, StoreError> {
+        let reservations = ReservationTable::<Reservation>::load(scope)?;
+        let loaded_keys = reservations.iter().map(Reservation::get_key).collect();
+        let funder = Self { reservations, loaded_keys, ..Self::default() };
+        for key in &funder.loaded_keys {
+            funder.retransmit(scope.services, *key);
+        }
+        Ok(funder)
+    }
+
+    /// Whether a newer copy of the store may have paid a voucher that no channel shows yet (S10).
+    pub fn may_miss_vouchers(&self) -> bool {
+        self.loaded_keys.iter().any(|key| self.reservations.get(*key).is_some())
+    }
+
+    /// The reservations whose first hop has not ended.
+    pub fn iter_views<'a>(
+        &'a self,
+        channels: &'a ChannelSet,
+    ) -> impl Iterator<Item = ReservationView> {
+        let unended = self.reservations.iter().filter(|reservation| !reservation.has_lock_ended);
+        unended.map(|reservation| reservation.describe(channels))
+    }
+
+    /// The key of `peer`, if this node has a reservation there.
+    pub fn find_peer_key(&self, peer: Address) -> Option<NodeKey> {
+        self.reservations.iter_with(peer).next().map(|it| it.condition.beneficiary)
+    }
+
+    /// Offers a funding lock for `order` along `route`, which runs from the first hop to the
+    /// beneficiary. If it is released later, [`Effect::FundingFailed`] follows.
+    pub fn start_reservation(
+        &mut self,
+        scope: &mut Scope<'_>,
+        order: &ReservationOrder,
+        route: &[Hop],
+    ) -> Result<(), ReleaseCause> {
+        if self.reservations.iter().len() >= MAX_RESERVATION_COUNT {
+            return Err(ReleaseCause::TooManyLocks);
+        }
+        let (first, rest) = route.split_first().ok_or(ReleaseCause::UnknownPeer)?;
+        let lifetime = order.lifetime.min(MAX_EXPIRY_DISTANCE);
+        let condition = FundingCondition {
+            id: FundingId::new(order.id, scope.services.draw_random()),
+            funder: scope.services.identity.key(),
+            beneficiary: order.beneficiary,
+            capacity: order.capacity,
+            expiry: scope.services.clock.get_time(scope.now) + lifetime,
+        };
+        let identity = &scope.services.identity;
+        let lock = FundingLock::new(identity, condition, rest.to_vec(), &order.funder_locator);
+        let lock = Arc::new(lock.ok_or(ReleaseCause::InvalidTerms)?);
+        scope.offer_funding_lock(first.node, lock.clone())?;
+        let reservation = Reservation {
+            beneficiary_locator: order.beneficiary_locator.clone(),
+            ..Reservation::new(&lock, first.node, Phase::Opening)
+        };
+        scope.services.trace_reservation(&condition, &reservation.path);
+        self.reservations.put(scope, reservation, false);
+        Ok(())
+    }
+
+    /// Closes the reservation `id`, or repeats its close request. Returns whether it exists.
+    pub fn close_reservation(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        id: ReservationId,
+    ) -> bool {
+        let matches = self.reservations.iter().filter(|it| it.path.reservation == Some(id));
+        let matches = Vec::from_iter(matches.cloned());
+        for old in &matches {
+            let mut reservation = Reservation { phase: Phase::Closing, ..old.clone() };
+            reservation.has_lock_ended |=
+                scope.channels.cancel_own_funding_lock(old.path.nodes[0], &old.condition);
+            if !self.apply(scope, payer, old, reservation, None) {
+                self.retransmit(scope.services, old.get_key());
+            }
+        }
+        !matches.is_empty()
+    }
+
+    /// Acts on a change of this node's own funding lock `entry` on the channel with `first_hop`.
+    /// `reason` is present if a node refused it.
+    pub fn handle_lock_change(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        (first_hop, entry): (Address, &FundingEntry),
+        reason: Option<ReleaseReason>,
+    ) -> Result<(), StoreError> {
+        let key = ReservationKey::at_funder(&entry.lock.condition);
+        // An earlier boot may have paid on a virtual channel of which there is no record (V7).
+        let old = (self.reservations.find(scope, key)?)
+            .unwrap_or_else(|| Reservation::new(&entry.lock, first_hop, Phase::Opening));
+        let mut reservation = Reservation { has_lock_ended: entry.is_ended, ..old.clone() };
+        if self.reservations.get(key).is_none() {
+            reservation.close();
+        }
+        if let Some(claim) = &entry.claim {
+            reservation.adopt_claim(scope, payer, claim);
+        }
+        self.apply(scope, payer, &old, reservation, reason);
+        Ok(())
+    }
+
+    /// Acts on the withdrawal of this node's own funding lock with `condition`, which was never signed.
+    pub fn handle_withdrawal(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        condition: &FundingCondition,
+        reason: ReleaseReason,
+    ) {
+        if let Some(old) = self.reservations.get(ReservationKey::at_funder(condition)).cloned() {
+            let reservation = Reservation { has_lock_ended: true, ..old.clone() };
+            self.apply(scope, payer, &old, reservation, Some(reason));
+        }
+    }
+
+    /// Follows the first hops, after a resume, a fence or a close.
+    pub fn reconcile(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+        for old in Vec::from_iter(self.reservations.iter().cloned()) {
+            self.apply(scope, payer, &old, old.clone(), None);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.reservations.get_next_deadline()
+    }
+
+    /// Closes what has expired, and reminds each beneficiary of a claim or a close that the first
+    /// hop has not shown for long. It may have lost them with its disk (V6).
+    pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+        if !self.reservations.poll_upkeep(scope.now.monotonic) {
+            return;
+        }
+        self.reconcile(scope, payer);
+        let previous_counts = std::mem::take(&mut self.lag_counts);
+        for reservation in self.reservations.iter() {
+            let is_lagging = reservation.find_lock(scope.channels).is_some_and(|entry| {
+                !entry.is_ended
+                    && (entry.get_total() < reservation.get_total()
+                        || reservation.phase == Phase::Closed)
+            });
+            if is_lagging {
+                let key = reservation.get_key();
+                let count = previous_counts.get(&key).map_or(1, |count| count + 1);
+                self.lag_counts.insert(key, count);
+                if count >= FIRST_REMINDER_UPKEEP_COUNT && count.is_power_of_two() {
+                    self.send(scope.services, reservation, Amount::ZERO, Vec::new());
+                }
+            }
+        }
+    }
+
+    /// Draws the consequences of the first hop and of the time for `new`, and stores it in place of
+    /// `old`. `reason` is why the lock has ended. Returns whether it has just started to close, which sends the close request.
+    fn apply(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        old: &Reservation,
+        mut new: Reservation,
+        reason: Option<ReleaseReason>,
+    ) -> bool {
+        new.follow_first_hop(scope, payer);
+        if new == *old {
+            return false;
+        }
+        assert!(new.get_total() >= old.get_total(), "the highest claim never falls");
+        assert!(
+            new.phase >= old.phase.min(Phase::Closing),
+            "a closed virtual channel stays closed"
+        );
+        if new.phase != Phase::Open || new.get_total() != old.get_total() {
+            self.requeue_offer(new.get_key());
+        }
+        if new.get_public_phase() != old.get_public_phase() {
+            let view = Box::new(new.describe(scope.channels));
+            let is_unaccepted = old.phase == Phase::Opening && new.claim.is_none();
+            scope.services.outbox.push(if is_unaccepted && new.has_lock_ended {
+                let hop_count = old.path.nodes.len();
+                let reason =
+                    reason.unwrap_or(ReleaseReason::new(ReleaseCause::Restarted, hop_count));
+                let hop_index = hop_count.saturating_sub(reason.remaining_hop_count.into());
+                Effect::FundingFailed { view, hop_index, cause: reason.cause }
+            } else {
+                Effect::Reservation(view)
+            });
+        }
+        let is_finished = new.is_finished();
+        let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;
+        if starts_closing {
+            self.send(scope.services, &new, Amount::ZERO, Vec::new());
+        }
+        self.reservations.put(scope, new, is_finished);
+        starts_closing
+    }
+
+    /// Sends the request of the reservation `key` again. Returns `false` if it has been answered.
+    pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
+        let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
+        if let Some(reservation) = unanswered {
+            self.send(services, reservation, Amount::ZERO, Vec::new());
+        }
+        unanswered.is_some()
+    }
+
+    fn expects_answer(&self, reservation: &Reservation) -> bool {
+        reservation.phase == Phase::Closing
+            || reservation.commit.is_some() && !reservation.is_commit_refused
+            || self.offers.contains_key(&reservation.get_key())
+    }
+
+    /// Sends this end's position to a beneficiary whose total is at least `known_total`.
+    fn send(
+        &self,
+        services: &mut Services,
+        reservation: &Reservation,
+        known_total: Amount,
+        aborted: Vec<SecretHash>,
+    ) {
+        let key = reservation.get_key();
+        let request = match (reservation.phase, reservation.commit.clone()) {
+            (Phase::Closing | Phase::Closed, commit) => Some(FunderRequest::Close(commit)),
+            (_, Some(commit)) => Some(FunderRequest::Commit(commit)),
+            (_, None) => self.offers.get(&key).map(|live| FunderRequest::Offer(live.offer.clone())),
+        };
+        let last_hop = reservation.path.nodes.iter().nth_back(1).copied();
+        let message = FunderMessage {
+            condition: CompactCondition::new(&reservation.condition),
+            last_hop: last_hop.or(Some(services.identity.address())),
+            claim: HighestClaim::new(reservation.claim.as_ref(), known_total),
+            aborted,
+            request,
+        };
+        services.send_to(
+            reservation.condition.beneficiary,
+            &reservation.beneficiary_locator,
+            Message::Funder(Box::new(message)),
+            self.expects_answer(reservation).then_some(Topic::Funder(key)),
+        );
+    }
+}

@@ -1,0 +1,173 @@
+//! What the funder learns from the beneficiary and from its first hop (V4, V7, V10).
+
+use std::sync::Arc;
+
+use super::{Funder, Phase, Reservation};
+use crate::amount::Amount;
+use crate::engine::payer::Payer;
+use crate::engine::{Defect, Scope};
+use crate::funding::FundingClaim;
+use crate::keys::NodeKey;
+use crate::message::{
+    BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
+    VoucherDecision,
+};
+use crate::reservation::ReservationKey;
+use crate::store::StoreError;
+use crate::terms::{Receipt, SecretHash};
+
+impl Reservation {
+    /// Keeps the valid `claim` if it is the highest, and saves the payment of its commit.
+    pub(super) fn adopt_claim(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        claim: &Arc<FundingClaim>,
+    ) {
+        let paid = self.commit.take_if(|commit| commit.offer.hash == claim.voucher.hash);
+        let is_higher = claim.voucher.total > self.get_total();
+        if let Some(commit) = paid {
+            let terms = commit.offer.to_terms(&self.condition);
+            payer.handle_receipt(scope, Receipt { terms, signature: claim.proof.receipt });
+        } else if is_higher {
+            scope.services.record_history_loss();
+        }
+        if is_higher {
+            self.claim = Some(claim.clone());
+        }
+    }
+
+    /// Takes the first hop's claim, closes where V7 demands it, and fails a refused commit once the
+    /// lock has ended without its claim (V10).
+    pub(super) fn follow_first_hop(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+        match self.find_lock(scope.channels).cloned() {
+            Some(entry) => {
+                self.has_lock_ended = entry.is_ended;
+                if let Some(claim) = &entry.claim {
+                    self.adopt_claim(scope, payer, claim);
+                }
+            }
+            None => self.has_lock_ended |= self.is_lock_absent(scope.channels),
+        }
+        let first_hop = scope.channels.get_newest(self.path.nodes[0]);
+        if self.has_lock_ended
+            || self.is_commit_refused
+            || first_hop.is_some_and(|channel| !channel.accepts_locks())
+            || self.condition.expiry <= scope.services.clock.get_time(scope.now)
+        {
+            self.close();
+        }
+        let is_safe =
+            self.has_lock_ended || scope.services.config.has_defect(Defect::FailOnRefusal);
+        if let Some(commit) = self.commit.take_if(|_| self.is_commit_refused && is_safe) {
+            payer.fail_voucher(scope, &commit.offer);
+        }
+    }
+
+    /// Applies the beneficiary's `decision` on the attempt `hash`, if that is the commit.
+    fn handle_decision(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        (hash, decision): &(SecretHash, VoucherDecision),
+    ) {
+        let Some(commit) = self.commit.as_ref().filter(|it| it.offer.hash == *hash) else { return };
+        match decision {
+            VoucherDecision::Paid(signature) => {
+                let claim = commit.to_claim(&self.condition, *signature);
+                if self.condition.is_met_by(&claim) {
+                    self.adopt_claim(scope, payer, &Arc::new(claim));
+                } else {
+                    scope.services.reject_message();
+                }
+            }
+            // The payer has taken that receipt, if it is valid.
+            VoucherDecision::PaidEarlier(_) => {
+                self.commit.take_if(|commit| !payer.is_active(commit.offer.payment_id));
+            }
+            VoucherDecision::Refused => self.is_commit_refused = true,
+            VoucherDecision::Rejected(_) => {}
+        }
+    }
+
+    fn handle_status(&mut self, status: BeneficiaryStatus, beneficiary_total: Amount) {
+        let is_commit_decided = self.commit.is_none() || self.is_commit_refused;
+        match status {
+            BeneficiaryStatus::Accepted | BeneficiaryStatus::Open => {
+                self.phase = self.phase.max(Phase::Open);
+            }
+            BeneficiaryStatus::Closed
+                if is_commit_decided && beneficiary_total >= self.get_total() =>
+            {
+                self.phase = Phase::Closed;
+            }
+            BeneficiaryStatus::Absent if is_commit_decided => self.phase = Phase::Closed,
+            BeneficiaryStatus::CloseRequested
+            | BeneficiaryStatus::Closed
+            | BeneficiaryStatus::Absent => self.close(),
+            BeneficiaryStatus::Resuming => {}
+        }
+    }
+}
+
+impl Funder {
+    pub fn handle_message(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        sender: NodeKey,
+        message: BeneficiaryMessage,
+    ) -> Result<(), StoreError> {
+        let own_key = scope.services.identity.key();
+        let condition = message.condition.expand(own_key, sender);
+        let key = ReservationKey::at_funder(&condition);
+        let Some(old) = self.reservations.find(scope, key)? else {
+            answer_without_record(scope, sender, message);
+            return Ok(());
+        };
+        let BeneficiaryMessage { status, claim, accepted, decision, .. } = message;
+        let mut new = old.clone();
+        if let Some((_, VoucherDecision::PaidEarlier(receipt))) = &decision {
+            payer.handle_receipt(scope, receipt.clone().expand(own_key, sender));
+        }
+        if let Some(decision) = &decision {
+            new.handle_decision(scope, payer, decision);
+        }
+        if let Some(claim) = claim.verify_above(&condition, new.get_total()) {
+            new.adopt_claim(scope, payer, &claim);
+        }
+        new.handle_status(status, claim.get_total());
+        new.follow_first_hop(scope, payer);
+        if new.phase == Phase::Open && new.get_total() == old.get_total() {
+            self.commit_offer(scope, payer, &mut new, &accepted);
+            self.handle_rejection(scope, &new, status, decision);
+        }
+        let aborted = Vec::from_iter(accepted.iter().copied().filter(|hash| {
+            let is_saved = new.claim.as_ref().is_some_and(|claim| claim.voucher.hash == *hash);
+            !is_saved && new.commit.as_ref().is_none_or(|commit| commit.offer.hash != *hash)
+        }));
+        let has_record = !matches!(status, BeneficiaryStatus::Absent | BeneficiaryStatus::Resuming);
+        let is_answer_due = status.expects_answer()
+            || !accepted.is_empty()
+            || has_record && claim.get_total() < new.get_total();
+        if !self.apply(scope, payer, &old, new.clone(), None) && is_answer_due {
+            self.send(scope.services, &new, claim.get_total(), aborted);
+        }
+        Ok(())
+    }
+}
+
+/// Closes a virtual channel of which this node has no record (V7). It stores nothing, since any
+/// node can name such a channel.
+fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: BeneficiaryMessage) {
+    if message.status.expects_answer() || !message.accepted.is_empty() {
+        let answer = FunderMessage {
+            condition: message.condition,
+            last_hop: None,
+            claim: HighestClaim::Total(Amount::ZERO),
+            aborted: Vec::new(),
+            request: Some(FunderRequest::Close(None)),
+        };
+        scope.services.send_to(sender, &[], Message::Funder(Box::new(answer)), None);
+    }
+}

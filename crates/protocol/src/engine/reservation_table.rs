@@ -1,0 +1,102 @@
+//! The records of one end's virtual channels, and the timer of their upkeep.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Scope;
+use super::outbox::{Key, scan_records};
+use crate::codec::Digest;
+use crate::reservation::ReservationKey;
+use crate::store::StoreError;
+
+/// How often an end looks for virtual channels that have expired or need a reminder.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
+
+/// What one end stores of a virtual channel.
+pub(super) trait ReservationRecord: Clone + Serialize + DeserializeOwned {
+    /// The store key while the virtual channel is in use.
+    const ACTIVE_KEY: fn(ReservationKey) -> Key;
+    /// The store key afterwards. It must be the variant that follows `ACTIVE_KEY`.
+    const FINISHED_KEY: fn(ReservationKey) -> Key;
+
+    fn get_key(&self) -> ReservationKey;
+}
+
+/// Active records are in memory and in the store. Finished ones are only in the store, where a late
+/// message or an old copy of a channel can still need them (V7).
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ReservationTable<R> {
+    active: BTreeMap<ReservationKey, R>,
+    next_upkeep: Option<Instant>,
+}
+
+impl<R> Default for ReservationTable<R> {
+    fn default() -> Self {
+        Self { active: BTreeMap::new(), next_upkeep: None }
+    }
+}
+
+impl<R: ReservationRecord> ReservationTable<R> {
+    pub fn load(scope: &Scope<'_>) -> Result<Self, StoreError> {
+        let [start, end] = [R::ACTIVE_KEY, R::FINISHED_KEY].map(|key| key(ReservationKey::MIN));
+        let records = scan_records::<R>(scope.store, start, end, usize::MAX)?;
+        let next_upkeep = (!records.is_empty()).then(|| scope.now.monotonic + UPKEEP_INTERVAL);
+        let active = records.into_iter().map(|record| (record.get_key(), record)).collect();
+        Ok(Self { active, next_upkeep })
+    }
+
+    /// The active record `key`.
+    pub fn get(&self, key: ReservationKey) -> Option<&R> {
+        self.active.get(&key)
+    }
+
+    /// A copy of the record `key`, active or finished.
+    pub fn find(&self, scope: &Scope<'_>, key: ReservationKey) -> Result<Option<R>, StoreError> {
+        match self.active.get(&key) {
+            Some(record) => Ok(Some(record.clone())),
+            None => scope.load(R::FINISHED_KEY(key)),
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &R> {
+        self.active.values()
+    }
+
+    /// The active records whose other end is `peer`.
+    pub fn iter_with(&self, peer: Address) -> impl Iterator<Item = &R> {
+        let [first, last] =
+            [0, u8::MAX].map(|byte| ReservationKey { peer, digest: Digest([byte; 32]) });
+        self.active.range(first..=last).map(|(_, record)| record)
+    }
+
+    /// Stores `record`, and keeps it in memory unless it `is_finished`.
+    pub fn put(&mut self, scope: &mut Scope<'_>, record: R, is_finished: bool) {
+        let (key, outbox) = (record.get_key(), &mut scope.services.outbox);
+        if is_finished {
+            outbox.delete(R::ACTIVE_KEY(key));
+            outbox.put(R::FINISHED_KEY(key), &record);
+            self.active.remove(&key);
+        } else {
+            outbox.put(R::ACTIVE_KEY(key), &record);
+            self.active.insert(key, record);
+            self.next_upkeep.get_or_insert(scope.now.monotonic + UPKEEP_INTERVAL);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.next_upkeep
+    }
+
+    /// Whether the upkeep is due. If so, the next one is scheduled.
+    pub fn poll_upkeep(&mut self, now: Instant) -> bool {
+        let is_due = self.next_upkeep.is_some_and(|deadline| deadline <= now);
+        if is_due {
+            self.next_upkeep = (!self.active.is_empty()).then(|| now + UPKEEP_INTERVAL);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,209 @@
+//! The messages between the two ends of a virtual channel (V2 to V7). Each describes its sender's
+//! whole position, so a newer one makes all earlier ones useless.
+
+use std::sync::Arc;
+
+use meshpay_base::{Address, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::CompactReceipt;
+use crate::amount::Amount;
+use crate::funding::{FundingClaim, FundingCondition, FundingId, Voucher};
+use crate::keys::{Identity, NodeKey, Signature};
+use crate::lock::ReleaseCause;
+use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
+
+/// From the funder to the beneficiary.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FunderMessage {
+    pub condition: CompactCondition,
+    /// The node that offers the beneficiary the funding lock (V3), if the funder has a record of it.
+    pub last_hop: Option<Address>,
+    pub claim: HighestClaim,
+    /// Accepted vouchers that the funder has not committed and never will (P5).
+    pub aborted: Vec<SecretHash>,
+    pub request: Option<FunderRequest>,
+}
+
+/// What a [`FunderMessage`] asks for. It is repeated until it is answered.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FunderRequest {
+    /// Accept this voucher (V4).
+    Offer(VoucherOffer),
+    /// Take this voucher and sign its receipt (V5).
+    Commit(VoucherCommit),
+    /// Take the commit that has no receipt yet, if any, and end the funding lock (V7).
+    Close(Option<VoucherCommit>),
+}
+
+/// From the beneficiary to the funder.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BeneficiaryMessage {
+    pub condition: CompactCondition,
+    pub status: BeneficiaryStatus,
+    pub claim: HighestClaim,
+    /// Vouchers that wait for the funder's commit or abort (P4).
+    pub accepted: Vec<SecretHash>,
+    /// The answer to an offer that was not accepted, or to a commit.
+    pub decision: Option<(SecretHash, VoucherDecision)>,
+}
+
+impl FunderRequest {
+    /// The committed voucher that the request carries.
+    pub fn get_commit(&self) -> Option<&VoucherCommit> {
+        match self {
+            Self::Offer(_) => None,
+            Self::Commit(commit) => Some(commit),
+            Self::Close(commit) => commit.as_ref(),
+        }
+    }
+}
+
+/// The virtual channel at its beneficiary. The first four are in the order of its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum BeneficiaryStatus {
+    /// The funding lock has arrived. This accept is repeated until the funder answers (V2).
+    Accepted,
+    /// The funder has answered the funding accept.
+    Open,
+    /// The beneficiary asks the funder to close, until it does. Commits are still honoured (V2, V7).
+    CloseRequested,
+    /// The beneficiary ends the funding lock.
+    Closed,
+    /// There is no record, and the last hop has resumed without the funding lock (V3).
+    Absent,
+    /// There is no record, and the last hop has not resumed. This decides nothing (V3).
+    Resuming,
+}
+
+impl BeneficiaryStatus {
+    /// Whether the beneficiary repeats this status until the funder answers.
+    pub fn expects_answer(self) -> bool {
+        matches!(self, Self::Accepted | Self::CloseRequested)
+    }
+}
+
+/// What the beneficiary made of one voucher (V5).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VoucherDecision {
+    /// The offer is not accepted. That says nothing about a commit of the same voucher.
+    Rejected(ReleaseCause),
+    /// The voucher is paid. This is the signature of its receipt.
+    Paid(Signature),
+    /// Another attempt has paid the same payment.
+    PaidEarlier(CompactReceipt),
+    /// The commit is not paid.
+    Refused,
+}
+
+/// The sender's highest claim (V4). A receiver with a lower total decides nothing until it has the
+/// claim itself, so the sender includes that only when the receiver may lack it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HighestClaim {
+    Total(Amount),
+    Whole(Arc<FundingClaim>),
+}
+
+impl HighestClaim {
+    /// Describes `claim` to a receiver whose total is at least `known_total`.
+    pub fn new(claim: Option<&Arc<FundingClaim>>, known_total: Amount) -> Self {
+        match claim {
+            Some(claim) if claim.voucher.total > known_total => Self::Whole(claim.clone()),
+            Some(claim) => Self::Total(claim.voucher.total),
+            None => Self::Total(Amount::ZERO),
+        }
+    }
+
+    /// The total that the sender states. It is not verified.
+    pub fn get_total(&self) -> Amount {
+        match self {
+            Self::Total(total) => *total,
+            Self::Whole(claim) => claim.voucher.total,
+        }
+    }
+
+    /// The claim, if it is included, higher than `total` and valid for `condition`.
+    pub fn verify_above(
+        &self,
+        condition: &FundingCondition,
+        total: Amount,
+    ) -> Option<Arc<FundingClaim>> {
+        let Self::Whole(claim) = self else { return None };
+        (claim.voucher.total > total && condition.is_met_by(claim)).then(|| claim.clone())
+    }
+}
+
+/// A [`FundingCondition`] without the two keys, which its sender and receiver know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CompactCondition {
+    pub id: FundingId,
+    pub capacity: Amount,
+    pub expiry: Timestamp,
+}
+
+impl CompactCondition {
+    /// Drops the keys of `condition`.
+    pub fn new(condition: &FundingCondition) -> Self {
+        Self { id: condition.id, capacity: condition.capacity, expiry: condition.expiry }
+    }
+
+    /// Restores the keys.
+    pub fn expand(self, funder: NodeKey, beneficiary: NodeKey) -> FundingCondition {
+        let Self { id, capacity, expiry } = self;
+        FundingCondition { id, funder, beneficiary, capacity, expiry }
+    }
+}
+
+/// A voucher and its terms, without what follows from the condition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoucherOffer {
+    pub payment_id: PaymentId,
+    pub invoice_id: Option<InvoiceId>,
+    pub hash: SecretHash,
+    pub amount: Amount,
+    pub deadline: Timestamp,
+    pub total: Amount,
+    pub signature: Signature,
+}
+
+impl VoucherOffer {
+    /// Signs `terms` as the funder of `condition`, who has then paid `total` in all.
+    pub fn sign(
+        funder: &Identity,
+        condition: &FundingCondition,
+        total: Amount,
+        terms: &Terms,
+    ) -> Self {
+        let Terms { payment_id, invoice_id, hash, amount, deadline, .. } = *terms;
+        let signature = Voucher::sign(funder, condition, total, terms).signature;
+        Self { payment_id, invoice_id, hash, amount, deadline, total, signature }
+    }
+
+    /// The terms of the attempt.
+    pub fn to_terms(&self, condition: &FundingCondition) -> Terms {
+        let Self { payment_id, invoice_id, hash, amount, deadline, .. } = *self;
+        let (payer, payee) = (condition.funder, condition.beneficiary);
+        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
+    }
+
+    /// The voucher. It is not verified.
+    pub fn to_voucher(&self, condition: &FundingCondition) -> Voucher {
+        let terms_hash = self.to_terms(condition).to_digest();
+        Voucher { total: self.total, hash: self.hash, terms_hash, signature: self.signature }
+    }
+}
+
+/// A voucher whose secret the funder has revealed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoucherCommit {
+    pub offer: VoucherOffer,
+    pub secret: Secret,
+}
+
+impl VoucherCommit {
+    /// The claim that the signature `receipt` completes. It is not verified.
+    pub fn to_claim(&self, condition: &FundingCondition, receipt: Signature) -> FundingClaim {
+        let proof = crate::terms::Proof { secret: self.secret, receipt };
+        FundingClaim { voucher: self.offer.to_voucher(condition), proof }
+    }
+}

@@ -1,0 +1,123 @@
+//! A virtual channel as its users see it: money that a funder has reserved at one beneficiary.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Timestamp, define_bytes};
+use serde::Serialize;
+
+use crate::amount::Amount;
+use crate::codec::Digest;
+use crate::failure::FailureReason;
+use crate::funding::{FundingCondition, FundingId};
+use crate::keys::NodeKey;
+use crate::records::Path;
+
+define_bytes! {
+    /// Names a reservation. Each route that is tried for it has a [`FundingId`] with this prefix.
+    ReservationId, 8
+}
+
+impl FundingId {
+    /// The reservation that this id belongs to.
+    pub fn to_reservation_id(&self) -> ReservationId {
+        ReservationId(std::array::from_fn(|index| self.0[index]))
+    }
+
+    /// The id of the route `suffix` of `reservation`.
+    pub(crate) fn new(reservation: ReservationId, suffix: [u8; 8]) -> Self {
+        let parts = [reservation.0, suffix];
+        Self(std::array::from_fn(|index| parts[index / 8][index % 8]))
+    }
+}
+
+/// Names a virtual channel at one of its ends. Keys sort by the other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub struct ReservationKey {
+    pub(crate) peer: Address,
+    /// Of the [`FundingCondition`].
+    pub(crate) digest: Digest,
+}
+
+impl ReservationKey {
+    pub(crate) const MIN: Self = Self { peer: Address([0; 6]), digest: Digest([0; 32]) };
+
+    pub(crate) fn at_funder(condition: &FundingCondition) -> Self {
+        Self { peer: condition.beneficiary.to_address(), digest: condition.to_digest() }
+    }
+
+    pub(crate) fn at_beneficiary(condition: &FundingCondition) -> Self {
+        Self { peer: condition.funder.to_address(), digest: condition.to_digest() }
+    }
+}
+
+/// What a funder wants to reserve.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReservationOrder {
+    pub id: ReservationId,
+    pub beneficiary: NodeKey,
+    /// Where the beneficiary was, for the transport.
+    pub beneficiary_locator: Vec<u8>,
+    /// Where this node is, for the beneficiary's answers.
+    pub funder_locator: Vec<u8>,
+    pub capacity: Amount,
+    /// From now to the expiry.
+    pub lifetime: Duration,
+}
+
+/// A reservation as one end sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReservationView {
+    pub id: ReservationId,
+    /// Whether this node is the funder.
+    pub is_outgoing: bool,
+    pub peer: NodeKey,
+    pub capacity: Amount,
+    /// The total of the highest claim.
+    pub paid: Amount,
+    /// The part of `paid` that this node's own channel shows.
+    pub redeemed: Amount,
+    /// What the funding lock on this node's own channel still holds. At the funder it includes fees.
+    pub locked: Amount,
+    pub expiry: Timestamp,
+    pub phase: ReservationPhase,
+    /// The route of the funding lock, and the fee for the whole capacity. Only the funder knows it.
+    pub path: Option<Path>,
+}
+
+impl ReservationView {
+    /// What vouchers can still pay.
+    pub fn get_available(&self) -> Amount {
+        match self.phase {
+            ReservationPhase::Open => self.capacity.saturating_sub(self.paid),
+            _ => Amount::ZERO,
+        }
+    }
+}
+
+/// The stage of a reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReservationPhase {
+    /// The beneficiary has not accepted a funding lock yet.
+    Opening,
+    /// It takes payments.
+    Open,
+    /// It takes no payment, and the unspent money is on its way back.
+    Closing,
+    /// Final: the funding lock on this node's own channel has ended.
+    Closed,
+    /// Final: no funding lock reached the beneficiary.
+    Failed(FailureReason),
+}
+
+impl ReservationPhase {
+    /// The name of the phase in the API.
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::Opening => "opening",
+            Self::Open => "open",
+            Self::Closing => "closing",
+            Self::Closed => "closed",
+            Self::Failed(_) => "failed",
+        }
+    }
+}
