@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use meshpay_daemon::model::format_amount;
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_ledger::{Client, ClientError, Server, ServerConfig, key_file};
@@ -15,6 +15,7 @@ use serde_json::json;
 use crate::console::print_line;
 
 const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
+const MIN_REPORTED_LEAD_S: u64 = 30;
 
 /// Run the ledger, which opens and closes channels, or fund an account on it
 #[derive(clap::Args)]
@@ -63,9 +64,9 @@ struct OperatorArgs {
 struct FundArgs {
     #[command(flatten)]
     operator: OperatorArgs,
-    /// The holder's static address, or its public key in hexadecimal
+    /// The holder's static address, or the hexadecimal key of a wallet that the ledger knows
     #[arg(value_parser = parse_account)]
-    account: NodeKey,
+    account: Account,
     /// The amount, as in 100.00 or 10000c
     #[arg(value_name = "AMOUNT", value_parser = crate::wallet::parse_amount)]
     cents: u64,
@@ -74,11 +75,21 @@ struct FundArgs {
     id: Option<DepositId>,
 }
 
-fn parse_account(text: &str) -> anyhow::Result<NodeKey> {
-    text.parse().or_else(|_| match text.parse::<Target>()? {
-        Target::Address(contact) => Ok(contact.key),
+/// An account as the operator typed it.
+#[derive(Clone, Copy)]
+struct Account {
+    key: NodeKey,
+    has_checksum: bool,
+}
+
+fn parse_account(text: &str) -> anyhow::Result<Account> {
+    if let Ok(key) = text.parse() {
+        return Ok(Account { key, has_checksum: false });
+    }
+    match text.parse::<Target>()? {
+        Target::Address(contact) => Ok(Account { key: contact.key, has_checksum: true }),
         Target::Invoice(_) => Err(anyhow!("expected a static address or a key, found an invoice")),
-    })
+    }
 }
 
 impl OperatorArgs {
@@ -105,7 +116,17 @@ async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
         has_test_controls: args.test_controls,
         accepts_clock_jump: args.accept_clock_jump,
     };
+    let directory = config.data_directory.display().to_string();
     let server = Server::bind(config).await?;
+    if server.is_new() {
+        eprintln!("Created a new, empty ledger in {directory}. No existing wallet uses its key.");
+    }
+    if let lead_s @ MIN_REPORTED_LEAD_S.. = server.get_clock_lead().as_secs() {
+        eprintln!(
+            "warning: the stored time is {lead_s} s after the system clock. The ledger's time never \
+             goes back, so it runs at half speed until they agree. Check the system clock."
+        );
+    }
     print_line(json!({ "address": server.get_address(), "key": server.get_key() }))?;
     server.run().await?;
     Ok(ExitCode::SUCCESS)
@@ -113,13 +134,19 @@ async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
 
 async fn fund_account(args: FundArgs) -> anyhow::Result<ExitCode> {
     let (client, operator) = args.operator.load_client()?;
+    let Account { key, has_checksum } = args.account;
+    ensure!(
+        has_checksum || client.check_key(&operator, key).await?,
+        "no wallet with key {key} has an account or has visited this ledger, so the key may be \
+         mistyped. Pass the address that `meshpay address` prints, which has a checksum"
+    );
     let id = args.id.unwrap_or_else(|| DepositId(rand::random()));
-    let deposit = Deposit { id, account: args.account, amount: Amount(args.cents) };
+    let deposit = Deposit { id, account: key, amount: Amount(args.cents) };
     let balance = match client.deposit(&operator, deposit).await {
         Err(ClientError::Rejected(cause)) => Err(cause).context("the ledger rejected the deposit"),
         result => result.context(format!("the deposit is not confirmed (retry with --id {id})")),
     }?;
-    let (account, balance) = (args.account.to_address(), format_amount(balance.0));
+    let (account, balance) = (key.to_address(), format_amount(balance.0));
     print_line(format!("Account {account} holds {balance}.")).context("the deposit was made")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,14 +1,18 @@
-//! `channel open`, `list`, `close` and `sync`.
+//! `channel open`, `accept`, `list`, `close` and `sync`.
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use meshpay_daemon::model::{
-    Channel, ChannelPhase, OpenChannelRequest, format_amount, get_variant_name,
+    Channel, ChannelPhase, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse,
+    format_amount, get_variant_name,
 };
+use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ChannelId;
 
 use super::output::{format_local_time, format_table};
 use super::overview::describe_locks;
+use super::payee::Payees;
 use super::{Context, Outcome, parse_amount};
 
 #[derive(clap::Args)]
@@ -19,29 +23,44 @@ pub struct ChannelArgs {
 
 #[derive(clap::Subcommand)]
 enum ChannelCommand {
-    /// Move funds from the ledger account into a channel; needs the ledger
+    /// Propose to move funds from the ledger account into a channel; needs the ledger
     Open {
         /// The peer's address (mpa1...)
         peer: String,
         /// Your deposit, such as 50.00 or 5000c
         #[arg(value_parser = parse_amount)]
         deposit: u64,
-        /// The peer's deposit. Unless it is 0, the peer must run the mirrored command
+        /// The peer's deposit. Unless it is 0, the peer must accept the proposal
         #[arg(long, value_name = "AMOUNT", default_value = "0", value_parser = parse_amount)]
         peer_deposit: u64,
     },
-    /// List the channels
-    List,
-    /// Close a channel. The ledger pays it out at the node's next visit
-    Close {
-        /// The channel's id
+    /// Accept a peer's proposal, which moves both deposits; needs the ledger
+    Accept {
+        /// The proposal's id
         id: ChannelId,
-        /// Close without the peer. The ledger then pays after 30 days
-        #[arg(long)]
-        force: bool,
     },
+    /// List the channels and proposals
+    List,
+    /// Close a channel, or withdraw or decline a proposal. The ledger pays out once both ends agree
+    Close(CloseArgs),
     /// Visit the ledger now, to complete opens and closes, and list the channels
     Sync,
+}
+
+#[derive(clap::Args)]
+struct CloseArgs {
+    /// The id of the channel or proposal
+    #[arg(required_unless_present = "all")]
+    id: Option<ChannelId>,
+    /// Close every channel, and withdraw your proposals
+    #[arg(long, conflicts_with = "id")]
+    all: bool,
+    /// Close even if the peer never agrees. The ledger then pays after 30 days
+    #[arg(long)]
+    force: bool,
+    /// Force the close of a channel that has not resumed, whose stored state may be old
+    #[arg(long, requires = "force")]
+    accept_risk: bool,
 }
 
 pub(super) async fn manage_channels(
@@ -50,71 +69,123 @@ pub(super) async fn manage_channels(
 ) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
     match args.command {
-        ChannelCommand::Open { peer, deposit, peer_deposit } => {
-            let request = OpenChannelRequest {
-                peer,
-                deposit_cents: deposit,
-                peer_deposit_cents: peer_deposit,
-            };
+        ChannelCommand::Open { peer, deposit: deposit_cents, peer_deposit: peer_deposit_cents } => {
+            let request = OpenChannelRequest { peer, deposit_cents, peer_deposit_cents };
             let response = client.open_channel(&request).await?;
-            context.printer.print_result(&response, || match response.channel {
-                Some(_) => vec![format!("Channel {} is open.", response.id)],
-                None => vec![describe_proposal(response.id, &request)],
-            })?;
+            context
+                .printer
+                .print_result(&response, || describe_opening(&response, peer_deposit_cents > 0))?;
         }
-        ChannelCommand::Close { id, force } => {
-            let channel = client.close_channel(id, force).await?;
-            context.printer.print_result(&channel, || vec![describe_close(&channel, force)])?;
+        ChannelCommand::Accept { id } => {
+            client.visit_ledger().await?;
+            let response = client.accept_proposal(id).await?;
+            context.printer.print_result(&response, || describe_opening(&response, true))?;
+        }
+        ChannelCommand::Close(CloseArgs { id, force, accept_risk, .. }) => {
+            let request = CloseChannelRequest { force, accept_risk };
+            match id {
+                Some(id) => {
+                    let channel = client.close_channel(id, request).await?;
+                    context
+                        .printer
+                        .print_result(&channel, || vec![describe_close(&channel, force)])?;
+                }
+                None => close_all_channels(context, &client, request).await?,
+            }
         }
         command @ (ChannelCommand::List | ChannelCommand::Sync) => {
             if matches!(command, ChannelCommand::Sync) {
-                // The node learns of proposals at one visit, and agrees to them at the next.
+                // The node learns of proposals and closes at one visit, and answers them at the next.
                 client.visit_ledger().await?;
                 client.visit_ledger().await?;
             }
-            let channels = client.list_channels().await?;
-            context.printer.print_result(&channels, || describe_channels(&channels))?;
+            let (channels, payees) = (client.list_channels().await?, Payees::load(context)?);
+            context.printer.print_result(&channels, || describe_channels(&channels, &payees))?;
         }
     }
     Ok(Outcome::Success)
 }
 
-fn describe_proposal(id: ChannelId, request: &OpenChannelRequest) -> String {
-    let command = match request.peer_deposit_cents {
-        0 => "meshpay channel sync".to_owned(),
-        cents => format!(
-            "meshpay channel open YOUR_ADDRESS {} --peer-deposit {}",
-            format_amount(cents),
-            format_amount(request.deposit_cents)
-        ),
-    };
-    format!("Proposed channel {id}. It opens when the peer runs `{command}`.")
+/// Closes what can be closed, and then fails if the node refused any channel.
+async fn close_all_channels(
+    context: &Context,
+    client: &Client,
+    request: CloseChannelRequest,
+) -> anyhow::Result<()> {
+    let (mut channels, mut refused_count) = (Vec::new(), 0);
+    for channel in client.list_channels().await? {
+        if channel.phase == ChannelPhase::Closed
+            || channel.proposal.is_some_and(|it| !it.is_outgoing)
+        {
+            continue;
+        }
+        match client.close_channel(channel.id, request).await {
+            Ok(channel) => channels.push(channel),
+            Err(ClientError::Api(error)) => {
+                context.printer.print_note(&format!("Channel {}: {error}", channel.id));
+                refused_count += 1;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    context.printer.print_result(&channels, || {
+        let lines = channels.iter().map(|channel| describe_close(channel, request.force));
+        lines.chain(channels.is_empty().then(|| "No channel was closed.".into())).collect()
+    })?;
+    let total_count = refused_count + channels.len();
+    ensure!(refused_count == 0, "{refused_count} of {total_count} channels were not closed");
+    Ok(())
+}
+
+fn describe_opening(response: &OpenChannelResponse, needs_acceptance: bool) -> Vec<String> {
+    let id = response.id;
+    if response.channel.is_some() {
+        return vec![format!("Channel {id} is open.")];
+    }
+    let command = if needs_acceptance { format!("accept {id}") } else { "sync".into() };
+    vec![
+        format!("Proposed channel {id}. It opens when the peer runs `meshpay channel {command}`."),
+        format!("Until then, `meshpay channel close {id}` withdraws it."),
+    ]
 }
 
 fn describe_close(channel: &Channel, force: bool) -> String {
     let progress = match (channel.phase, force) {
+        (ChannelPhase::Withdrawn, _) => return format!("{}: {}", channel.id, channel.explanation),
         (ChannelPhase::Closed, _) => "is closed",
         (ChannelPhase::Disputed, _) => "is in its dispute window",
-        (_, true) => "is closing; the ledger pays it out 30 days after the node's next visit",
+        (_, true) => {
+            "is closing; the ledger pays it out once the peer has agreed, or else 30 days after \
+             the node's next visit (31 if a lock is open)"
+        }
         (_, false) => "is closing; the ledger pays it out once the peer has agreed",
     };
     format!("Channel {} {progress}.", channel.id)
 }
 
-fn describe_channels(channels: &[Channel]) -> Vec<String> {
+fn describe_channels(channels: &[Channel], payees: &Payees) -> Vec<String> {
     if channels.is_empty() {
         return vec!["No channels. Open one with `meshpay channel open`.".into()];
     }
     let rows = channels.iter().map(|channel| {
         let end = channel.dispute_ends_at.map(|time| format!(" until {}", format_local_time(time)));
+        let (own_cents, peer_cents) = match &channel.proposal {
+            Some(proposal) => (proposal.own_deposit_cents, proposal.peer_deposit_cents),
+            None => (channel.own_balance_cents, channel.peer_balance_cents),
+        };
+        let peer = payees.format_node(channel.peer_key);
         [
             channel.id.to_string(),
-            format!("{} ({})", channel.peer, get_variant_name(channel.peer_kind)),
-            format_amount(channel.own_payout_cents.unwrap_or(channel.own_balance_cents)),
-            format_amount(channel.peer_payout_cents.unwrap_or(channel.peer_balance_cents)),
+            format!("{peer} ({})", get_variant_name(channel.peer_kind)),
+            format_amount(own_cents),
+            format_amount(peer_cents),
             get_variant_name(channel.phase) + &end.unwrap_or_default(),
         ]
     });
     let table = format_table(["CHANNEL", "PEER", "YOURS", "THEIRS", "PHASE"], &[2, 3], rows);
-    [table].into_iter().chain(channels.iter().flat_map(describe_locks)).collect()
+    let is_in_transition =
+        |it: &&Channel| !matches!(it.phase, ChannelPhase::Open | ChannelPhase::Closed);
+    let notes =
+        channels.iter().filter(is_in_transition).map(|it| format!("{}: {}", it.id, it.explanation));
+    [table].into_iter().chain(notes).chain(channels.iter().flat_map(describe_locks)).collect()
 }

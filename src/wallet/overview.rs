@@ -81,8 +81,24 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
             ("At the ledger", balance.account_cents),
         ];
         let fields = fields.map(|(label, cents)| format_field(label, format_amount(cents)));
+        let parts = [
+            (
+                balance.unconfirmed_cents,
+                "of the balance is unconfirmed: its peers have not answered yet.",
+            ),
+            (
+                balance.closing_cents,
+                "of the balance is in closing channels, and goes to the ledger.",
+            ),
+            (
+                balance.proposed_cents,
+                "at the ledger is proposed for channels that have not opened.",
+            ),
+        ];
+        let parts = parts.into_iter().filter(|(cents, _)| *cents > 0);
+        let parts = parts.map(|(cents, text)| format!("{} {text}", format_amount(cents)));
         let locks = channels.iter().flat_map(describe_locks);
-        fields.into_iter().chain(locks).chain(describe_warnings(&info)).collect()
+        fields.into_iter().chain(parts).chain(locks).chain(describe_warnings(&info)).collect()
     })?;
     Ok(Outcome::Success)
 }

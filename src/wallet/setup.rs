@@ -28,7 +28,7 @@ pub struct InitArgs {
     /// The ledger's address, for opening and closing channels
     #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     ledger: Option<SocketAddr>,
-    /// The ledger's public key [default: the key of the first ledger that answers]
+    /// The ledger's public key [default: the key of the first ledger that has the account]
     #[arg(long, value_name = "HEX")]
     ledger_key: Option<NodeKey>,
     /// The UDP address that neighbours send to
@@ -45,8 +45,8 @@ pub struct InitArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A copy of the wallet's channels.bin, of any age. Without it, the node needs the ledger
-    #[arg(long, value_name = "FILE", required_unless_present = "ledger")]
+    /// A copy of the wallet's channels.bin, of any age. Without it, the node asks its neighbors and the ledger
+    #[arg(long, value_name = "FILE")]
     channel_list: Option<PathBuf>,
     #[command(flatten)]
     settings: InitArgs,
@@ -128,7 +128,7 @@ pub(super) async fn restore_wallet(
     let was_kiosk = own_parties.iter().any(|party| party.kind == NodeKind::Kiosk);
     let channel_count = list.channels.len();
     let settings = InitArgs { kiosk: args.settings.kiosk || was_kiosk, ..args.settings };
-    let home = settings.create_home(context, &seed, list)?;
+    let home = settings.create_home(context, &seed, ChannelList { is_restored: true, ..list })?;
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
     context.printer.print_result(&result, || {

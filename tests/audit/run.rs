@@ -144,7 +144,9 @@ async fn close_under_load(network: Arc<Network>, mut rng: StdRng, options: Optio
         let peer_key = peer.client.get_info().await.ok()?.key;
         let channels = client.list_channels().await.ok()?;
         let channel = channels.iter().find(|channel| channel.peer_key == peer_key)?;
-        client.close_channel(channel.id, close == Close::Forced).await.ok()
+        let force = close == Close::Forced;
+        let request = meshpay_daemon::model::CloseChannelRequest { force, accept_risk: force };
+        client.close_channel(channel.id, request).await.ok()
     };
     network
         .expect_progress("a close is accepted", || async { request_close().await.is_some() })
@@ -252,7 +254,7 @@ async fn close_channels(network: &Network, healed_channels: Vec<Vec<Channel>>) {
     for (node, channels) in network.nodes.iter().zip(&healed_channels) {
         for channel in channels {
             // The peer's request may have closed the channel already.
-            node.client.close_channel(channel.id, false).await.ok();
+            node.client.close_channel(channel.id, Default::default()).await.ok();
         }
     }
     network

@@ -193,7 +193,7 @@ impl Network {
         self.nodes.push(node);
     }
 
-    fn create_ledger_command(&self, arguments: &[&str]) -> Command {
+    pub fn create_ledger_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(&[&["ledger"], arguments].concat());
         command.arg("--data-dir").arg(self.directory.path().join("ledger"));
         command

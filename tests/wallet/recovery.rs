@@ -11,7 +11,7 @@ use crate::api::{format_request, open_connection, send_request};
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::{Exit, Process, assert_contains};
 
-fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
+pub fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(input.as_bytes()).unwrap();
     Exit::run(node.create_command(arguments).stdin(File::open(file.path()).unwrap()))

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_emulator::process;
 use meshpay_history::Entry;
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities, derive_ledger_seed};
-use meshpay_ledger::{Client, key_file};
+use meshpay_ledger::{Client, Server};
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Signed, Visit, VisitNonce};
 use meshpay_protocol::{Amount, Identity};
 use meshpay_scenario::{NodeId, Scenario};
@@ -118,7 +118,7 @@ impl Ledger {
         }
         let (directory, log_path) =
             (work_directory.join("ledger"), work_directory.join("ledger.log"));
-        let operator = key_file::create(&directory, &derive_ledger_seed(seed))?;
+        let operator = Server::initialize(&directory, &derive_ledger_seed(seed))?;
         let mut command = build_command("ledger", &log_path)?;
         command.args(["serve", "--test-controls", &format!("--listen={listen_address}")]);
         let mut service = Service::spawn(command.arg("--data-dir").arg(directory), log_path)?;
@@ -150,7 +150,7 @@ impl Ledger {
     /// Visits the account of the first node of `plans`, which they share.
     async fn read_payouts(&self, plans: &[ChannelPlan]) -> Result<Vec<Entry>> {
         let identity = &self.town.nodes[plans[0].nodes[0]].0;
-        let visit = Visit { nonce: VisitNonce([0; 16]), actions: Vec::new() };
+        let visit = Visit::new(VisitNonce([0; 16]), Vec::new());
         let channels = self.client.visit(Signed::sign(identity, visit)).await?.body.channels;
         let find_payout = |plan: &ChannelPlan| {
             let opening = self.town.build_opening(plan);

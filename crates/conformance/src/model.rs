@@ -56,7 +56,9 @@ impl Counterexample {
     fn find(world: &World, steps: Vec<String>) -> Option<Self> {
         let mut healed_world = world.clone();
         healed_world.drop_packets();
-        Some(Self { violation: healed_world.heal().err()?, steps, healed_world })
+        let violation =
+            healed_world.check_prompt_closes().and_then(|()| healed_world.heal()).err()?;
+        Some(Self { violation, steps, healed_world })
     }
 }
 

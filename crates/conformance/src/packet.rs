@@ -21,6 +21,7 @@ pub enum Kind {
     Refusal,
     Funder,
     Beneficiary,
+    CloseNotice,
 }
 
 /// An authenticated message from one boot of `sender`.
@@ -53,13 +54,14 @@ impl Packet {
             Message::Refusal { .. } => Kind::Refusal,
             Message::Funder(_) => Kind::Funder,
             Message::Beneficiary(_) => Kind::Beneficiary,
+            Message::CloseNotice(_) => Kind::CloseNotice,
         }
     }
 
     /// Whether it goes between channel peers, as opposed to between payer and payee.
     pub fn is_channel_message(&self) -> bool {
-        use Kind::{Certificate, ChannelQuery, Handshake, Update};
-        matches!(self.get_kind(), Update | Handshake | ChannelQuery | Certificate)
+        use Kind::{Certificate, ChannelQuery, CloseNotice, Handshake, Update};
+        matches!(self.get_kind(), Update | Handshake | ChannelQuery | Certificate | CloseNotice)
     }
 
     /// Whether `node` sends or receives it.

@@ -1,6 +1,7 @@
 //! A few nodes, the messages between them, the ledger and the clock.
 
 mod adversary;
+mod closes;
 mod ledger;
 mod network;
 mod oracle;

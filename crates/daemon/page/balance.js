@@ -24,9 +24,15 @@ function createBalanceCard(balance) {
     createText(formatAmount(balance.balance_cents), "amount"),
     createRow("You can send up to", formatAmount(balance.max_sendable_cents)),
     createRow("You can receive up to", formatAmount(balance.max_receivable_cents)),
+    balance.unconfirmed_cents > 0 &&
+      createRow("Not yet confirmed by peers", formatAmount(balance.unconfirmed_cents)),
+    balance.closing_cents > 0 &&
+      createRow("In closing channels", formatAmount(balance.closing_cents)),
     balance.locked_cents > 0 && createRow("Locked in payments", formatAmount(balance.locked_cents)),
     balance.account_cents > 0 &&
       createRow("In your ledger account", formatAmount(balance.account_cents)),
+    balance.proposed_cents > 0 &&
+      createRow("Of that, proposed for channels", formatAmount(balance.proposed_cents)),
     createElement(
       "div",
       { className: "actions" },

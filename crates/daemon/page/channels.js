@@ -1,17 +1,10 @@
 // The Channels tab, and the cards of a channel's locks.
 
 import { callApi, watchData } from "./api.js";
+import { createForm } from "./controls.js";
 import { createCard, createRow, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
-
-const PHASE_TEXTS = {
-  resuming: "The peer has not answered since this device started, so the amounts may be old.",
-  open: "Open.",
-  closing: "Closing. It needs the peer and then the ledger.",
-  disputed: "Closing without the peer. The ledger pays out after",
-  closed: "Closed and paid out at the ledger.",
-};
 
 /** @param {Channel} channel */
 export function createLockCards(channel) {
@@ -27,15 +20,37 @@ export function createLockCards(channel) {
   );
 }
 
+/**
+ * The terms of a proposal, and the buttons that answer it at the ledger.
+ * @param {string} id
+ * @param {Proposal} proposal
+ */
+function createProposalRows(id, proposal) {
+  /** @param {string} action */
+  const send = (action) => async () => {
+    await callApi(`/v1/channels/${id}/${action}`, null, {});
+  };
+  return [
+    createRow("Your deposit", formatAmount(proposal.own_deposit_cents)),
+    createRow("Their deposit", formatAmount(proposal.peer_deposit_cents)),
+    !proposal.is_outgoing && createForm("Accept", send("accept")),
+    createForm(proposal.is_outgoing ? "Withdraw" : "Decline", send("close")),
+  ];
+}
+
 /** @param {Channel} channel */
 function createChannelCard(channel) {
-  const end = channel.dispute_ends_at ? ` ${formatTime(channel.dispute_ends_at)}.` : "";
+  const amounts = [
+    createRow("Yours", formatAmount(channel.own_balance_cents)),
+    createRow("Theirs", formatAmount(channel.peer_balance_cents)),
+  ];
   return createCard(
     "channel",
     createRow(`With ${channel.peer_kind}`, createBadge(channel.peer_key, channel.peer)),
-    createRow("Yours", formatAmount(channel.own_payout_cents ?? channel.own_balance_cents)),
-    createRow("Theirs", formatAmount(channel.peer_payout_cents ?? channel.peer_balance_cents)),
-    createText(PHASE_TEXTS[channel.phase] + end, "muted"),
+    ...(channel.proposal ? createProposalRows(channel.id, channel.proposal) : amounts),
+    channel.dispute_ends_at !== null &&
+      createRow("Dispute window ends", formatTime(channel.dispute_ends_at)),
+    createText(channel.explanation, "muted"),
     createText(channel.id, "code"),
     ...createLockCards(channel),
   );

@@ -8,6 +8,9 @@ interface Info {
   warnings: string[];
   balance: {
     balance_cents: number;
+    closing_cents: number;
+    unconfirmed_cents: number;
+    proposed_cents: number;
     locked_cents: number;
     max_sendable_cents: number;
     max_receivable_cents: number;
@@ -86,16 +89,21 @@ interface Takings {
   warnings: string[];
 }
 
+interface Proposal {
+  is_outgoing: boolean;
+  own_deposit_cents: number;
+  peer_deposit_cents: number;
+}
+
 interface Channel {
   id: string;
   peer: string;
   peer_key: string;
   peer_kind: string;
-  phase: "resuming" | "open" | "closing" | "disputed" | "closed";
+  explanation: string;
+  proposal: Proposal | null;
   own_balance_cents: number;
   peer_balance_cents: number;
-  own_payout_cents: number | null;
-  peer_payout_cents: number | null;
   dispute_ends_at: number | null;
   locks: { is_outgoing: boolean; amount_cents: number; explanation: string }[];
 }

@@ -219,9 +219,18 @@ impl Client {
         self.post("/v1/channels", request).await
     }
 
-    /// Starts a cooperative close, or with `force` a unilateral one.
-    pub async fn close_channel(&self, id: ChannelId, force: bool) -> Result<Channel, ClientError> {
-        self.post(&format!("/v1/channels/{id}/close"), &CloseChannelRequest { force }).await
+    /// Agrees to a peer's proposal at the ledger.
+    pub async fn accept_proposal(&self, id: ChannelId) -> Result<OpenChannelResponse, ClientError> {
+        self.post(&format!("/v1/channels/{id}/accept"), &()).await
+    }
+
+    /// Starts to close a channel, or withdraws or declines a proposal.
+    pub async fn close_channel(
+        &self,
+        id: ChannelId,
+        request: CloseChannelRequest,
+    ) -> Result<Channel, ClientError> {
+        self.post(&format!("/v1/channels/{id}/close"), &request).await
     }
 
     /// Makes the node visit the ledger now.

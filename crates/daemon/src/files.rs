@@ -1,11 +1,14 @@
 //! Private files and directories: bounded reads, atomic replacement and locks.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
+
+use meshpay_ledger::directory;
+pub(crate) use meshpay_ledger::directory::sync_parent_directory;
 
 use crate::HomeError;
 
@@ -21,7 +24,7 @@ pub(crate) struct DirectoryLock {
 }
 
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(HomeError::wrap_io(path))
+    directory::create_private_directory(path).map_err(HomeError::wrap_io(path))
 }
 
 /// Locks the directory itself, which needs no free space and leaves no stale file.
@@ -91,9 +94,4 @@ pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Res
 /// Creates or truncates a file of mode 600.
 pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
-}
-
-pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }

@@ -289,7 +289,7 @@ impl<L: LinkDriver> Daemon<L> {
             Err(HomeError::Io { path, cause }) if cause.kind() == io::ErrorKind::NotFound => {
                 let path = path.display();
                 tracing::warn!(%path, "no channel list; the ledger or the peers must supply it");
-                ChannelList::default()
+                ChannelList { is_restored: true, ..ChannelList::default() }
             }
             result => result?,
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{AccountView, Agreement, Signed, Visit};
-use meshpay_protocol::{Amount, Identity};
+use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -81,6 +81,14 @@ impl Client {
     ) -> Result<Amount, ClientError> {
         match self.send_command(operator, Command::Deposit(deposit)).await? {
             Reply::Balance(balance) => Ok(balance),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Whether `key` has an account, or has visited since the ledger started.
+    pub async fn check_key(&self, operator: &Identity, key: NodeKey) -> Result<bool, ClientError> {
+        match self.send_command(operator, Command::CheckKey(key)).await? {
+            Reply::IsKnown(is_known) => Ok(is_known),
             _ => Err(ClientError::UnexpectedReply),
         }
     }

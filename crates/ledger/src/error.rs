@@ -109,4 +109,10 @@ pub enum ActionError {
     /// A release names a lock that was paid.
     #[error("lock {0} is already paid")]
     LockPaid(u64),
+    /// A voucher, secret or receipt does not match its funding condition.
+    #[error("the voucher, secret or receipt does not match the funding condition")]
+    InvalidClaim,
+    /// A withdrawal or refusal names a proposal that both parties have agreed to.
+    #[error("channel {0} has opened meanwhile; close it instead")]
+    AlreadyOpened(ChannelId),
 }

@@ -1,11 +1,16 @@
 //! The ledger's private key: `ledger.key` in its data directory, readable by its owner only.
 
+use std::fs::OpenOptions;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use meshpay_protocol::Identity;
 
+use crate::directory::sync_parent_directory;
+
 const FILE_NAME: &str = "ledger.key";
+const STAGED_FILE_NAME: &str = "ledger.key.new";
 /// Names the format and its version. The seed follows in hexadecimal.
 const PREFIX: &str = "meshpay-ledger-key-1:";
 
@@ -17,19 +22,34 @@ pub struct KeyFileError {
     pub cause: io::Error,
 }
 
-/// Creates `data_directory` and a key file with `seed`. It never replaces a key file.
-pub fn create(data_directory: &Path, seed: &[u8; 32]) -> Result<Identity, KeyFileError> {
-    let path = data_directory.join(FILE_NAME);
+/// Whether `data_directory` has a key file. Creating it is the last step in creating a ledger.
+pub(crate) fn exists(data_directory: &Path) -> bool {
+    data_directory.join(FILE_NAME).exists()
+}
+
+/// Whether `data_directory` has the key of a ledger whose creation has not finished.
+pub(crate) fn is_staged(data_directory: &Path) -> bool {
+    data_directory.join(STAGED_FILE_NAME).exists()
+}
+
+/// Writes `seed` under a name that [`load`] does not read.
+pub(crate) fn stage(data_directory: &Path, seed: &[u8; 32]) -> Result<(), KeyFileError> {
+    let path = data_directory.join(STAGED_FILE_NAME);
     let write = || {
-        std::fs::create_dir_all(data_directory)?;
-        // A temporary file has mode 0600.
-        let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
+        let mut options = OpenOptions::new();
+        let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(&path)?;
         writeln!(file, "{PREFIX}{}", hex::encode(seed))?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
-        std::fs::File::open(data_directory)?.sync_all()
+        file.sync_all()?;
+        sync_parent_directory(&path)
     };
-    write().map(|()| Identity::from_seed(seed)).map_err(|cause| KeyFileError { path, cause })
+    write().map_err(|cause| KeyFileError { path, cause })
+}
+
+/// Makes the staged key the ledger's.
+pub(crate) fn publish(data_directory: &Path) -> Result<(), KeyFileError> {
+    let path = data_directory.join(FILE_NAME);
+    let result = std::fs::rename(data_directory.join(STAGED_FILE_NAME), &path);
+    result.and_then(|()| sync_parent_directory(&path)).map_err(|cause| KeyFileError { path, cause })
 }
 
 /// Reads the key file in `data_directory`.

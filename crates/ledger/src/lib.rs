@@ -4,6 +4,7 @@
 //! calls a server, and [`provision`] opens the channels of a whole town.
 
 mod client;
+pub mod directory;
 mod error;
 pub mod key_file;
 pub mod limits;

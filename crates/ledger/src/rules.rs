@@ -2,19 +2,24 @@
 
 mod close;
 mod dispute;
+mod funding;
 mod open;
 mod records;
 mod v1;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
+use meshpay_protocol::codec::Digest;
+use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
     AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, Visit,
 };
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
+use self::funding::FundingLocation;
 use self::records::{Account, Channel, Filing, Stage};
 pub use self::records::{Record, RecordKey};
 use crate::error::{ActionError, RequestError};
@@ -32,6 +37,8 @@ pub struct Ledger {
     accounts: BTreeMap<NodeKey, Account>,
     channels: BTreeMap<ChannelId, Channel>,
     filings: BTreeMap<Condition, Filing>,
+    /// The highest claim of each condition that was filed by its claim expiry.
+    claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     deposits: BTreeMap<DepositId, Deposit>,
     /// Index: the accounts' addresses. Routes name a peer by its address, so each has one key.
     addresses: BTreeSet<Address>,
@@ -39,10 +46,19 @@ pub struct Ledger {
     proposers: BTreeMap<NodeKey, BTreeSet<NodeKey>>,
     /// Index: the closed channels that had a pending lock with a condition that is not yet filed.
     claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
+    /// Index: the open funding locks of closed channels.
+    funding_locks: BTreeMap<FundingCondition, BTreeSet<FundingLocation>>,
     /// Index: the first time at which a dispute window has ended or a claim has expired.
-    timers: BTreeSet<(Timestamp, ChannelId)>,
+    timers: BTreeSet<(Timestamp, Timer)>,
     /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
     changes: Option<BTreeSet<RecordKey>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Timer {
+    /// The dispute window of a channel, or the claim expiry of one of its ordinary locks.
+    Channel(ChannelId),
+    FundingLock(FundingLocation),
 }
 
 /// Where all the money is.
@@ -76,7 +92,9 @@ impl Ledger {
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
             filings: BTreeMap::new(),
+            claims: BTreeMap::new(),
             deposits: BTreeMap::new(),
+            funding_locks: BTreeMap::new(),
             addresses: BTreeSet::new(),
             proposers: BTreeMap::new(),
             claimants: BTreeMap::new(),
@@ -105,6 +123,11 @@ impl Ledger {
         self.accounts.get(account).map_or(Amount::ZERO, |account| account.balance)
     }
 
+    /// Whether `key` ever had a deposit or a channel.
+    pub fn has_account(&self, key: &NodeKey) -> bool {
+        self.accounts.contains_key(key)
+    }
+
     /// The stage of `channel`, with its payouts once it is closed.
     pub fn get_status(&self, channel: ChannelId) -> Option<LedgerStatus> {
         self.channels.get(&channel).map(Channel::to_status)
@@ -113,11 +136,14 @@ impl Ledger {
     /// Ends the dispute windows and expires the claims that are due at `now`.
     pub fn advance_time(&mut self, now: Timestamp) {
         self.time = self.time.max(now);
-        while let Some(&(time, channel)) = self.timers.first()
+        while let Some(&(time, timer)) = self.timers.first()
             && time <= self.time
         {
             self.timers.pop_first();
-            self.handle_timer(channel);
+            match timer {
+                Timer::Channel(id) => self.handle_timer(id),
+                Timer::FundingLock(location) => self.pay_funding_lock(location, true),
+            }
         }
     }
 
@@ -139,18 +165,20 @@ impl Ledger {
                 self.apply_action(visit.signer, action)
             };
             match result {
-                Ok(()) => filed.extend(action.get_filed_condition()),
+                Ok(()) => filed.extend(action.to_filing_digest()),
                 Err(error) => {
                     rejections.push(Rejection { action_index, message: error.to_string() })
                 }
             }
         }
+        let mut channels = self.list_channels(&visit.signer);
+        prune_funding(&mut channels, &visit.body.known_funding);
         let view = AccountView {
             account: visit.signer,
             nonce: visit.body.nonce,
             time: self.time,
-            balance: self.get_balance(&visit.signer),
-            channels: self.list_channels(&visit.signer),
+            balance: self.accounts.get(&visit.signer).map(|account| account.balance),
+            channels,
             proposals: self.list_proposals(&visit.signer),
             filed,
             rejections,
@@ -184,13 +212,12 @@ impl Ledger {
     pub fn audit(&self) -> Audit {
         let is_closed = |channel: &&Channel| matches!(channel.stage, Stage::Closed(_));
         let funded = self.channels.values().filter(|channel| !is_closed(channel));
-        let pending = self.channels.values().flat_map(Channel::iter_pending_locks);
         Audit {
             time: self.time,
             supply: self.supply,
             in_accounts: self.accounts.values().map(|account| account.balance).sum(),
             in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
-            in_pending_locks: pending.map(|lock| lock.amount).sum(),
+            in_pending_locks: self.channels.values().map(Channel::sum_pending).sum(),
         }
     }
 
@@ -212,9 +239,15 @@ impl Ledger {
     fn apply_action(&mut self, visitor: NodeKey, action: &Action) -> Result<(), ActionError> {
         match action {
             Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
+            Action::Refuse { channel, refusal } => {
+                self.refuse_proposal(visitor, *channel, *refusal)
+            }
             _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
-            Action::Submit { channel, evidence, offered } => {
-                self.submit(visitor, *channel, evidence, offered)
+            Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
+            Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
+            Action::FileClaim { condition, claim } => self.file_claims(&[(condition, claim)]),
+            Action::End { channel, index, claim } => {
+                self.end_funding_lock(visitor, *channel, *index, claim.as_ref())
             }
             Action::FileProof { condition, proof } => {
                 self.check_proof(condition, proof)?;
@@ -238,5 +271,18 @@ impl Ledger {
     fn credit_account(&mut self, account: NodeKey, amount: Amount) {
         let balance = &mut self.edit_account(account).balance;
         balance.0 = balance.0.checked_add(amount.0).expect("a balance is at most the supply");
+    }
+}
+
+/// Prunes each funding set in `channels` whose root hash is one of `known`.
+fn prune_funding(channels: &mut [ListedChannel], known: &[Digest]) {
+    let known = BTreeSet::from_iter(known);
+    for channel in channels {
+        let LedgerStatus::Closed(outcome) = &mut channel.status else { continue };
+        for set in &mut outcome.funding {
+            if set.get_digest().is_some_and(|digest| known.contains(&digest)) {
+                *set = set.to_pruned();
+            }
+        }
     }
 }

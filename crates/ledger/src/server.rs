@@ -1,24 +1,26 @@
 //! The ledger process: a TCP listener in front of one thread that applies and commits requests.
 
+mod clock;
 mod connection;
+mod creation;
 mod database;
 mod worker;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::DecodeError;
+use meshpay_protocol::{Identity, NodeKey};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use self::worker::Worker;
-use crate::key_file::KeyFileError;
+use crate::key_file::{self, KeyFileError};
 use crate::limits::{MAX_BUFFERED_BYTES, MAX_CONNECTION_COUNT};
 
 /// Every node of a town may connect at once when the internet returns.
@@ -46,6 +48,16 @@ pub enum ServerError {
     /// The key file cannot be read or created.
     #[error(transparent)]
     KeyFile(#[from] KeyFileError),
+    /// The data directory cannot be created.
+    #[error("{}: {cause}", path.display())]
+    Directory { path: PathBuf, cause: io::Error },
+    /// The key file exists, and the database does not.
+    #[error(
+        "{} is missing, although its key is there: every account would be lost. Put the file back, or \
+         pass a new --data-dir for a new ledger",
+        path.display()
+    )]
+    MissingDatabase { path: PathBuf },
     /// The database cannot be opened, read or written.
     #[error("{}: {cause}", path.display())]
     Database { path: PathBuf, cause: redb::Error },
@@ -75,16 +87,34 @@ pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     worker: Worker,
+    is_new: bool,
 }
 
 impl Server {
-    /// Loads the ledger, which blocks the calling thread, and binds the socket.
+    /// Creates a ledger with the key of `seed`, unless `data_directory` holds one. Returns its key pair.
+    pub fn initialize(data_directory: &Path, seed: &[u8; 32]) -> Result<Identity, ServerError> {
+        creation::create_if_missing(data_directory, seed)?;
+        Ok(key_file::load(data_directory)?)
+    }
+
+    /// Creates or loads the ledger, which blocks the calling thread, and binds the socket.
     pub async fn bind(config: ServerConfig) -> Result<Self, ServerError> {
+        let is_new = creation::create_if_missing(&config.data_directory, &rand::random())?;
         let worker = Worker::load(&config)?;
         let address = config.listen_address;
         let (listener, address) =
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
-        Ok(Self { listener, address, worker })
+        Ok(Self { listener, address, worker, is_new })
+    }
+
+    /// Whether [`bind`](Self::bind) created the ledger.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// How far the ledger's time is ahead of the system clock. It loses that lead at half speed.
+    pub fn get_clock_lead(&self) -> Duration {
+        self.worker.get_clock_lead()
     }
 
     /// The address of the socket.

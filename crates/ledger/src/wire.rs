@@ -47,6 +47,8 @@ pub enum Command {
     AdvanceClock(Timestamp),
     /// A test control: while `false`, every visit fails. A restart resets it to `true`.
     SetReachable(bool),
+    /// Asks whether the key has an account, or has visited since the ledger started.
+    CheckKey(NodeKey),
 }
 
 impl Signable for Command {
@@ -75,6 +77,8 @@ pub enum Reply {
     Audit(Audit),
     /// To a test control: the ledger's time.
     Time(Timestamp),
+    /// To a check of a key.
+    IsKnown(bool),
 }
 
 /// The answer to a [`Request`].

@@ -10,7 +10,9 @@ use meshpay_protocol::{
     Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
     PaymentId, Receipt, Refusal, ReservationId, ReservationView,
 };
-pub use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait};
+pub use meshpay_protocol::{
+    ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait, ProposalView,
+};
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
@@ -54,9 +56,6 @@ pub enum Request {
     /// `peer_deposit` is zero. [`Response::Channel`] if the channel is open, else
     /// [`Response::Proposed`].
     OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount },
-    /// Starts a cooperative close, or with `force` a unilateral one. The node submits the close
-    /// when it reaches the ledger. [`Response::Channel`], at once.
-    CloseChannel { id: ChannelId, force: bool },
     /// Reserves `amount` at the node of the invoice or address `target`, so that later payments to it
     /// need no relay. `max_fee` bounds the fees for the whole amount, with the default of a payment.
     /// Routes are tried for `timeout`. [`Response::Reservation`], at once.
@@ -67,8 +66,26 @@ pub enum Request {
     /// [`Response::Reservations`]: those of both roles that still hold money or look for a route, and
     /// the latest that failed.
     ListReservations,
+    /// [`Response::Proposals`], as of the last ledger visit.
+    ListProposals,
+    /// Agrees at the ledger to the proposal `id`. It is answered like [`Request::OpenChannel`].
+    AcceptProposal { id: ChannelId },
+    /// Starts a close, which the node submits when it reaches the ledger: [`Response::Channel`], at
+    /// once. For a proposal, withdraws or declines it at the ledger: [`Response::Withdrawn`].
+    CloseChannel { id: ChannelId, mode: CloseMode },
     /// Visits the ledger now. [`Response::Info`].
     VisitLedger,
+}
+
+/// How a channel is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseMode {
+    /// The ledger pays once the peer has agreed, directly or at the ledger.
+    Cooperative,
+    /// The ledger also pays after the dispute window. It is refused while the node's copy may be old.
+    Forced,
+    /// Forced, even on a copy that may be old.
+    ForcedAtRisk,
 }
 
 /// A request to pay. Repeating it with the same `id` never pays twice (S8).
@@ -116,6 +133,8 @@ pub enum Response {
     Reservations(Vec<ReservationView>),
     /// The ledger waits for the peer's agreement to the channel with this id.
     Proposed(ChannelId),
+    Proposals(Vec<ProposalView>),
+    Withdrawn(Box<ProposalView>),
 }
 
 /// A node's identity, funds and counters.
@@ -128,8 +147,16 @@ pub struct NodeInfo {
     pub contact: String,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance: Amount,
-    /// The open locks that the node offered.
+    /// The part of `balance` that is in closing or disputed channels.
+    pub closing: Amount,
+    /// The part of `balance` that is in channels that have not resumed.
+    pub unconfirmed: Amount,
+    /// The open locks that the node offered, those that are pending at the ledger too.
     pub locked: Amount,
+    /// The deposits of the node's own proposals. They are still in `account_balance`.
+    pub proposed: Amount,
+    /// Why the ledger that answered last is not this wallet's.
+    pub ledger_mismatch: Option<String>,
     /// The largest amount that one usable channel can send.
     pub max_sendable: Amount,
     /// The largest amount that one usable channel can receive.
@@ -236,6 +263,11 @@ pub enum ApiError {
     /// The ledger did not answer.
     #[error("the ledger is unreachable: {0}")]
     LedgerUnreachable(String),
+    /// Another ledger answered than the one whose key the wallet holds.
+    #[error(
+        "this is not the wallet's ledger: {0}; check `ledger` in config.toml and the ledger's --data-dir"
+    )]
+    OtherLedger(String),
     /// The ledger answered and rejected the action.
     #[error("the ledger rejected the request: {0}")]
     LedgerRejected(String),

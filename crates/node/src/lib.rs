@@ -4,6 +4,7 @@
 mod admission;
 pub mod api;
 mod challenge_limit;
+mod channel_queries;
 mod config;
 mod delayed_ack;
 mod duplicate_filter;

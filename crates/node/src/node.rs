@@ -19,6 +19,7 @@ use meshpay_routing::{Router, RouterConfig};
 use crate::admission::Policy;
 use crate::api::{ApiError, Response, Statistics};
 use crate::challenge_limit::ChallengeLimit;
+use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
@@ -45,6 +46,7 @@ pub struct Node {
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
     pub(crate) reservations: Reservations,
+    pub(crate) channel_queries: ChannelQueries,
     retransmitter: Retransmitter,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
@@ -115,6 +117,7 @@ impl Node {
             waiters: Waiters::default(),
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),
+            channel_queries: ChannelQueries::default(),
             retransmitter: Retransmitter::default(),
             delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
             challenge_limit: ChallengeLimit::default(),
@@ -233,6 +236,7 @@ impl Node {
             self.delayed_acks.get_next_deadline(),
             self.waiters.get_next_deadline(),
             self.visits.get_next_deadline(),
+            self.get_channel_query_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

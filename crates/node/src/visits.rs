@@ -3,30 +3,49 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::ledger::{AccountView, Signed, VisitNonce};
+use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, VisitNonce};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Store, StoreError, ViewError};
+use meshpay_protocol::{ChannelId, ProposalView, Store, StoreError, ViewError};
 
 use crate::api::{ApiError, Response};
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 
 /// The least time between two visits that no client asked for.
-const MIN_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that waits for news visits again after this fraction of its wait so far, but not before
+/// [`MIN_POLL_INTERVAL`] or after its configured interval.
+const POLL_DIVISOR: u32 = 4;
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The first and the longest wait after the ledger did not answer.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
-/// One visit: a client's request, an opening to agree to, or both, per item.
-type Errands = Vec<(Option<RequestId>, Option<Opening>)>;
+/// What a client wants of a visit.
+#[derive(Debug)]
+pub(crate) enum LedgerRequest {
+    Synchronize,
+    Open(Opening),
+    /// Withdraws an outgoing proposal, or declines an incoming one.
+    Cancel(Box<ProposalView>),
+}
+
+/// A request in a running visit, with the index of its action.
+type RunningRequest = (RequestId, LedgerRequest, u32);
 
 #[derive(Debug)]
 pub(crate) struct Visits {
     next_at: Instant,
     earliest_at: Instant,
+    /// When a client or the engine last asked for a visit.
+    requested_at: Instant,
     failure_count: u32,
-    waiting: Errands,
-    running: Option<(VisitNonce, Errands)>,
+    waiting: Vec<(RequestId, LedgerRequest)>,
+    /// The node's own answers to proposals.
+    answers: Vec<Action>,
+    running: Option<(VisitNonce, Vec<RunningRequest>)>,
+    /// Why the ledger that answered last is not this wallet's.
+    pub mismatch: Option<String>,
 }
 
 impl Visits {
@@ -34,20 +53,24 @@ impl Visits {
         Self {
             next_at: now,
             earliest_at: now,
+            requested_at: now,
             failure_count: 0,
             waiting: Vec::new(),
+            answers: Vec::new(),
             running: None,
+            mismatch: None,
         }
     }
 
-    pub fn add_request(&mut self, now: Instant, request: RequestId, opening: Option<Opening>) {
-        self.waiting.push((Some(request), opening));
-        self.next_at = now;
+    pub fn add_request(&mut self, now: Instant, id: RequestId, request: LedgerRequest) {
+        self.waiting.push((id, request));
+        (self.next_at, self.requested_at) = (now, now);
     }
 
     /// Brings the next visit forward.
     pub fn request_visit(&mut self, now: Instant) {
         self.next_at = self.next_at.min(now.max(self.earliest_at));
+        self.requested_at = now;
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
@@ -56,18 +79,37 @@ impl Visits {
 }
 
 impl Node {
+    pub(crate) fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
+        self.engine.iter_proposals().find(|proposal| proposal.id == id)
+    }
+
     pub(crate) fn start_due_visit(&mut self, now: Instant) {
         if self.visits.get_next_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
-        let errands = std::mem::take(&mut self.visits.waiting);
-        let openings: Vec<Opening> =
-            errands.iter().filter_map(|(_, opening)| opening.clone()).collect();
-        let visit = self.engine.prepare_visit(&openings);
-        self.visits.running = Some((visit.body.nonce, errands));
+        let (mut requests, mut actions) = (Vec::new(), Vec::new());
+        for (id, request) in std::mem::take(&mut self.visits.waiting) {
+            let action_index = actions.len() as u32;
+            actions.extend(self.make_action(&request));
+            requests.push((id, request, action_index));
+        }
+        actions.append(&mut self.visits.answers);
+        let visit = self.engine.prepare_visit(actions);
+        self.visits.running = Some((visit.body.nonce, requests));
         self.visits.earliest_at = now + MIN_INTERVAL;
         self.visits.next_at = now + MAX_RETRY_INTERVAL;
         self.emit_when_durable(Output::Ledger(Box::new(visit)));
+    }
+
+    fn make_action(&self, request: &LedgerRequest) -> Option<Action> {
+        Some(match request {
+            LedgerRequest::Synchronize => return None,
+            LedgerRequest::Open(opening) => self.engine.sign_opening(opening.clone()),
+            LedgerRequest::Cancel(it) if it.is_outgoing => Action::Withdraw { channel: it.id },
+            LedgerRequest::Cancel(it) => {
+                Action::Refuse { channel: it.id, refusal: ProposalRefusal::Declined }
+            }
+        })
     }
 
     pub(crate) fn finish_visit(
@@ -76,33 +118,44 @@ impl Node {
         store: &dyn Store,
         answer: Result<Box<Signed<AccountView>>, String>,
     ) -> Result<(), StoreError> {
-        let Some((nonce, errands)) = self.visits.running.take() else { return Ok(()) };
+        let Some((nonce, requests)) = self.visits.running.take() else { return Ok(()) };
         let view = match answer {
-            Ok(signed) => {
-                match self.call_engine(now, store, |engine, context| {
-                    engine.handle_account_view(context, nonce, &signed)
-                }) {
-                    Ok(()) => Ok(signed.body),
-                    Err(ViewError::Store(error)) => return Err(error),
-                    Err(error) => Err(error.to_string()),
-                }
-            }
-            Err(cause) => Err(cause),
+            Ok(signed) => self.apply_view(now, store, nonce, *signed)?,
+            Err(cause) => Err(ApiError::LedgerUnreachable(cause)),
         };
         self.schedule_visit(now.monotonic, view.as_ref().ok());
-        let mut action_index = 0;
-        for (request, opening) in errands {
-            let result = match (&view, &opening) {
-                (Err(cause), _) => Err(ApiError::LedgerUnreachable(cause.clone())),
-                (Ok(_), None) => Ok(Response::Info(Box::new(self.get_info(now)))),
-                (Ok(view), Some(opening)) => self.describe_opening(view, opening, action_index),
-            };
-            action_index += u32::from(opening.is_some());
-            if let Some(id) = request {
-                self.emit_when_durable(Output::Reply { id, result });
-            }
+        for (id, request, action_index) in requests {
+            let view = view.as_ref().map_err(ApiError::clone);
+            let result =
+                view.and_then(|view| self.answer_request(now, view, request, action_index));
+            self.emit_when_durable(Output::Reply { id, result });
         }
         Ok(())
+    }
+
+    fn apply_view(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        nonce: VisitNonce,
+        signed: Signed<AccountView>,
+    ) -> Result<Result<AccountView, ApiError>, StoreError> {
+        let result = self.call_engine(now, store, |engine, context| {
+            engine.handle_account_view(context, nonce, &signed)
+        });
+        Ok(match result {
+            Ok(()) => {
+                self.visits.mismatch = self.engine.is_restored().then(|| {
+                    format!("ledger {} has no account for this restored wallet", signed.signer)
+                });
+                Ok(signed.body)
+            }
+            Err(ViewError::Store(error)) => return Err(error),
+            Err(error @ ViewError::OtherLedger { .. }) => {
+                Err(ApiError::OtherLedger(self.visits.mismatch.insert(error.to_string()).clone()))
+            }
+            Err(error) => Err(ApiError::LedgerUnreachable(error.to_string())),
+        })
     }
 
     fn schedule_visit(&mut self, now: Instant, view: Option<&AccountView>) {
@@ -114,29 +167,38 @@ impl Node {
             return;
         };
         visits.failure_count = 0;
-        visits.next_at =
-            visits.next_at.min(now + Duration::from_secs(self.config.ledger_interval_s));
-        if view.rejections.is_empty() {
-            for opening in self.engine.select_proposals(view) {
-                visits.waiting.push((None, Some(opening)));
-                visits.next_at = now;
-            }
-        } else {
+        let mut interval = Duration::from_secs(self.config.ledger_interval_s);
+        if !view.rejections.is_empty() {
             // Repeating a rejected action at once would only be rejected again.
             visits.earliest_at = now + MIN_RETRY_INTERVAL;
+        } else {
+            visits.answers = self.engine.answer_proposals();
+            if !visits.answers.is_empty() {
+                interval = Duration::ZERO;
+            } else if self.engine.is_awaiting_ledger() {
+                let poll_interval = (now - visits.requested_at) / POLL_DIVISOR;
+                interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
+            }
         }
+        visits.next_at = visits.next_at.min(now + interval);
     }
 
-    fn describe_opening(
+    fn answer_request(
         &self,
+        now: Now,
         view: &AccountView,
-        opening: &Opening,
+        request: LedgerRequest,
         action_index: u32,
     ) -> Result<Response, ApiError> {
-        let id = opening.to_channel_id();
-        match view.rejections.iter().find(|rejection| rejection.action_index == action_index) {
-            Some(rejection) => Err(ApiError::LedgerRejected(rejection.message.clone())),
-            None => Ok(self.describe_channel(id).unwrap_or(Response::Proposed(id))),
+        let rejection = view.rejections.iter().find(|it| it.action_index == action_index);
+        match (request, rejection) {
+            (LedgerRequest::Synchronize, _) => Ok(Response::Info(Box::new(self.get_info(now)))),
+            (_, Some(rejection)) => Err(ApiError::LedgerRejected(rejection.message.clone())),
+            (LedgerRequest::Open(opening), None) => {
+                let id = opening.to_channel_id();
+                Ok(self.describe_channel(id).unwrap_or(Response::Proposed(id)))
+            }
+            (LedgerRequest::Cancel(proposal), None) => Ok(Response::Withdrawn(proposal)),
         }
     }
 }

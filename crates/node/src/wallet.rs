@@ -11,13 +11,14 @@ use meshpay_protocol::{
 };
 
 use crate::api::{
-    ApiError, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT, NodeInfo,
-    PayRequest, Request, Response, Wait,
+    ApiError, CloseMode, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT,
+    NodeInfo, PayRequest, Request, Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest};
 use crate::transport::encode_locator;
+use crate::visits::LedgerRequest;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
@@ -127,11 +128,32 @@ impl Node {
                 self.check_other_node(&peer)?;
                 let opening =
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
-                self.visits.add_request(now.monotonic, request_id, Some(opening));
+                self.visits.add_request(now.monotonic, request_id, LedgerRequest::Open(opening));
                 return Ok(None);
             }
-            Request::CloseChannel { id, force } => {
-                self.engine.close_channel(id, force)?;
+            Request::ListProposals => Response::Proposals(self.engine.iter_proposals().collect()),
+            Request::AcceptProposal { id } => {
+                if let Some(channel) = self.describe_channel(id) {
+                    return Ok(Some(channel));
+                }
+                let proposal = self.find_proposal(id).ok_or(Refusal::UnknownChannel(id))?;
+                self.visits.add_request(
+                    now.monotonic,
+                    request_id,
+                    LedgerRequest::Open(proposal.opening),
+                );
+                return Ok(None);
+            }
+            Request::CloseChannel { id, mode } => {
+                if let Some(proposal) = self.find_proposal(id) {
+                    let request = LedgerRequest::Cancel(Box::new(proposal));
+                    self.visits.add_request(now.monotonic, request_id, request);
+                    return Ok(None);
+                }
+                if mode == CloseMode::Forced {
+                    self.engine.check_forced_close(id)?;
+                }
+                self.engine.close_channel(id, mode != CloseMode::Cooperative)?;
                 self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
             }
             Request::OpenReservation { target, amount, max_fee, timeout } => {
@@ -151,7 +173,7 @@ impl Node {
             }
             Request::ListReservations => Response::Reservations(self.list_reservations()),
             Request::VisitLedger => {
-                self.visits.add_request(now.monotonic, request_id, None);
+                self.visits.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
                 return Ok(None);
             }
         }))
@@ -274,9 +296,11 @@ impl Node {
     pub(crate) fn get_info(&self, now: Now) -> NodeInfo {
         let mut contact = self.make_contact();
         contact.hints = self.get_hints(now.monotonic, get_hint_capacity(&contact), None);
-        let is_closed = |phase| matches!(phase, ChannelPhase::Closed { .. });
-        let channels: Vec<_> =
-            self.engine.iter_channels().filter(|channel| !is_closed(channel.phase)).collect();
+        let channels: Vec<_> = self.engine.iter_channels().collect();
+        let sum_balances = |filter: fn(ChannelPhase) -> bool| {
+            channels.iter().filter(|it| filter(it.phase)).map(|it| it.own_balance).sum()
+        };
+        let proposals = self.engine.iter_proposals().filter(|proposal| proposal.is_outgoing);
         let usable = || channels.iter().filter(|channel| channel.phase == ChannelPhase::Open);
         let locks = channels.iter().flat_map(|channel| &channel.locks);
         let (ledger_time, account_balance) = self.engine.get_account();
@@ -285,7 +309,13 @@ impl Node {
             address: self.key.to_address(),
             kind: self.config.kind,
             contact: contact.to_string(),
-            balance: channels.iter().map(|channel| channel.own_balance).sum(),
+            balance: sum_balances(|phase| !matches!(phase, ChannelPhase::Closed { .. })),
+            closing: sum_balances(|phase| {
+                matches!(phase, ChannelPhase::Closing | ChannelPhase::Disputed { .. })
+            }),
+            unconfirmed: sum_balances(|phase| phase == ChannelPhase::Resuming),
+            proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
+            ledger_mismatch: self.visits.mismatch.clone(),
             locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
             max_sendable: usable().map(|channel| channel.own_balance).max().unwrap_or_default(),
             max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),

@@ -1,5 +1,6 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
@@ -8,10 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
+use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::migration::{self, Upgrade};
-use crate::state::{Opening, Side, SignedState};
+use crate::state::{Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
 const CHANNEL_LIST_VERSION: u8 = 2;
@@ -72,39 +74,116 @@ pub type Certificate = Signed<Agreement>;
 pub struct Visit {
     pub nonce: VisitNonce,
     pub actions: Vec<Action>,
+    /// The root hashes of the [`Outcome::funding`] sets that the visitor holds. The answer prunes
+    /// those sets.
+    pub known_funding: Vec<Digest>,
+}
+
+impl Visit {
+    /// A visit whose answer is complete.
+    pub fn new(nonce: VisitNonce, actions: Vec<Action>) -> Self {
+        Self { nonce, actions, known_funding: Vec::new() }
+    }
 }
 
 impl Signable for Visit {
     const DOMAIN: &'static str = "visit";
 }
 
-/// The locks in the submitter's own lists for the two versions after its evidence. The submitter
-/// declares them, because a counterparty that forwarded one may have lost the signature (L7).
-pub type OfferedLocks = [Vec<Arc<Lock>>; 2];
+/// The adds, of both kinds, in the submitter's own lists for the two versions after its evidence. The
+/// submitter declares them, because a counterparty that forwarded one may have lost the signature (L7).
+pub type OfferedLocks = [OperationList; 2];
+
+/// Whether a party agrees to a payout before the dispute window ends (L8). It only ever rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Consent {
+    /// Not yet: the party still resolves locks with its peer, and will submit a newer state.
+    Draining,
+    /// No: the party's copy is old, and a newer one may turn up.
+    Withheld,
+    /// Only to a payout that leaves no lock pending.
+    IfIdle,
+    /// Yes, and the party has stopped using the channel.
+    Full,
+}
+
+/// One party's part in a close.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Submission {
+    /// The newest state that the counterparty signed.
+    pub evidence: SignedState,
+    pub offered: OfferedLocks,
+    pub consent: Consent,
+    /// Whether to start the dispute window, after which the ledger pays without the counterparty.
+    pub is_forced: bool,
+}
+
+impl Submission {
+    /// A forced close on `evidence` that declares no lock and gives no consent.
+    pub fn new(evidence: SignedState) -> Self {
+        Self {
+            evidence,
+            offered: OfferedLocks::default(),
+            consent: Consent::Withheld,
+            is_forced: true,
+        }
+    }
+}
 
 /// One action of a [`Visit`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
     /// Agrees to an opening. The channel opens when both parties have agreed.
     Open { opening: Opening, signature: Signature },
-    /// Submits the counterparty's newest signed state. If that state, with its list applied, is
-    /// final, the channel closes at once; otherwise this starts or answers a dispute.
-    Submit { channel: ChannelId, evidence: SignedState, offered: OfferedLocks },
+    /// Starts or answers a close. The ledger pays at once if the decided state is final (C5) or both
+    /// parties consent (L8).
+    Submit { channel: ChannelId, submission: Box<Submission> },
     /// Files a proof. It pays every lock with this condition, on any channel that is closed now or
     /// later, whose claim expiry is not before the time of filing (L1).
     FileProof { condition: Condition, proof: Proof },
     /// Refunds a pending lock that the account holder received on a closed channel (P8).
     Release { channel: ChannelId, index: u64 },
+    /// Files a claim. Until the claim expiry, the highest one pays every funding lock with this
+    /// condition on any channel that is closed now or later (V9).
+    FileClaim { condition: FundingCondition, claim: Arc<FundingClaim> },
+    /// Files `claim`, and refunds the rest of a funding lock that the account holder received on a
+    /// closed channel (V7, V8).
+    End { channel: ChannelId, index: u64, claim: Option<Arc<FundingClaim>> },
+    /// Removes the account holder's own proposal.
+    Withdraw { channel: ChannelId },
+    /// Tells the proposer why the account holder does not agree. It may still agree later.
+    Refuse { channel: ChannelId, refusal: ProposalRefusal },
 }
 
 impl Action {
-    /// The condition whose proof this action files, if it is an [`Action::FileProof`].
-    pub fn get_filed_condition(&self) -> Option<Condition> {
-        match self {
-            Self::FileProof { condition, .. } => Some(*condition),
-            _ => None,
-        }
+    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof or a claim.
+    pub fn to_filing_digest(&self) -> Option<Digest> {
+        matches!(self, Self::FileProof { .. } | Self::FileClaim { .. })
+            .then(|| hash("filing", self))
     }
+}
+
+/// An opening that only one party has agreed to. It reserves no money.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub opening: Opening,
+    pub proposer: Side,
+    pub refusal: Option<ProposalRefusal>,
+}
+
+/// Why a proposal does not open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProposalRefusal {
+    /// The recipient's user declined it.
+    Declined,
+    /// The recipient has [`MAX_AUTOMATIC_CHANNEL_COUNT`](crate::limits::MAX_AUTOMATIC_CHANNEL_COUNT)
+    /// channels, so only its user can agree.
+    ChannelLimit,
+    /// The opening calls the recipient a phone and it is a kiosk, or the reverse.
+    WrongKind,
+    /// The proposer's account no longer holds its deposit.
+    InsufficientBalance,
 }
 
 /// The ledger's signed answer to a [`Visit`], after its actions.
@@ -113,13 +192,14 @@ pub struct AccountView {
     pub account: NodeKey,
     pub nonce: VisitNonce,
     pub time: Timestamp,
-    pub balance: Amount,
+    /// Absent if the ledger has no account for the key.
+    pub balance: Option<Amount>,
     /// Every channel that the account ever had.
     pub channels: Vec<ListedChannel>,
-    /// Openings that a counterparty agreed to and the account holder has not.
-    pub proposals: Vec<Opening>,
-    /// The conditions of the visit's valid [`Action::FileProof`] actions.
-    pub filed: Vec<Condition>,
+    /// The proposals by and to the account holder.
+    pub proposals: Vec<Proposal>,
+    /// The [`Action::to_filing_digest`] of the visit's valid filings.
+    pub filed: Vec<Digest>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
 }
@@ -149,20 +229,32 @@ pub struct ListedChannel {
 pub enum LedgerStatus {
     /// No party has submitted a state.
     Open,
-    /// In its dispute window. `submitted` holds the [`SignedState::get_rank`] of what each party
-    /// submitted.
-    Disputed { ends_at: Timestamp, submitted: [Option<(u64, bool)>; 2] },
+    /// A party has submitted a state.
+    Disputed(DisputeStatus),
     /// The state is decided and its balances are paid.
     Closed(Outcome),
 }
 
-/// The result of a close (L6).
+/// A close that waits for a submission, for consent or for the end of its window.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DisputeStatus {
+    /// The end of the dispute window; absent until a party forces the close.
+    pub ends_at: Option<Timestamp>,
+    /// The [`SignedState::get_rank`] of what each party submitted, and its consent.
+    pub submitted: [Option<((u64, bool), Consent)>; 2],
+    /// The balances of the state that the submissions decide so far; absent in format version 1.
+    pub balances: Option<[Amount; 2]>,
+}
+
+/// The result of a close (L6).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcome {
     /// What each party has been paid so far: its balance and the locks decided in its favour.
     pub payouts: [Amount; 2],
     /// Every lock in the deciding state, open or settled.
     pub locks: Vec<LockOutcome>,
+    /// The funding locks that each party offered, each with the highest claim that it has paid (V9).
+    pub funding: [FundingSet; 2],
 }
 
 /// One lock of a closed channel.
@@ -188,13 +280,18 @@ pub enum Claim {
 /// What a node keeps beside its key, outside the data directory (S7, L5).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChannelList {
-    /// The only ledger that the node trusts. When absent, the first ledger that answers sets it.
+    /// The only ledger that the node trusts. When absent, the first ledger that has its account sets it.
     pub ledger_key: Option<NodeKey>,
     /// The last time that the ledger signed.
     pub ledger_time: Timestamp,
     /// The account's balance at that time.
     pub account_balance: Amount,
     pub channels: Vec<ListedChannel>,
+    pub proposals: Vec<Proposal>,
+    /// What the node has decided to tell the ledger of each channel that is closing (L8).
+    pub consents: BTreeMap<ChannelId, Consent>,
+    /// Whether the list was rebuilt or copied, and the ledger has not confirmed it since (S9).
+    pub is_restored: bool,
 }
 
 impl ChannelList {

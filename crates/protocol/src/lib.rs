@@ -44,4 +44,4 @@ pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, hash_receipt,
 };
-pub use view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, Refusal};
+pub use view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal};

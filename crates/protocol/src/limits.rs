@@ -60,6 +60,8 @@ pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
 pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(30 * DAY_S);
 /// How long a party has to answer a unilateral close (L2).
 pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
+/// What the dispute window is longer by if it starts while its submitter resolves locks (L8).
+pub const DRAIN_PERIOD: Duration = Duration::from_secs(DAY_S);
 /// From a lock's deadline to its claim expiry (L1).
 pub const CLAIM_PERIOD: Duration = Duration::from_secs(90 * DAY_S);
 /// How long before a lock's claim expiry its channel is closed (L4).

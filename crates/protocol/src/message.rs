@@ -63,6 +63,8 @@ pub enum Message {
     Funder(Box<FunderMessage>),
     /// From the beneficiary of a virtual channel to its funder.
     Beneficiary(Box<BeneficiaryMessage>),
+    /// Answers a message on a channel that the sender has left to the ledger (L8).
+    CloseNotice(ChannelId),
 }
 
 /// The sender's position in a channel (C1).

@@ -4,7 +4,9 @@ use meshpay_base::{Address, NodeKind, Timestamp};
 
 use crate::amount::Amount;
 use crate::keys::NodeKey;
+use crate::ledger::ProposalRefusal;
 use crate::lock::ChannelId;
+use crate::state::{Opening, Party};
 use crate::terms::{PaymentId, SecretHash};
 
 /// A channel as one end sees it.
@@ -21,6 +23,8 @@ pub struct ChannelView {
     pub peer_balance: Amount,
     /// Whether this end waits for the peer's countersignature.
     pub is_pending: bool,
+    /// Whether only the ledger can change the channel now.
+    pub is_frozen: bool,
     /// The open locks, and those in this end's pending list.
     pub locks: Vec<LockView>,
     pub funding: FundingView,
@@ -35,6 +39,19 @@ pub struct FundingView {
     pub outgoing_amount: Amount,
     /// What the peer's locks still hold.
     pub incoming_amount: Amount,
+}
+
+/// A proposal as one of its parties sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProposalView {
+    /// The id that the channel will have.
+    pub id: ChannelId,
+    /// Whether this node made the proposal.
+    pub is_outgoing: bool,
+    pub own_deposit: Amount,
+    pub peer: Party,
+    pub refusal: Option<ProposalRefusal>,
+    pub opening: Opening,
 }
 
 /// The stage of a channel.
@@ -101,4 +118,12 @@ pub enum Refusal {
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
     #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,
+    /// A forced close would submit a copy that may be old. It shows `balance` of the channel's `total`.
+    #[error(
+        "the peer has not confirmed channel {id} since this node started. If this wallet was restored, or its \
+         disk replaced, and the peer stays away from the ledger for 30 days, a forced close pays you {balance} \
+         of the channel's {total}, and what you have received beyond that is lost. Wait for the peer, close \
+         without force, or insist with --accept-risk (API: accept_risk)"
+    )]
+    UnconfirmedState { id: ChannelId, balance: Amount, total: Amount },
 }

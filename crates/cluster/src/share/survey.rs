@@ -79,7 +79,7 @@ impl Site {
         self.count_unfinished_nodes(|node| async move {
             let channels = node.client.list_channels().await?;
             for channel in channels.iter().filter(|it| it.phase == ChannelPhase::Open) {
-                node.client.close_channel(channel.id, false).await?;
+                node.client.close_channel(channel.id, Default::default()).await?;
             }
             Ok(channels.iter().all(|channel| {
                 !matches!(channel.phase, ChannelPhase::Resuming | ChannelPhase::Open)

@@ -8,7 +8,7 @@ use meshpay_base::NodeKind;
 use meshpay_ledger::wire::{Request, WIRE_VERSION};
 use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned};
 use meshpay_protocol::envelope::Sealer;
-use meshpay_protocol::ledger::{Action, ChannelList, Signed, Visit, VisitNonce};
+use meshpay_protocol::ledger::{Action, ChannelList, Signed, Submission, Visit, VisitNonce};
 use meshpay_protocol::state::{BootNonce, Operation, OperationList};
 use meshpay_protocol::text::{self, Contact, Invoice};
 use meshpay_protocol::{
@@ -220,14 +220,16 @@ pub(super) const LEDGER_REQUEST: Target = Target {
         let (lock, _, proof) = world.forge_lock(&PATH, 5, 1);
         let channel = world.get_channel(DISHONEST, RELAY).id;
         let build_seed = |evidence: &meshpay_protocol::state::SignedState| {
-            let offered = [vec![lock.clone()], vec![lock.clone()]];
+            let offered =
+                [(); 2].map(|()| vec![meshpay_protocol::state::Operation::Add(lock.clone())]);
+            let submission = Box::new(Submission { offered, ..Submission::new(evidence.clone()) });
             let actions = vec![
-                Action::Submit { channel, evidence: evidence.clone(), offered },
+                Action::Submit { channel, submission },
                 Action::FileProof { condition: lock.condition, proof: proof.clone() },
             ];
             let visit = Signed::sign(
                 world.get_identity(DISHONEST),
-                Visit { nonce: VisitNonce([0; 16]), actions },
+                Visit::new(VisitNonce([0; 16]), actions),
             );
             encode_versioned(WIRE_VERSION, &Request::Visit(visit))
         };

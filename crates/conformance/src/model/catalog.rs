@@ -3,10 +3,12 @@
 use meshpay_protocol::state::Operation;
 
 use super::Model;
-use super::steps::Fault::{self, Clock, DiskLoss, ForgedPayment, Forgery, Network, Reboot, Stall};
+use super::steps::Fault::{
+    self, Clock, DiskLoss, ForgedPayment, Forgery, LostAnswer, Network, Reboot, Stall,
+};
 use super::steps::Request::{
     self, Attempt, BackUp, CancelInvoice, Close, PassDeadline, PassGracePeriod, PassVisitInterval,
-    Pay, Visit,
+    Pay, Visit, VisitOnce,
 };
 use crate::{Kind, Setup, World};
 
@@ -173,6 +175,32 @@ fn list_ledger_models() -> Vec<Model> {
         close("payer-closes", [0, 1], true),
         close("relay-closes", [1, 2], true),
         close("payee-closes", [2, 1], true),
+        // The payee's close races with the lock, so the payee may consent before the lock arrives.
+        Model::new("idle-close", 3, 0, &[Reboot, LostAnswer, DiskLoss(&[1, 2])])
+            .with_script(&[Pay(TWO_HOPS, 10)])
+            .with_script(&[Close { ends: [2, 1], force: true }, Visit(2), Visit(1)]),
+        Model::new("both-close", 3, 0, &[Reboot, LostAnswer, DiskLoss(&[1, 2])])
+            .with_preparation(|world| {
+                world.pay(TWO_HOPS, 10);
+                world.deliver_channel_messages();
+            })
+            .with_script(&[
+                Close { ends: [1, 2], force: false },
+                VisitOnce(1),
+                VisitOnce(1),
+                VisitOnce(1),
+            ])
+            .with_script(&[VisitOnce(2), VisitOnce(2)]),
+        // The restored relay has forgotten its lock, its close and its consent.
+        Model::new("forgotten-consent", 3, 1, &[DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.back_up(1);
+                world.close_channel(2, 1, true);
+                world.visit_ledger(2);
+                world.drop_packets();
+            })
+            .with_script(&[Pay(TWO_HOPS, 10)])
+            .with_script(&[Visit(1), Visit(2)]),
         Model::new("close-from-backup", 3, 1, &[DiskLoss(&[1])]).with_script(&[
             Pay(TWO_HOPS, 10),
             BackUp(1),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::ledger::Action;
+use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
 
@@ -27,6 +27,8 @@ pub(super) enum Request {
         force: bool,
     },
     Visit(NodeIndex),
+    /// One request and its answer, where [`Request::Visit`] repeats them until nothing changes.
+    VisitOnce(NodeIndex),
     /// Lets 29 days pass. Every honest node then has to visit the ledger.
     PassVisitInterval,
 }
@@ -36,6 +38,8 @@ pub(super) enum Request {
 pub(super) enum Fault {
     /// A message is dropped, duplicated, overtaken on its link or retransmitted.
     Network,
+    /// The ledger applies a visit of any honest node, and the answer is lost.
+    LostAnswer,
     /// Any honest node loses power.
     Reboot,
     /// A commit of any node takes arbitrarily long, so that inputs share the next one.
@@ -74,6 +78,7 @@ pub(super) enum Step {
     Drop(usize),
     Duplicate(usize),
     Retransmit(NodeIndex),
+    LoseAnswer(NodeIndex),
     /// With `loses_output`, the messages that the node had not transmitted yet are lost.
     Boot {
         node: NodeIndex,
@@ -85,7 +90,7 @@ pub(super) enum Step {
 
     ForgeList([NodeIndex; 2], Forgery, Vec<Operation>),
     ForgeMessage([NodeIndex; 2], Box<Message>),
-    SubmitEvidence([NodeIndex; 2], usize),
+    SubmitEvidence([NodeIndex; 2], usize, Consent),
     SubmitAction(NodeIndex, Box<Action>),
 }
 
@@ -130,7 +135,7 @@ impl Search {
             let request = requests.get(usize::from(state.positions[script]));
             let is_enabled = request.is_some_and(|request| match request {
                 Request::PassVisitInterval => state.due_nodes.is_empty(),
-                Request::Visit(node) => !world.is_stalled(*node),
+                Request::Visit(node) | Request::VisitOnce(node) => !world.is_stalled(*node),
                 _ => true,
             });
             steps.extend(
@@ -164,6 +169,8 @@ impl Search {
             Fault::Reboot => {
                 honest_nodes.for_each(|node| list_boots(world, node, BootDisk::Current, steps))
             }
+            Fault::LostAnswer => steps
+                .extend(honest_nodes.filter(|node| !world.is_stalled(*node)).map(Step::LoseAnswer)),
             Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
             Fault::Clock => {
                 let offsets_s = [-365, -7, 0, 7, 365].map(|days| days * DAY.as_secs() as i64);
@@ -207,7 +214,11 @@ fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Step>) {
     for peer in world.list_peers(node) {
         let ends = [node, peer];
         let evidence_indices = 0..world.list_evidence(node, peer).len();
-        steps.extend(evidence_indices.clone().map(|index| Step::SubmitEvidence(ends, index)));
+        for consent in [Consent::Withheld, Consent::Full] {
+            steps.extend(
+                evidence_indices.clone().map(|index| Step::SubmitEvidence(ends, index, consent)),
+            );
+        }
         let mut operations = vec![Operation::Close];
         let (state, peer_side) = world.get_state(peer, node);
         // The next index is that of a lock in the peer's pending list.
@@ -283,6 +294,7 @@ impl Step {
                 world.send(packet);
             }
             Self::Retransmit(node) => world.retransmit(node),
+            Self::LoseAnswer(node) => world.send_one_visit(node, false),
             Self::Stall(node) => world.set_stalled(node, true),
             Self::Unstall(node) => world.set_stalled(node, false),
             Self::Repeat(payment) => world.request_payment(payment, true),
@@ -306,7 +318,9 @@ impl Step {
             Self::ForgeMessage([sender, receiver], message) => {
                 world.deliver_forged(sender, receiver, *message)
             }
-            Self::SubmitEvidence([node, peer], index) => world.submit_evidence(node, peer, index),
+            Self::SubmitEvidence([node, peer], index, consent) => {
+                world.submit_evidence(node, peer, index, consent)
+            }
             Self::SubmitAction(node, action) => drop(world.submit_actions(node, vec![*action])),
         }
     }
@@ -330,6 +344,7 @@ impl Request {
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::Visit(node) => world.visit_ledger(node),
+            Self::VisitOnce(node) => world.send_one_visit(node, true),
             Self::PassVisitInterval => {
                 world.advance_time(VISIT_INTERVAL);
                 state.due_nodes =

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::ledger::Action;
+use meshpay_protocol::ledger::{Action, Consent, Submission};
 use meshpay_protocol::message::{Handshake, IssuedToken, Snapshot, Token, Update};
 use meshpay_protocol::state::{
     ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
@@ -108,12 +108,21 @@ impl World {
     }
 
     /// Makes `node` submit the evidence with `index` from `peer` to the ledger.
-    pub fn submit_evidence(&mut self, node: NodeIndex, peer: NodeIndex, index: usize) {
+    pub fn submit_evidence(
+        &mut self,
+        node: NodeIndex,
+        peer: NodeIndex,
+        index: usize,
+        consent: Consent,
+    ) {
         let evidence = self.list_evidence(node, peer)[index].clone();
         let channel = self.get_channel(node, peer).id;
         self.submit_actions(
             node,
-            vec![Action::Submit { channel, evidence, offered: Default::default() }],
+            vec![Action::Submit {
+                channel,
+                submission: Box::new(Submission { consent, ..Submission::new(evidence) }),
+            }],
         );
     }
 

@@ -3,9 +3,9 @@
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Deposit, DepositId};
-use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use meshpay_protocol::state::Opening;
+use meshpay_protocol::{Amount, Identity};
 
 use super::{DEPOSIT, NodeIndex, VISIT_INTERVAL, World};
 use crate::cache::Shared;
@@ -45,6 +45,29 @@ impl World {
         self.visit_ledger(nodes[0]);
     }
 
+    /// Makes each of `strangers` propose a channel that costs `node` nothing, and `node` visit the ledger.
+    pub fn receive_proposals(&mut self, node: NodeIndex, strangers: &[Identity]) {
+        let (engine, now, amount) = (self.get_engine(node).clone(), self.get_time(), Amount(1));
+        self.ledger.edit(|ledger| {
+            for stranger in strangers {
+                let account = stranger.key();
+                let id =
+                    DepositId(meshpay_protocol::codec::hash("test-deposit", &account).truncate());
+                ledger.deposit(Deposit { id, account, amount }).unwrap();
+                let opening =
+                    engine.make_opening((account, NodeKind::Phone), Amount::ZERO, amount).unwrap();
+                let open = Action::Open { signature: stranger.sign(&opening.to_digest()), opening };
+                ledger
+                    .handle_visit(
+                        now,
+                        &Signed::sign(stranger, Visit::new(VisitNonce([0; 16]), vec![open])),
+                    )
+                    .unwrap();
+            }
+        });
+        self.visit_ledger(node);
+    }
+
     /// Closes the idle channel of `nodes` cooperatively, and opens and resumes their next one.
     pub fn reopen_channel(&mut self, nodes: [NodeIndex; 2]) {
         self.close_channel(nodes[0], nodes[1], false);
@@ -66,6 +89,14 @@ impl World {
         }
     }
 
+    /// Makes `node` send one visit. With `is_answered` it also receives the answer.
+    pub fn send_one_visit(&mut self, node: NodeIndex, is_answered: bool) {
+        let view = self.request_view(node, &[]);
+        if is_answered {
+            self.apply_input(node, Input::View(view));
+        }
+    }
+
     /// Makes every honest node visit the ledger.
     pub fn visit_with_honest_nodes(&mut self) {
         for node in self.iter_nodes() {
@@ -84,19 +115,31 @@ impl World {
 
     /// Sends the ledger `actions` in the name of `node`, without its engine.
     pub fn submit_actions(&mut self, node: NodeIndex, actions: Vec<Action>) -> AccountView {
-        let visit = Visit { nonce: VisitNonce([0; 16]), actions };
+        let visit = Visit::new(VisitNonce([0; 16]), actions);
         let sign = || Shared::new(Signed::sign(self.get_identity(node), visit.clone()));
         let signed = self.environment.0.visits.get_or_compute(&(node, &visit), sign);
         self.send_visit(&signed).body.clone()
     }
 
     fn visit_once(&mut self, node: NodeIndex, openings: &[Opening]) {
+        let view = self.request_view(node, openings);
+        self.apply_input(node, Input::View(view));
+    }
+
+    fn request_view(
+        &mut self,
+        node: NodeIndex,
+        openings: &[Opening],
+    ) -> Shared<Signed<AccountView>> {
         let current = &self.hosts[node].node;
         // The copy keeps the visit's nonce out of the engine's state.
-        let prepare = || Shared::new(current.engine.clone().prepare_visit(openings));
+        let prepare = || {
+            let actions =
+                openings.iter().map(|it| current.engine.sign_opening(it.clone())).collect();
+            Shared::new(current.engine.clone().prepare_visit(actions))
+        };
         let visit = self.environment.0.visits.get_or_compute(&(current, openings), prepare);
-        let view = self.send_visit(&visit);
-        self.apply_input(node, Input::View(view));
+        self.send_visit(&visit)
     }
 
     fn send_visit(&mut self, visit: &Shared<Signed<Visit>>) -> Shared<Signed<AccountView>> {

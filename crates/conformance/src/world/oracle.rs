@@ -37,13 +37,17 @@ pub enum Violation {
     TotalChanged,
     /// A channel has a lock or a pending list after healing, or is not usable.
     Wedged([NodeIndex; 2]),
+    /// A lock waits for a close, although the nodes reach each other or the ledger.
+    HeldUp([NodeIndex; 2]),
+    /// Both ends reach the ledger, and it has not paid their closing channel out.
+    NotPaidOut([NodeIndex; 2]),
     /// The nodes keep answering each other, or keep changing, without end.
     Livelock,
     /// A node's money changed by `gain`, which the payments that it showed do not explain.
     WrongBalance { node: NodeIndex, gain: i64 },
 }
 
-fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+pub(super) fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
     if condition { Ok(()) } else { Err(violation) }
 }
 
@@ -55,6 +59,7 @@ impl World {
         self.environment.0.verdicts.get_or_compute(&arguments, || {
             let mut world = self.clone();
             world.drop_packets();
+            world.check_prompt_closes()?;
             world.heal()
         })
     }
@@ -113,12 +118,12 @@ impl World {
         self.run_until_stable(|packet| is_honest[packet.sender] && is_honest[packet.receiver])
     }
 
-    fn are_all_honest(&self) -> bool {
+    pub(super) fn are_all_honest(&self) -> bool {
         self.iter_nodes().all(|node| self.is_honest(node))
     }
 
     /// Each honest node, with each of its channels and that channel's peer.
-    fn iter_honest_ends(&self) -> impl Iterator<Item = ([NodeIndex; 2], ChannelView)> {
+    pub(super) fn iter_honest_ends(&self) -> impl Iterator<Item = ([NodeIndex; 2], ChannelView)> {
         self.iter_nodes().filter(|node| self.is_honest(*node)).flat_map(move |node| {
             let channels = self.get_engine(node).iter_channels();
             channels.map(move |channel| ([node, self.find_node(&channel.peer)], channel))

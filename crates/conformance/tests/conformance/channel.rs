@@ -97,7 +97,7 @@ fn close_flag_pays_nothing_while_a_lock_is_open() {
     world.deliver_matching(|packet| !packet.involves(PAYER));
     for index in 0..world.list_evidence(PAYER, RELAY_1).len() {
         let mut world = world.clone();
-        world.submit_evidence(PAYER, RELAY_1, index);
+        world.submit_evidence(PAYER, RELAY_1, index, meshpay_protocol::ledger::Consent::Withheld);
         let status = world.get_ledger().get_status(world.get_channel(PAYER, RELAY_1).id);
         assert!(matches!(status, Some(LedgerStatus::Disputed { .. })));
         crate::dishonest::reveal_secret(&mut world, &PATH, &terms, &proof);

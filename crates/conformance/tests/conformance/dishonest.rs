@@ -85,7 +85,7 @@ fn close_with_any_old_state_is_answered() {
         assert!(evidence_count >= 4);
         for index in 0..evidence_count {
             let mut world = world.clone();
-            world.submit_evidence(node, peer, index);
+            world.submit_evidence(node, peer, index, meshpay_protocol::ledger::Consent::Withheld);
             world.advance_time(29 * meshpay_conformance::DAY);
             assert_eq!(world.assert_heals()[peer], 2 * PAID[peer]);
         }

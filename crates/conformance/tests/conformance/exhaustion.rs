@@ -120,19 +120,15 @@ fn message_flood_leaves_nothing_in_memory() {
 #[test]
 fn free_proposals_do_not_take_all_channels() {
     let mut world = create_kiosk();
-    let mut view = world.submit_actions(KIOSK, Vec::new());
-    let engine = world.get_engine(KIOSK);
-    let strangers = meshpay_ledger::provision::derive_identities(1, MAX_CHANNEL_COUNT as u32);
-    let propose = |stranger: &meshpay_protocol::Identity| {
-        engine
-            .make_opening((stranger.key(), meshpay_base::NodeKind::Phone), Amount::ZERO, Amount(1))
-            .unwrap()
-    };
-    view.proposals = strangers.iter().map(propose).collect();
-    assert_eq!(
-        view.channels.len() + engine.select_proposals(&view).len(),
-        MAX_AUTOMATIC_CHANNEL_COUNT
+    world.receive_proposals(
+        KIOSK,
+        &meshpay_ledger::provision::derive_identities(1, MAX_CHANNEL_COUNT as u32),
     );
+    let engine = world.get_engine(KIOSK);
+    let answers = engine.answer_proposals();
+    let accepted_count = answers.iter().filter(|it| matches!(it, Action::Open { .. })).count();
+    assert_eq!(engine.iter_channels().count() + accepted_count, MAX_AUTOMATIC_CHANNEL_COUNT);
+    assert_eq!(answers.len(), engine.iter_proposals().count(), "the others are refused");
 }
 
 #[test]
@@ -173,6 +169,9 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
     let peers = [PAYER, 3, 4, 5, 6];
     let spokes = peers.into_iter().chain([VENDOR]).map(|node| [KIOSK, node]);
     let mut world = World::new(&Setup::build_graph(&Vec::from_iter(spokes)));
+    world.close_channel(KIOSK, VENDOR, true);
+    // The node decides on its consent at one visit, and submits at the next.
+    world.send_one_visit(KIOSK, true);
     for path in peers.map(|peer| [peer, KIOSK]) {
         let locks = (0..=u8::MAX).map(|seed| world.forge_lock(&path, 1, seed));
         let (list, sales): (Vec<_>, Vec<_>) =
@@ -183,9 +182,8 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
         }
         world.drop_packets();
     }
-    world.close_channel(KIOSK, VENDOR, true);
     let prepare_actions =
-        |world: &World| world.get_engine(KIOSK).clone().prepare_visit(&[]).body.actions;
+        |world: &World| world.get_engine(KIOSK).clone().prepare_visit(Vec::new()).body.actions;
     let actions = prepare_actions(&world);
     assert!(matches!(actions[0], Action::Submit { .. }));
     assert!(actions.len() < peers.len() * MAX_LOCK_COUNT);

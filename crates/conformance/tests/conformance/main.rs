@@ -2,6 +2,7 @@
 
 mod channel;
 mod clock;
+mod closes;
 mod dishonest;
 mod exhaustion;
 mod fuzz;

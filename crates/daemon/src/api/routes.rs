@@ -59,6 +59,7 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         .route("/v1/refunds", post(refunds::prepare_refund))
         .route("/v1/history", get(list_history))
         .route("/v1/channels", get(list_channels).post(open_channel))
+        .route("/v1/channels/{id}/accept", post(accept_proposal))
         .route("/v1/channels/{id}/close", post(close_channel))
         .route("/v1/ledger/visit", post(visit_ledger))
         .route("/v1/events", get(stream_events))
@@ -74,7 +75,7 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
     ),
     paths(
         get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
-        decode_target, list_history, list_channels, open_channel, close_channel, visit_ledger,
+        decode_target, list_history, list_channels, open_channel, accept_proposal, close_channel, visit_ledger,
         stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
         payees::remove_payee, takings::get_takings, refunds::prepare_refund
     ),
@@ -270,12 +271,15 @@ async fn list_history(
     }))
 }
 
-/// Returns all channels, with their open locks.
+/// Returns all channels with their open locks, and then the proposals as of the last ledger visit.
 #[utoipa::path(get, path = "/v1/channels",
     responses((status = OK, description = "The channels", body = Vec<Channel>)))]
 async fn list_channels(State(handle): Handle) -> Answer<Vec<Channel>> {
     let channels = call_node!(handle, Request::ListChannels, Response::Channels);
-    Ok(Json(channels.into_iter().map(Channel::from).collect()))
+    let mut proposals = call_node!(handle, Request::ListProposals, Response::Proposals);
+    proposals.retain(|proposal| channels.iter().all(|channel| channel.id != proposal.id));
+    let proposals = proposals.into_iter().map(Channel::from);
+    Ok(Json(channels.into_iter().map(Channel::from).chain(proposals).collect()))
 }
 
 /// Agrees to a channel at the ledger. It opens when both ends have agreed.
@@ -285,25 +289,46 @@ async fn open_channel(
     State(handle): Handle,
     Json(body): Json<OpenChannelRequest>,
 ) -> Answer<OpenChannelResponse> {
-    Ok(Json(match handle.call_node(body.into()).await? {
+    Ok(Json(describe_opening(handle.call_node(body.into()).await?)))
+}
+
+/// Agrees to a peer's proposal at the ledger, which opens the channel.
+#[utoipa::path(post, path = "/v1/channels/{id}/accept",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The open channel", body = OpenChannelResponse)))]
+async fn accept_proposal(
+    State(handle): Handle,
+    Path(id): Path<ChannelId>,
+) -> Answer<OpenChannelResponse> {
+    Ok(Json(describe_opening(handle.call_node(Request::AcceptProposal { id }).await?)))
+}
+
+fn describe_opening(response: Response) -> OpenChannelResponse {
+    match response {
         Response::Channel(view) => {
             OpenChannelResponse { id: view.id, channel: Some((*view).into()) }
         }
         Response::Proposed(id) => OpenChannelResponse { id, channel: None },
         other => unreachable!("expected a channel or a proposal, got {other:?}"),
-    }))
+    }
 }
 
 /// Starts to close a channel. The node submits the close when it reaches the ledger.
+///
+/// For a proposal, withdraws or declines it, which needs the ledger now.
 #[utoipa::path(post, path = "/v1/channels/{id}/close",
     params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
     responses((status = OK, description = "The channel", body = Channel)))]
 async fn close_channel(
     State(handle): Handle,
     Path(id): Path<ChannelId>,
-    Json(CloseChannelRequest { force }): Json<CloseChannelRequest>,
+    Json(body): Json<CloseChannelRequest>,
 ) -> Answer<Channel> {
-    Ok(Json((*call_node!(handle, Request::CloseChannel { id, force }, Response::Channel)).into()))
+    Ok(Json(match handle.call_node(Request::CloseChannel { id, mode: body.into() }).await? {
+        Response::Channel(view) => (*view).into(),
+        Response::Withdrawn(proposal) => Channel::describe_withdrawn(*proposal),
+        other => unreachable!("expected a channel or a proposal, got {other:?}"),
+    }))
 }
 
 /// Streams every later event as server-sent events.

@@ -37,7 +37,13 @@ pub struct Info {
 pub struct Balance {
     /// The node's balances in channels that are not closed, without open locks.
     pub balance_cents: u64,
-    /// The open locks that the node offered.
+    /// The part of `balance_cents` in channels that are closing or disputed. The ledger will pay it out.
+    pub closing_cents: u64,
+    /// The part of `balance_cents` in channels whose peer has not answered since the node started.
+    pub unconfirmed_cents: u64,
+    /// The part of `account_cents` that the node's proposals would move into channels.
+    pub proposed_cents: u64,
+    /// The open locks that the node offered, also those that are pending at the ledger after a close.
     pub locked_cents: u64,
     /// The largest amount that one usable channel can send.
     pub max_sendable_cents: u64,
@@ -89,6 +95,11 @@ impl Info {
     pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
         let counters = info.statistics;
         let mut warnings = Vec::from_iter(info.clock_error.map(describe_clock_error));
+        warnings.extend(
+            info.ledger_mismatch.map(|cause| {
+                format!("The wrong ledger may be answering: {cause}. Ask its operator.")
+            }),
+        );
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }
@@ -104,6 +115,9 @@ impl Info {
             ledger_time: info.ledger_time.0,
             balance: Balance {
                 balance_cents: info.balance.0,
+                closing_cents: info.closing.0,
+                unconfirmed_cents: info.unconfirmed.0,
+                proposed_cents: info.proposed.0,
                 locked_cents: info.locked.0,
                 max_sendable_cents: info.max_sendable.0,
                 max_receivable_cents: info.max_receivable.0,
@@ -212,11 +226,13 @@ impl From<api::ApiError> for ErrorBody {
             | Unrecorded { .. }
             | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
             LedgerRejected(_)
+            | OtherLedger(_)
             | Refused(
                 PaymentIdConflict(_)
                 | InvoiceAlreadyPaid(_)
                 | InvoiceBeingPaid(_)
-                | ChannelExists(_),
+                | ChannelExists(_)
+                | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,
             LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,

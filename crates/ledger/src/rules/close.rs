@@ -3,51 +3,51 @@
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{Claim, LockOutcome, OfferedLocks, Outcome};
-use meshpay_protocol::limits::DISPUTE_WINDOW;
-use meshpay_protocol::state::{ChannelState, Side, SignedState};
+use meshpay_protocol::funding::FundingEntry;
+use meshpay_protocol::ledger::{Claim, LockOutcome, Outcome, Submission};
+use meshpay_protocol::state::{ChannelState, Operation, Side};
 use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
 
-use super::Ledger;
 use super::dispute::{Dispute, check_evidence, iter_proofs};
+use super::funding::list_claims;
 use super::records::{Channel, Filing, RecordKey, Stage};
+use super::{Ledger, Timer};
 use crate::error::ActionError;
 
-/// The first time at which a proof for `lock` is too late.
-fn get_refund_time(lock: &Lock) -> Timestamp {
-    lock.get_claim_expiry() + Duration::from_secs(1)
+/// The first time at which a filing is too late for `claim_expiry`.
+pub(super) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
+    claim_expiry + Duration::from_secs(1)
 }
 
 impl Ledger {
-    /// Files the proofs in `evidence` and, unless the channel is closed, adds it to the dispute.
+    /// Files the proofs and claims in `submission` and, unless the channel is closed, adds it to the
+    /// dispute.
     pub(super) fn submit(
         &mut self,
         visitor: NodeKey,
         id: ChannelId,
-        evidence: &SignedState,
-        offered: &OfferedLocks,
+        submission: &Submission,
     ) -> Result<(), ActionError> {
         let (channel, side) = self.find_own_channel(&visitor, id)?;
-        let signer = side.opposite();
-        check_evidence(channel.get_opening(), signer, evidence, offered)?;
+        let (signer, evidence) = (side.opposite(), &submission.evidence);
+        check_evidence(channel.get_opening(), signer, submission)?;
         for (condition, proof) in iter_proofs(signer, evidence) {
             self.check_proof(condition, proof)?;
         }
         let dispute = match &channel.stage {
-            Stage::Open => Some(Box::new(Dispute::new(self.time + DISPUTE_WINDOW))),
+            Stage::Open => Some(Box::default()),
             Stage::Disputed(dispute) => Some(dispute.clone()),
             Stage::Closed(_) => None,
         };
+        self.file_claims(&list_claims(signer, evidence))?;
         for (condition, proof) in iter_proofs(signer, evidence) {
             self.file_proof(*condition, proof);
         }
         let Some(mut dispute) = dispute else { return Ok(()) };
-        dispute.insert_evidence(side, evidence, offered);
-        let state = dispute.decide_state();
-        if state.is_final() {
-            self.timers.remove(&(dispute.ends_at, id));
-            self.close_channel(id, &state);
-        } else {
+        dispute.insert_submission(self.time, side, submission);
+        if dispute.is_agreed() {
+            self.end_dispute(id, &dispute);
+        } else if !matches!(&self.channels[&id].stage, Stage::Disputed(old) if *old == dispute) {
             *self.edit_stage(id) = Stage::Disputed(dispute);
             self.index_channel(id);
         }
@@ -108,15 +108,16 @@ impl Ledger {
     pub(super) fn index_channel(&mut self, id: ChannelId) {
         let channel = &self.channels[&id];
         if let Stage::Disputed(dispute) = &channel.stage {
-            self.timers.insert((dispute.ends_at, id));
+            self.timers.extend(dispute.ends_at.map(|time| (time, Timer::Channel(id))));
         }
         for lock in channel.iter_pending_locks() {
-            self.timers.insert((get_refund_time(lock), id));
+            self.timers.insert((get_refund_time(lock.get_claim_expiry()), Timer::Channel(id)));
             self.claimants.entry(lock.condition).or_default().insert(id);
         }
+        self.index_funding_locks(id);
     }
 
-    fn find_own_channel(
+    pub(super) fn find_own_channel(
         &self,
         visitor: &NodeKey,
         id: ChannelId,
@@ -129,28 +130,45 @@ impl Ledger {
     /// expense of its offerer's payout, which by now includes the locks that the offerer settled.
     fn end_dispute(&mut self, id: ChannelId, dispute: &Dispute) {
         let state = dispute.decide_state();
+        if let Some(time) = dispute.ends_at {
+            self.timers.remove(&(time, Timer::Channel(id)));
+        }
         self.close_channel(id, &state);
         for offerer in Side::BOTH {
-            let account = self.channels[&id].get_opening().parties[offerer].key;
             let indices = state.sides[offerer].next_lock_index..u64::MAX;
-            for (index, lock) in indices.zip(dispute.iter_unproven_locks(offerer)) {
-                let outcome = self.edit_outcome(id);
-                let Some(payout) = outcome.payouts[offerer].checked_sub(lock.amount) else {
-                    continue;
-                };
-                outcome.payouts[offerer] = payout;
-                outcome.locks.push(LockOutcome {
-                    offerer,
-                    index,
-                    lock: lock.clone(),
-                    claim: Claim::Pending,
-                });
-                let balance = &mut self.edit_account(account).balance;
-                *balance = balance.checked_sub(lock.amount).expect("the payout was just credited");
+            for (index, add) in indices.zip(dispute.iter_unproven_adds(offerer)) {
+                match add {
+                    Operation::Add(lock) if self.charge_party(id, offerer, lock.amount) => {
+                        let (lock, claim) = (lock.clone(), Claim::Pending);
+                        self.edit_outcome(id).locks.push(LockOutcome {
+                            offerer,
+                            index,
+                            lock,
+                            claim,
+                        });
+                    }
+                    Operation::AddFunding(lock) if self.charge_party(id, offerer, lock.amount) => {
+                        let entry = FundingEntry::new(lock.clone());
+                        self.edit_outcome(id).funding[offerer].insert(index, entry);
+                    }
+                    _ => {}
+                }
             }
         }
         self.decide_claims(id);
+        self.decide_funding_locks(id);
         self.index_channel(id);
+    }
+
+    /// Takes `amount` back from the payout that `side` was just credited, if that covers it.
+    fn charge_party(&mut self, id: ChannelId, side: Side, amount: Amount) -> bool {
+        let payout = &mut self.edit_outcome(id).payouts[side];
+        let Some(rest) = payout.checked_sub(amount) else { return false };
+        *payout = rest;
+        let account = self.channels[&id].get_opening().parties[side].key;
+        let balance = &mut self.edit_account(account).balance;
+        *balance = balance.checked_sub(amount).expect("the payout was just credited");
+        true
     }
 
     /// Pays the balances of `state` and makes its open locks pending.
@@ -163,13 +181,14 @@ impl Ledger {
                 claim: entry.proof.clone().map_or(Claim::Pending, Claim::Paid),
             })
         });
-        let outcome = Outcome { payouts: [Amount::ZERO; 2], locks: locks.collect() };
+        let funding = state.sides.each_ref().map(|side| side.funding.clone());
+        let outcome = Outcome { payouts: [Amount::ZERO; 2], locks: locks.collect(), funding };
         *self.edit_stage(id) = Stage::Closed(outcome);
         for side in Side::BOTH {
             self.pay_party(id, side, state.sides[side].balance);
         }
         self.decide_claims(id);
-        self.index_channel(id);
+        self.decide_funding_locks(id);
     }
 
     /// Pays each pending lock whose proof was filed in time, and refunds each expired one.
@@ -185,7 +204,7 @@ impl Ledger {
     }
 
     fn find_claim(&self, lock: &Lock) -> Option<Claim> {
-        let refund_time = get_refund_time(lock);
+        let refund_time = get_refund_time(lock.get_claim_expiry());
         match self.filings.get(&lock.condition) {
             Some(filing) if filing.time < refund_time => Some(Claim::Paid(filing.proof.clone())),
             _ => (self.time >= refund_time).then_some(Claim::Refunded),
@@ -201,13 +220,13 @@ impl Ledger {
         self.pay_party(id, side, amount);
     }
 
-    fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
+    pub(super) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
         let payout = &mut self.edit_outcome(id).payouts[side];
         *payout = payout.checked_add(amount).expect("a payout is at most the channel's total");
         self.credit_account(self.channels[&id].get_opening().parties[side].key, amount);
     }
 
-    fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {
+    pub(super) fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {
         match self.edit_stage(id) {
             Stage::Closed(outcome) => outcome,
             Stage::Open | Stage::Disputed(_) => unreachable!("only a closed channel pays"),

@@ -1,50 +1,65 @@
 //! The evidence of a close, and the state that it decides.
 
-use std::sync::Arc;
-
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{LedgerStatus, OfferedLocks};
-use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_PAYLOAD_BYTES};
+use meshpay_protocol::ledger::{Consent, DisputeStatus, OfferedLocks, Submission};
+use meshpay_protocol::limits::{
+    DISPUTE_WINDOW, DRAIN_PERIOD, MAX_FUNDING_LOCK_COUNT, MAX_HOP_COUNT, MAX_LOCK_COUNT,
+    MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES,
+};
 use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState, SignedState};
 use meshpay_protocol::{Amount, Condition, Lock, Proof};
 use serde::{Deserialize, Serialize};
 
 use crate::error::ActionError;
 
-/// A close in its dispute window.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A close that is not paid out yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Dispute {
-    /// The first time at which a submission is too late.
-    pub ends_at: Timestamp,
+    /// The first time at which a submission is too late; absent until a party forces the close.
+    pub ends_at: Option<Timestamp>,
     /// What each side submitted. The opposite side signed it.
     pub submitted: [Option<SignedState>; 2],
     /// The locks that each side declared with its submission.
     pub offered: [OfferedLocks; 2],
+    pub consents: [Option<Consent>; 2],
 }
 
 impl Dispute {
-    pub fn new(ends_at: Timestamp) -> Self {
-        Self { ends_at, submitted: [None, None], offered: Default::default() }
-    }
-
-    /// Keeps `evidence` if it is newer than what `submitter` gave before. An equal rank does not
-    /// replace, so a replayed visit changes nothing.
-    pub fn insert_evidence(
-        &mut self,
-        submitter: Side,
-        evidence: &SignedState,
-        offered: &OfferedLocks,
-    ) {
+    /// Keeps what `submission` adds to what `submitter` gave before. An equal rank does not replace
+    /// the evidence, and a consent never falls, so a replayed visit changes nothing.
+    pub fn insert_submission(&mut self, now: Timestamp, submitter: Side, submission: &Submission) {
+        let Submission { evidence, offered, consent, is_forced } = submission;
         let current = &mut self.submitted[submitter];
         if current.as_ref().map(SignedState::get_rank) < Some(evidence.get_rank()) {
             *current = Some(evidence.clone());
             self.offered[submitter].clone_from(offered);
         }
+        self.consents[submitter] = self.consents[submitter].max(Some(*consent));
+        if *is_forced && self.ends_at.is_none() {
+            let start = if *consent == Consent::Draining { now + DRAIN_PERIOD } else { now };
+            self.ends_at = Some(start + DISPUTE_WINDOW);
+        }
     }
 
-    pub fn to_status(&self) -> LedgerStatus {
-        let submitted = self.submitted.each_ref().map(|e| e.as_ref().map(SignedState::get_rank));
-        LedgerStatus::Disputed { ends_at: self.ends_at, submitted }
+    pub fn to_status(&self) -> DisputeStatus {
+        let submitted = Side::BOTH.map(|side| {
+            self.submitted[side].as_ref().map(SignedState::get_rank).zip(self.consents[side])
+        });
+        let balances = Some(self.decide_state().sides.map(|side| side.balance));
+        DisputeStatus { ends_at: self.ends_at, submitted, balances }
+    }
+
+    /// Whether the ledger pays without waiting for the window (C5, L8).
+    pub fn is_agreed(&self) -> bool {
+        let state = self.decide_state();
+        let is_idle = |side: Side| {
+            state.sides[side].iter_open_locks().next().is_none()
+                && state.sides[side].funding.count_open() == 0
+                && self.iter_unproven_adds(side).next().is_none()
+        };
+        let required =
+            if Side::BOTH.into_iter().all(is_idle) { Consent::IfIdle } else { Consent::Full };
+        state.is_final() || self.consents.iter().all(|consent| *consent >= Some(required))
     }
 
     /// The newest submitted state, advanced by every submitted list that was signed on it.
@@ -55,7 +70,7 @@ impl Dispute {
 
     /// The declared locks of the versions for which no signature of `offerer` was submitted (L7).
     /// A list that the counterparty holds replaces the declaration, so a fence voids it (S5).
-    pub fn iter_unproven_locks(&self, offerer: Side) -> impl Iterator<Item = &Arc<Lock>> {
+    pub fn iter_unproven_adds(&self, offerer: Side) -> impl Iterator<Item = &Operation> {
         let own_version = self.submitted[offerer].as_ref().map_or(0, |own| own.state.version);
         let proven_version = self.get_base().version + u64::from(self.find_list(offerer).is_some());
         let proven_count = usize::try_from(proven_version - own_version).unwrap_or(usize::MAX);
@@ -76,18 +91,23 @@ impl Dispute {
     }
 }
 
-/// Checks the signature, state and list of `evidence`. The caller checks the state's proofs.
+/// Checks the signature, state and list of a submission. The caller checks its proofs and claims.
 pub(super) fn check_evidence(
     opening: &Opening,
     signer: Side,
-    evidence: &SignedState,
-    offered: &OfferedLocks,
+    Submission { evidence, offered, .. }: &Submission,
 ) -> Result<(), ActionError> {
     let state = &evidence.state;
+    let is_valid_add = |operation: &Operation| match operation {
+        Operation::Add(lock) => is_well_formed(lock),
+        Operation::AddFunding(lock) => lock.is_well_formed(),
+        _ => false,
+    };
     if state.version == u64::MAX
         || !state.sides.iter().all(is_within_limits)
-        || offered.iter().flatten().count() > MAX_LOCK_COUNT
-        || !offered.iter().flatten().all(|lock| is_well_formed(lock))
+        || !state.is_complete()
+        || offered.iter().any(|list| list.len() > MAX_OPERATION_COUNT)
+        || !offered.iter().flatten().all(is_valid_add)
         || state.sum_total() != opening.sum_deposits()
     {
         return Err(ActionError::InvalidState);
@@ -105,6 +125,9 @@ fn is_within_limits(side: &SideState) -> bool {
             // An add would overwrite a lock at or after the next index, and destroy its amount.
             *index < side.next_lock_index && is_well_formed(&entry.lock)
         })
+        && side.funding.len() <= MAX_FUNDING_LOCK_COUNT
+        && (side.funding.iter())
+            .all(|(index, entry)| index < side.next_lock_index && entry.lock.is_well_formed())
 }
 
 fn is_well_formed(lock: &Lock) -> bool {

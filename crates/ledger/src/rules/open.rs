@@ -1,10 +1,10 @@
 //! Proposals and openings.
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{Agreement, Certificate, Signed};
+use meshpay_protocol::ledger::{self as protocol, Agreement, Certificate, ProposalRefusal, Signed};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::{Opening, Party, Side};
-use meshpay_protocol::{Amount, NodeKey, Signature};
+use meshpay_protocol::{Amount, ChannelId, NodeKey, Signature};
 use rayon::prelude::*;
 
 use super::Ledger;
@@ -72,7 +72,8 @@ impl Ledger {
         let peer = opening.parties[side.opposite()].key;
         let Some(proposal) = self.find_proposal(&peer, &visitor).filter(|p| p.opening == *opening)
         else {
-            let proposal = Proposal { recipient: peer, opening: opening.clone(), signature };
+            let proposal =
+                Proposal { recipient: peer, opening: opening.clone(), signature, refusal: None };
             return self.insert_proposal(&opening.parties[side], proposal);
         };
         let mut signatures = [proposal.signature; 2];
@@ -87,11 +88,66 @@ impl Ledger {
         Ok(())
     }
 
-    /// The openings that wait for the agreement of `recipient`.
-    pub(super) fn list_proposals(&self, recipient: &NodeKey) -> Vec<Opening> {
+    /// The proposals of `account`, and those to it that it has not declined, the unanswered ones first.
+    pub(super) fn list_proposals(&self, account: &NodeKey) -> Vec<protocol::Proposal> {
+        let own = self.accounts.get(account).into_iter().flat_map(|account| &account.proposals);
+        let unanswered = self.iter_proposals_to(account).filter(|it| it.refusal.is_none());
+        let refused = (self.iter_proposals_to(account))
+            .filter(|it| it.refusal.is_some_and(|refusal| refusal != ProposalRefusal::Declined));
+        let proposals = own.chain(unanswered.chain(refused).take(MAX_LISTED_PROPOSAL_COUNT));
+        proposals.map(|proposal| self.describe_proposal(proposal)).collect()
+    }
+
+    fn iter_proposals_to<'a>(
+        &'a self,
+        recipient: &'a NodeKey,
+    ) -> impl Iterator<Item = &'a Proposal> {
         let proposers = self.proposers.get(recipient).into_iter().flatten();
-        let proposals = proposers.filter_map(|proposer| self.find_proposal(proposer, recipient));
-        proposals.take(MAX_LISTED_PROPOSAL_COUNT).map(|each| each.opening.clone()).collect()
+        proposers.filter_map(|proposer| self.find_proposal(proposer, recipient))
+    }
+
+    fn describe_proposal(&self, proposal: &Proposal) -> protocol::Proposal {
+        let (opening, proposer) = (proposal.opening.clone(), proposal.get_proposer_side());
+        let is_unfunded = self.subtract_deposit(&opening.parties[proposer]).is_err();
+        let refusal =
+            proposal.refusal.or(is_unfunded.then_some(ProposalRefusal::InsufficientBalance));
+        protocol::Proposal { opening, proposer, refusal }
+    }
+
+    /// Removes the proposal `id` of `visitor`, if it is still there.
+    pub(super) fn withdraw_proposal(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+    ) -> Result<(), ActionError> {
+        self.check_not_opened(id)?;
+        let mut proposals = self.accounts[&visitor].proposals.iter();
+        if let Some(proposal) = proposals.find(|it| it.opening.to_channel_id() == id) {
+            self.remove_proposal(visitor, proposal.recipient);
+        }
+        Ok(())
+    }
+
+    /// Records why `visitor` does not agree to the proposal `id`, if it is still there.
+    pub(super) fn refuse_proposal(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        refusal: ProposalRefusal,
+    ) -> Result<(), ActionError> {
+        self.check_not_opened(id)?;
+        let found = self.iter_proposals_to(&visitor).find(|it| it.opening.to_channel_id() == id);
+        if let Some(proposer) = found.map(|it| it.opening.parties[it.get_proposer_side()].key) {
+            let proposals = self.edit_account(proposer).proposals.iter_mut();
+            proposals
+                .filter(|it| it.recipient == visitor)
+                .for_each(|it| it.refusal = Some(refusal));
+        }
+        Ok(())
+    }
+
+    fn check_not_opened(&self, id: ChannelId) -> Result<(), ActionError> {
+        if self.channels.contains_key(&id) { Err(ActionError::AlreadyOpened(id)) } else { Ok(()) }
     }
 
     fn has_channel(&self, opening: &Opening) -> bool {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::{Certificate, Claim, LedgerStatus, Outcome};
+use meshpay_protocol::funding::{FundingClaim, FundingCondition};
+use meshpay_protocol::ledger::{Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal};
 use meshpay_protocol::migration;
-use meshpay_protocol::state::Opening;
+use meshpay_protocol::state::{Opening, Side};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,14 @@ pub(super) struct Proposal {
     pub recipient: NodeKey,
     pub opening: Opening,
     pub signature: Signature,
+    /// What the recipient answered.
+    pub refusal: Option<ProposalRefusal>,
+}
+
+impl Proposal {
+    pub fn get_proposer_side(&self) -> Side {
+        self.opening.find_side(&self.recipient).expect("the recipient is a party").opposite()
+    }
 }
 
 /// One channel.
@@ -57,9 +66,16 @@ impl Channel {
     pub(super) fn to_status(&self) -> LedgerStatus {
         match &self.stage {
             Stage::Open => LedgerStatus::Open,
-            Stage::Disputed(dispute) => dispute.to_status(),
+            Stage::Disputed(dispute) => LedgerStatus::Disputed(dispute.to_status()),
             Stage::Closed(outcome) => LedgerStatus::Closed(outcome.clone()),
         }
+    }
+
+    /// What the pending locks of both kinds hold.
+    pub(super) fn sum_pending(&self) -> Amount {
+        let Stage::Closed(outcome) = &self.stage else { return Amount::ZERO };
+        let funding = outcome.funding.iter().map(|set| set.sum_locked());
+        self.iter_pending_locks().map(|lock| lock.amount).chain(funding).sum()
     }
 
     pub(super) fn iter_pending_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
@@ -86,6 +102,7 @@ pub enum RecordKey {
     Channel(ChannelId),
     Filing(Condition),
     Deposit(DepositId),
+    Claim(FundingCondition),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -96,6 +113,7 @@ pub enum Record {
     Channel(ChannelId, Box<Channel>),
     Filing(Condition, Filing),
     Deposit(Deposit),
+    Claim(FundingCondition, Arc<FundingClaim>),
 }
 
 impl Record {
@@ -137,6 +155,7 @@ impl Ledger {
                 }
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::Deposit(deposit) => drop(ledger.deposits.insert(deposit.id, deposit)),
+                Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
             }
         }
         ledger
@@ -158,6 +177,7 @@ impl Ledger {
             RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
+            RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
         }
     }
 

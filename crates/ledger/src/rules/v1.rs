@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::Consent;
+use meshpay_protocol::migration::Upgrade;
 use meshpay_protocol::migration::v1::{
     Certificate, Condition, Lock, Opening, Outcome, Proof, SignedState,
 };
+use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Amount, ChannelId, NodeKey, Signature, freeze, keep_encoding};
 
 use super::{dispute, records};
@@ -18,13 +21,13 @@ freeze! {
         recipient: NodeKey,
         opening: Opening,
         signature: Signature,
-    }
+    } with |_| { refusal: None }
     pub struct Account => records::Account {
         balance: Amount,
         channels: Vec<ChannelId>,
         proposals: Vec<Proposal>,
     }
-    struct Dispute => dispute::Dispute {
+    struct Dispute {
         ends_at: Timestamp,
         submitted: [Option<SignedState>; 2],
         offered: [[Vec<Arc<Lock>>; 2]; 2],
@@ -39,5 +42,19 @@ freeze! {
         Channel(id: ChannelId, channel: Box<Channel>),
         Filing(condition: Condition, filing: Filing),
         Deposit(deposit: Deposit),
+    }
+}
+
+impl Upgrade for Dispute {
+    type Current = dispute::Dispute;
+
+    fn upgrade(self) -> Self::Current {
+        let to_adds = |locks: Vec<_>| Vec::from_iter(locks.into_iter().map(Operation::Add));
+        dispute::Dispute {
+            ends_at: Some(self.ends_at),
+            consents: self.submitted.each_ref().map(|it| it.as_ref().map(|_| Consent::Withheld)),
+            submitted: self.submitted.upgrade(),
+            offered: self.offered.upgrade().map(|lists| lists.map(to_adds)),
+        }
     }
 }

@@ -6,6 +6,7 @@ use meshpay_protocol::codec::{DecodeError, encode};
 use redb::{ReadableTable, TableDefinition};
 
 use super::ServerError;
+use crate::directory::sync_parent_directory;
 use crate::{Record, RecordKey};
 
 const FILE_NAME: &str = "ledger.redb";
@@ -23,20 +24,36 @@ impl Database {
         data_directory.join(FILE_NAME).exists()
     }
 
-    /// Opens or creates the database, and verifies its checksums. It fails while another process has
-    /// it open.
+    /// Creates the database with `records`. The file gets its name only when it is complete.
+    pub fn create(
+        data_directory: &Path,
+        records: &[(RecordKey, Record)],
+    ) -> Result<(), ServerError> {
+        let path = data_directory.join(FILE_NAME);
+        let temporary_path = path.with_added_extension("new");
+        let wrap_error = |cause| ServerError::Database { path: path.clone(), cause };
+        let create = || -> Result<_, redb::Error> {
+            std::fs::File::create(&temporary_path)?;
+            Ok(redb::Database::create(&temporary_path)?)
+        };
+        Self { path: path.clone(), database: create().map_err(wrap_error)? }.commit(records)?;
+        let result =
+            std::fs::rename(&temporary_path, &path).and_then(|()| sync_parent_directory(&path));
+        result.map_err(|cause| wrap_error(cause.into()))
+    }
+
+    /// Opens the database, and verifies its checksums. It fails while another process has it open.
     pub fn open(data_directory: &Path) -> Result<Self, ServerError> {
         let path = data_directory.join(FILE_NAME);
+        if !Self::exists(data_directory) {
+            return Err(ServerError::MissingDatabase { path });
+        }
         let open = || -> Result<_, redb::Error> {
-            if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            if path.metadata()?.len() == 0 {
                 return Err(redb::Error::Corrupted("the file is empty".into()));
             }
-            let database = redb::Database::builder()
-                .set_cache_size(CACHE_BYTES)
-                .set_check_integrity_on_open(true)
-                .create(&path)?;
-            std::fs::File::open(data_directory)?.sync_all()?;
-            Ok(database)
+            let mut builder = redb::Database::builder();
+            Ok(builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).open(&path)?)
         };
         match open() {
             Ok(database) => Ok(Self { path, database }),

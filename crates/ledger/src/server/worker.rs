@@ -1,14 +1,15 @@
 //! The thread that owns the ledger. It applies every waiting request, commits once, then answers.
 
-use std::io::ErrorKind;
+use std::collections::BTreeSet;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use meshpay_base::Timestamp;
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::ledger::Signed;
-use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::oneshot;
 
+use super::clock::{Clock, read_system_time};
 use super::database::Database;
 use super::{ServerConfig, ServerError};
 use crate::limits::{MAX_CLOCK_JUMP, MAX_CONNECTION_COUNT};
@@ -18,32 +19,11 @@ use crate::{Ledger, Record, RequestError, key_file};
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
+const MAX_VISITOR_COUNT: usize = 65_536;
+
 pub(super) struct Job {
     pub request: Request,
     pub responder: oneshot::Sender<Response>,
-}
-
-/// Runs from a starting time at the rate of the monotonic clock, so a step of the system clock
-/// cannot end a dispute.
-struct Clock {
-    origin: Timestamp,
-    started_at: Instant,
-}
-
-#[expect(clippy::disallowed_methods, reason = "the server gives the rules their time")]
-impl Clock {
-    fn read_system_time() -> Timestamp {
-        let elapsed = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
-        Timestamp(elapsed.unwrap_or_default().as_secs())
-    }
-
-    fn start(origin: Timestamp) -> Self {
-        Self { origin, started_at: Instant::now() }
-    }
-
-    fn read_time(&self) -> Timestamp {
-        self.origin + Duration::from_secs(self.started_at.elapsed().as_secs())
-    }
 }
 
 pub(super) struct Worker {
@@ -54,11 +34,13 @@ pub(super) struct Worker {
     committed_time: Option<Timestamp>,
     has_test_controls: bool,
     is_reachable: bool,
+    /// The keys without an account that have visited. Such a key is not mistyped.
+    visitors: BTreeSet<NodeKey>,
 }
 
 impl Worker {
     pub fn load(config: &ServerConfig) -> Result<Self, ServerError> {
-        let identity = load_or_create_key(config)?;
+        let identity = key_file::load(&config.data_directory)?;
         let database = Database::open(&config.data_directory)?;
         let records = database.read_records()?;
         for record in &records {
@@ -74,22 +56,28 @@ impl Worker {
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
         }
-        let (stored, system) = (ledger.get_time(), Clock::read_system_time());
+        let (stored, system) = (ledger.get_time(), read_system_time());
         if system - stored > MAX_CLOCK_JUMP && !is_new && !config.accepts_clock_jump {
             return Err(ServerError::ClockJump { stored, system });
         }
         Ok(Self {
             ledger,
             database,
-            clock: Clock::start(stored.max(system)),
+            clock: Clock::start(stored),
             committed_time: None,
             has_test_controls: config.has_test_controls,
             is_reachable: true,
+            visitors: BTreeSet::new(),
         })
     }
 
     pub fn get_key(&self) -> NodeKey {
         self.ledger.key()
+    }
+
+    /// How far the ledger's time is ahead of the system clock.
+    pub fn get_clock_lead(&self) -> Duration {
+        self.ledger.get_time() - read_system_time()
     }
 
     /// Returns when every sender of `queue` is dropped, or a commit fails.
@@ -129,6 +117,12 @@ impl Worker {
             Request::Visit(_) if !self.is_reachable => Err(RequestError::Unreachable),
             Request::Visit(visit) => {
                 let view = self.ledger.handle_visit(self.clock.read_time(), visit)?;
+                if view.body.balance.is_none() {
+                    if self.visitors.len() == MAX_VISITOR_COUNT {
+                        self.visitors.pop_first();
+                    }
+                    self.visitors.insert(visit.signer);
+                }
                 Ok(Reply::View(Box::new(view)))
             }
             Request::Command(command) => self.handle_command(command),
@@ -147,15 +141,16 @@ impl Worker {
             Command::Provision(agreements) => {
                 self.ledger.provision(self.clock.read_time(), agreements).map(Reply::Provisioned)
             }
+            Command::CheckKey(key) => {
+                Ok(Reply::IsKnown(self.ledger.has_account(key) || self.visitors.contains(key)))
+            }
             Command::Audit => Ok(Reply::Audit(self.ledger.audit())),
             Command::AdvanceClock(_) | Command::SetReachable(_) if !self.has_test_controls => {
                 Err(RequestError::TestControlsDisabled)
             }
             Command::AdvanceClock(time) => {
-                if *time > self.clock.read_time() {
-                    self.clock = Clock::start(*time);
-                    self.ledger.advance_time(*time);
-                }
+                self.clock.skip_to(*time);
+                self.ledger.advance_time(*time);
                 Ok(Reply::Time(self.ledger.get_time()))
             }
             Command::SetReachable(is_reachable) => {
@@ -163,16 +158,5 @@ impl Worker {
                 Ok(Reply::Time(self.ledger.get_time()))
             }
         }
-    }
-}
-
-/// A database without its key file is an error, never a reason to create a key.
-fn load_or_create_key(config: &ServerConfig) -> Result<Identity, key_file::KeyFileError> {
-    let directory = &config.data_directory;
-    match key_file::load(directory) {
-        Err(error) if error.cause.kind() == ErrorKind::NotFound && !Database::exists(directory) => {
-            key_file::create(directory, &rand::random())
-        }
-        result => result,
     }
 }

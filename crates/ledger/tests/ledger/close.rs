@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_ledger::ActionError;
-use meshpay_protocol::ledger::{Action, Claim, LedgerStatus};
+use meshpay_protocol::ledger::{Action, Claim, Consent, DisputeStatus, LedgerStatus};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_protocol::state::Operation::{Add, Close, Drop, Settle};
 use meshpay_protocol::state::Side::{A, B};
@@ -53,8 +53,10 @@ fn one_close_flag_or_an_open_lock_starts_a_dispute() {
     for state in [one_flag, locked.advance(A, &[Close], &[Close]).unwrap()] {
         let mut fixture = fixture.clone();
         fixture.submit(B, &state, None);
-        let submitted = [None, Some((state.version, false))];
-        let expected = LedgerStatus::Disputed { ends_at: START + DISPUTE_WINDOW, submitted };
+        let submitted = [None, Some(((state.version, false), Consent::Withheld))];
+        let (ends_at, balances) =
+            (Some(START + DISPUTE_WINDOW), Some(state.sides.map(|it| it.balance)));
+        let expected = LedgerStatus::Disputed(DisputeStatus { ends_at, submitted, balances });
         assert_eq!(fixture.get_status(), expected);
     }
 }
@@ -63,7 +65,7 @@ fn one_close_flag_or_an_open_lock_starts_a_dispute() {
 fn opening_is_evidence_without_a_signature() {
     let mut fixture = Fixture::open();
     let (channel, evidence) = (fixture.opening.to_channel_id(), SignedState::new(&fixture.opening));
-    fixture.apply(A, Action::Submit { channel, evidence, offered: Default::default() });
+    fixture.apply(A, build_submission(channel, evidence));
     fixture.set_time(START + DISPUTE_WINDOW);
     fixture.assert_payouts([100, 100]);
 }
@@ -275,4 +277,28 @@ fn declared_lock_may_spend_a_settled_lock_and_no_more() {
     fixture.assert_payouts([70, 5]);
     fixture.set_time(Timestamp(u64::MAX));
     fixture.assert_payouts([70, 130]);
+}
+
+#[test]
+fn payout_before_the_window_needs_both_consents_and_full_ones_with_a_lock() {
+    use Consent::*;
+    let (fixture, locked, _) = open_with_lock();
+    let idle = fixture.build_state(&[]);
+    let declared = [vec![build_lock(2, 5).0], vec![]];
+    for (state, offered, required) in [
+        (&idle, Default::default(), IfIdle),
+        (&idle, declared, Full),
+        (&locked, Default::default(), Full),
+    ] {
+        for first in [Draining, Withheld, IfIdle, Full] {
+            for second in [Draining, Withheld, IfIdle, Full] {
+                let mut fixture = fixture.clone();
+                let action = declare_locks(fixture.sign_state(B, state, None), offered.clone());
+                fixture.apply(A, give_consent(action, first));
+                fixture.apply(B, give_consent(fixture.sign_state(A, state, None), second));
+                let is_closed = matches!(fixture.get_status(), LedgerStatus::Closed(_));
+                assert_eq!(is_closed, first.min(second) >= required, "{first:?}, {second:?}");
+            }
+        }
+    }
 }

@@ -6,12 +6,14 @@ use meshpay_base::{NodeKind, Timestamp};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_ledger::{ActionError, Ledger};
 use meshpay_protocol::ledger::{
-    AccountView, Action, LedgerStatus, OfferedLocks, Outcome, Signed, Visit, VisitNonce,
+    AccountView, Action, Consent, LedgerStatus, Outcome, Signed, Submission, Visit, VisitNonce,
 };
 use meshpay_protocol::state::{
     ChannelState, Opening, Operation, OperationList, Party, Side, SignedState, hash_signed_state,
 };
-use meshpay_protocol::{Amount, Identity, Lock, PaymentId, Proof, Receipt, Secret, Terms};
+use meshpay_protocol::{
+    Amount, ChannelId, Identity, Lock, PaymentId, Proof, Receipt, Secret, Terms,
+};
 
 pub const START: Timestamp = Timestamp(1_800_000_000);
 /// The funding of each party.
@@ -41,7 +43,7 @@ pub fn sign_opening(signer: &Identity, opening: &Opening) -> Action {
 }
 
 pub fn sign_visit(visitor: &Identity, actions: Vec<Action>) -> Signed<Visit> {
-    Signed::sign(visitor, Visit { nonce: VisitNonce([7; 16]), actions })
+    Signed::sign(visitor, Visit::new(VisitNonce([7; 16]), actions))
 }
 
 /// A lock whose deadline is [`START`], and its proof.
@@ -60,10 +62,23 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
     (Arc::new(lock), Proof { secret, receipt: Receipt::sign(&payee, terms).signature })
 }
 
+/// A forced close without consent.
+pub fn build_submission(channel: ChannelId, evidence: SignedState) -> Action {
+    Action::Submit { channel, submission: Box::new(Submission::new(evidence)) }
+}
+
+/// Sets the consent of the submission `action`.
+pub fn give_consent(mut action: Action, consent: Consent) -> Action {
+    if let Action::Submit { submission, .. } = &mut action {
+        submission.consent = consent;
+    }
+    action
+}
+
 /// Adds the declaration of `locks` to the submission `action`.
-pub fn declare_locks(mut action: Action, locks: OfferedLocks) -> Action {
-    if let Action::Submit { offered, .. } = &mut action {
-        *offered = locks;
+pub fn declare_locks(mut action: Action, locks: [Vec<Arc<Lock>>; 2]) -> Action {
+    if let Action::Submit { submission, .. } = &mut action {
+        submission.offered = locks.map(|locks| locks.into_iter().map(Operation::Add).collect());
     }
     action
 }
@@ -149,11 +164,7 @@ impl Fixture {
             hash_signed_state(&self.opening.to_digest(), signer, &state.to_digest(), list.as_ref());
         let signature = Some(self.parties[signer].sign(&digest));
         let evidence = SignedState { state: state.clone(), list, signature };
-        Action::Submit {
-            channel: self.opening.to_channel_id(),
-            evidence,
-            offered: Default::default(),
-        }
+        build_submission(self.opening.to_channel_id(), evidence)
     }
 
     #[track_caller]

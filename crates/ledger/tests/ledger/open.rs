@@ -5,7 +5,7 @@ use meshpay_ledger::limits::{MAX_ACTION_COUNT, MAX_PROPOSAL_COUNT};
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities};
 use meshpay_ledger::wire::Deposit;
 use meshpay_ledger::{ActionError, Ledger, RequestError};
-use meshpay_protocol::ledger::{Action, LedgerStatus};
+use meshpay_protocol::ledger::{Action, LedgerStatus, Proposal};
 use meshpay_protocol::state::Operation::Close;
 use meshpay_protocol::state::Side::{A, B};
 use meshpay_protocol::{Amount, NodeKey};
@@ -39,8 +39,9 @@ fn channel_opens_when_both_parties_agree() {
     let opening = fixture.opening.clone();
     fixture.apply(A, sign_opening(&fixture.parties[A], &opening));
     assert_eq!(fixture.get_balances(), [FUNDING; 2]);
-    assert_eq!(fixture.visit(A, vec![]).proposals, []);
-    assert_eq!(fixture.visit(B, vec![]).proposals, std::slice::from_ref(&opening));
+    let expected = [Proposal { opening: opening.clone(), proposer: A, refusal: None }];
+    assert_eq!(fixture.visit(A, vec![]).proposals, expected);
+    assert_eq!(fixture.visit(B, vec![]).proposals, expected);
 
     // The second round repeats both actions.
     for _ in 0..2 {
@@ -126,7 +127,7 @@ fn pair_reopens_only_after_a_close_and_with_the_next_generation() {
     fixture.assert_rejected(&a, sign_opening(&a, &second), &ActionError::PairHasChannel(first_id));
 
     let final_state = fixture.build_state(&[[&[Close], &[Close]]]);
-    let Action::Submit { evidence, offered, .. } = fixture.sign_state(B, &final_state, None) else {
+    let Action::Submit { submission, .. } = fixture.sign_state(B, &final_state, None) else {
         panic!()
     };
     fixture.submit(A, &final_state, None);
@@ -135,7 +136,7 @@ fn pair_reopens_only_after_a_close_and_with_the_next_generation() {
 
     fixture.open_generation(1);
     assert_eq!(fixture.get_status(), LedgerStatus::Open);
-    let replayed = Action::Submit { channel: second.to_channel_id(), evidence, offered };
+    let replayed = Action::Submit { channel: second.to_channel_id(), submission };
     fixture.assert_rejected(&a, replayed, &ActionError::InvalidSignature);
 }
 

@@ -122,8 +122,8 @@ proptest! {
         let _ = decode_versioned::<Response>(WIRE_VERSION, &bytes);
         if let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, &bytes) {
             let sign_again = |action| match action {
-                Action::Submit { evidence, .. } => {
-                    fixture.sign_state(Side::B, &evidence.state, evidence.list)
+                Action::Submit { submission, .. } => {
+                    fixture.sign_state(Side::B, &submission.evidence.state, submission.evidence.list)
                 }
                 other => other,
             };

@@ -12,7 +12,7 @@ use meshpay_ledger::{
     Client, ClientError, Ledger, RequestError, Server, ServerConfig, ServerError, key_file,
 };
 use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
-use meshpay_protocol::ledger::{Action, LedgerStatus};
+use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::state::SignedState;
 use meshpay_protocol::{Amount, Identity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -83,11 +83,7 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     let town = build_ring(3);
     let lists = town.provision_remotely(&server.client, &server.operator).await.unwrap();
     let (holder, opening) = (&town.nodes[0].0, town.build_opening(&town.channels[0]));
-    let action = Action::Submit {
-        channel: opening.to_channel_id(),
-        evidence: SignedState::new(&opening),
-        offered: Default::default(),
-    };
+    let action = build_submission(opening.to_channel_id(), SignedState::new(&opening));
     let later = lists[0].ledger_time + Duration::from_secs(1_000_000);
     server.client.advance_clock(&server.operator, later).await.unwrap();
     let before = server.client.visit(sign_visit(holder, vec![action])).await.unwrap().body;
@@ -100,10 +96,10 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     let after = server.client.visit(sign_visit(holder, vec![])).await.unwrap().body;
     assert_eq!(after.channels, before.channels);
     assert!(after.time >= before.time && before.time >= later);
-    let LedgerStatus::Disputed { ends_at, .. } = after.channels[0].status else { panic!() };
-    server.client.advance_clock(&server.operator, ends_at).await.unwrap();
+    let LedgerStatus::Disputed(dispute) = &after.channels[0].status else { panic!() };
+    server.client.advance_clock(&server.operator, dispute.ends_at.unwrap()).await.unwrap();
     let closed = server.client.visit(sign_visit(holder, vec![])).await.unwrap().body;
-    assert_eq!(closed.balance, Amount(30));
+    assert_eq!(closed.balance, Some(Amount(30)));
     server.stop().await;
 }
 
@@ -168,20 +164,22 @@ async fn database_needs_its_own_key_and_one_process() {
     let server = RunningServer::start(config.clone()).await;
     server.client.audit(&server.operator).await.unwrap();
     assert_eq!(std::fs::metadata(&key_path).unwrap().permissions().mode() & 0o777, 0o600);
-    assert!(key_file::create(directory.path(), &[1; 32]).is_err());
+    assert_eq!(Server::initialize(directory.path(), &[1; 32]).unwrap(), server.operator);
     assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::Database { .. })));
     server.stop().await;
 
-    std::fs::remove_file(key_path).unwrap();
+    std::fs::remove_file(&key_path).unwrap();
     assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::KeyFile(_))));
-    key_file::create(directory.path(), &[1; 32]).unwrap();
+    let other = tempfile::tempdir().unwrap();
+    Server::initialize(other.path(), &[1; 32]).unwrap();
+    std::fs::copy(other.path().join("ledger.key"), key_path).unwrap();
     assert!(matches!(Server::bind(config).await, Err(ServerError::ForeignDatabase { .. })));
 }
 
 #[tokio::test]
 async fn start_after_a_clock_jump_needs_the_flag() {
     let directory = tempfile::tempdir().unwrap();
-    let identity = key_file::create(directory.path(), &[1; 32]).unwrap();
+    let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
     let (key, header_at_epoch) = Ledger::new(identity).take_changes().remove(0);
     let database = redb::Database::create(directory.path().join("ledger.redb")).unwrap();
     let transaction = database.begin_write().unwrap();

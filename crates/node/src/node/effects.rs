@@ -15,6 +15,7 @@ impl Node {
         self.handle_effects(now, store);
         self.run_pathfinder(now, store);
         self.start_due_visit(now.monotonic);
+        self.send_channel_queries(now.monotonic);
         if let Some(batch) =
             self.call_engine(now, store, |engine, context| engine.begin_commit(context))
         {
@@ -113,9 +114,7 @@ impl Node {
     fn announce_channel(&mut self, now: Instant, peer: Address) {
         let Some(channel) = self.engine.get_channel_with(peer) else { return };
         match channel.phase {
-            ChannelPhase::Disputed { .. } | ChannelPhase::Closed { .. } => {
-                self.mesh.remove_peer(peer)
-            }
+            ChannelPhase::Closed { .. } => self.mesh.remove_peer(peer),
             _ => self.mesh.add_peer(peer, channel.peer_kind),
         }
         self.pathfinder.update_channel(now, peer, &channel);

@@ -10,6 +10,7 @@ use crate::amount::Amount;
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingLock, FundingSet, get_claim_total,
 };
+use crate::ledger::LedgerStatus;
 use crate::limits::{FUNDING_BATCH_SIZE, MAX_FUNDING_LOCK_COUNT};
 use crate::lock::{ReleaseCause, ReleaseReason};
 use crate::state::{Operation, OperationList, Side};
@@ -66,9 +67,12 @@ impl FundingQueue {
 }
 
 impl Channel {
-    /// The funding locks of `offerer`.
+    /// The funding locks of `offerer`: by the ledger's outcome if there is one (L6).
     pub fn get_funding_set(&self, offerer: Side) -> &FundingSet {
-        &self.replica.state.sides[offerer].funding
+        match &self.listing.status {
+            LedgerStatus::Closed(outcome) => &outcome.funding[offerer],
+            _ => &self.replica.state.sides[offerer].funding,
+        }
     }
 
     /// The outgoing funding locks that are signed and not committed.
@@ -130,7 +134,6 @@ impl Channel {
     }
 
     /// Whether this end has decided to end the incoming lock `index` with `condition`.
-    #[allow(dead_code)]
     pub fn is_ending(&self, index: u64, condition: &FundingCondition) -> bool {
         let is_end = |operation: &Operation| matches!(operation, Operation::End { index: other, .. } if *other == index);
         self.funding_queue.ends.contains_key(&(index, *condition))

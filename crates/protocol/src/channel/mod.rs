@@ -1,5 +1,6 @@
 //! One end of one channel: its durable copy, its session and the operations that wait for a list.
 
+mod closing;
 mod events;
 mod funding;
 mod replica;
@@ -9,9 +10,10 @@ mod snapshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub(crate) use closing::adds_funding_lock;
 pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Timestamp};
 pub use replica::UpdateError;
 pub(crate) use replica::{Merge, Replica, ReplicaRecord};
 use serde::{Deserialize, Serialize};
@@ -20,7 +22,7 @@ pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
 use crate::funding::FundingSet;
-use crate::ledger::{Claim, LedgerStatus, ListedChannel};
+use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel};
 use crate::limits::MAX_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, ReleaseCause, ReleaseReason};
 use crate::message::{Handshake, Message};
@@ -78,6 +80,12 @@ pub(crate) struct Channel {
     pub listing: Arc<ListedChannel>,
     pub replica: Replica,
     pub close_intent: CloseIntent,
+    /// What this end tells the ledger in a close. The channel list holds it (L8).
+    pub consent: Option<Consent>,
+    /// The ledger's time when `consent` last changed, or at the last visit before the boot.
+    pub consent_since: Option<Timestamp>,
+    /// Whether the peer has said that it no longer uses the channel.
+    pub has_close_notice: bool,
     pub session: Session,
     pub is_resumed: bool,
     /// Whether the durable record is out of date.
@@ -122,6 +130,9 @@ impl Channel {
             listing,
             replica,
             close_intent,
+            consent: None,
+            consent_since: None,
+            has_close_notice: false,
             session,
             is_resumed: false,
             is_dirty: false,
@@ -153,24 +164,9 @@ impl Channel {
         &self.replica.state.sides[self.peer_side()]
     }
 
-    /// Whether only the ledger can change the channel now (L4).
-    pub fn is_frozen(&self) -> bool {
-        self.listing.status != LedgerStatus::Open || self.close_intent == CloseIntent::Unilateral
-    }
-
-    pub fn is_closed(&self) -> bool {
-        matches!(self.listing.status, LedgerStatus::Closed(_))
-    }
-
-    /// Whether either end has asked for a close.
-    pub fn is_closing(&self) -> bool {
-        self.close_intent != CloseIntent::None
-            || self.replica.state.sides.iter().any(|side| side.is_closing)
-    }
-
     /// Whether a new lock may wait for a list, now or after the resume.
     pub fn accepts_locks(&self) -> bool {
-        !self.is_frozen() && !self.is_closing()
+        !self.is_closing()
     }
 
     /// Whether the peer owes this end a message.

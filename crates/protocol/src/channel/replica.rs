@@ -226,7 +226,7 @@ impl Replica {
         let mut lists = self.record.last_list.iter().chain(&self.record.pending_list);
         std::array::from_fn(|_| {
             let list = lists.next().map_or(&[][..], Vec::as_slice);
-            iter_adds(&self.state, self.side, list).map(|(_, lock)| lock.clone()).collect()
+            self.state.sides[self.side].iter_adds(list).map(|(_, add)| add.clone()).collect()
         })
     }
 

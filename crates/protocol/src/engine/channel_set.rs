@@ -1,6 +1,7 @@
 //! The channels of one node. The other components read them freely, and change them only by queueing
 //! operations, which the next flush signs.
 
+mod closing;
 mod exchange;
 mod flush;
 mod funding;
@@ -29,7 +30,6 @@ use crate::ledger::ListedChannel;
 use crate::lock::ChannelId;
 use crate::records::Activity;
 use crate::store::StoreError;
-use crate::view::Refusal;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ChannelSet {
@@ -132,19 +132,6 @@ impl ChannelSet {
         channel.listing = Arc::new(listing);
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
         self.funding_index.update(&self.channels[&id]);
-    }
-
-    /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.
-    pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
-        if !self.channels.contains_key(&id) {
-            return Err(Refusal::UnknownChannel(id));
-        }
-        let channel = self.touch(id);
-        let intent = if force { CloseIntent::Unilateral } else { CloseIntent::Cooperative };
-        channel.close_intent = channel.close_intent.max(intent);
-        channel.is_dirty = true;
-        self.has_ledger_work |= force;
-        Ok(())
     }
 
     /// Sends this end's update or resume again. Returns `false` if the peer has answered.

@@ -2,73 +2,78 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::channel_set::ChannelSet;
 use super::{Effect, Services};
 use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
-use crate::codec::encode;
-use crate::ledger::{AccountView, Action, LedgerStatus, Signed, Visit, VisitNonce};
+use crate::codec::{Digest, encode};
+use crate::funding::{FundingClaim, FundingLock};
+use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use crate::limits::{MAX_VISIT_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
-use crate::state::Opening;
-use crate::terms::{Condition, Proof};
+use crate::state::{Operation, Side};
+use crate::terms::Proof;
 
 /// The progress of this boot's visits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct VisitProgress {
-    /// The proofs that the ledger has confirmed and that a channel would otherwise file again.
-    filed: BTreeSet<Condition>,
+    /// The filings that the ledger has confirmed and that a channel would otherwise repeat.
+    filed: BTreeSet<Digest>,
     /// Whether the last visit had no room for some action.
     has_backlog: bool,
 }
 
-impl VisitProgress {
-    fn is_done(&self, due: &DueAction) -> bool {
-        due.action.get_filed_condition().is_some_and(|condition| self.filed.contains(&condition))
-    }
-}
-
-/// An action, and the money that depends on it.
-struct DueAction {
+/// Actions that go into one visit in their order, and the money that depends on them.
+struct ActionGroup {
     stake: Amount,
-    action: Action,
+    actions: Vec<Action>,
+    /// Whether a close or a pending lock waits for them.
+    is_urgent: bool,
 }
 
-impl DueAction {
-    fn file_proof(lock: &Lock, proof: Proof) -> Self {
-        Self { stake: lock.amount, action: Action::FileProof { condition: lock.condition, proof } }
+impl ActionGroup {
+    fn new(stake: Amount, action: Action, is_urgent: bool) -> Self {
+        Self { stake, actions: vec![action], is_urgent }
     }
 }
 
+fn make_proof_filing(lock: &Lock, proof: &Proof) -> Action {
+    Action::FileProof { condition: lock.condition, proof: proof.clone() }
+}
+
+fn make_claim_filing(lock: &FundingLock, claim: &Arc<FundingClaim>) -> Action {
+    Action::FileClaim { condition: lock.condition, claim: claim.clone() }
+}
+
 impl VisitProgress {
-    /// A visit that agrees to `openings`, in its first actions, and does what the channels need,
-    /// the largest stake first: many small disputes cannot displace a large one. Send it only after
-    /// a barrier, since it may depend on state that is not durable yet.
+    /// A visit that starts with `actions` and then does what the channels need, the largest stake
+    /// first: many small disputes cannot displace a large one. Send it only after a barrier, since it
+    /// may depend on state that is not durable yet.
     pub fn prepare_visit(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        openings: &[Opening],
+        mut actions: Vec<Action>,
     ) -> Signed<Visit> {
-        let mut actions = Vec::from_iter(openings.iter().map(|opening| Action::Open {
-            opening: opening.clone(),
-            signature: services.identity.sign(&opening.to_digest()),
-        }));
-        let mut due = list_due_actions(services, channels);
-        due.retain(|due| !self.is_done(due));
-        due.sort_by_key(|due| Reverse(due.stake));
-        let (due_count, mut byte_count) = (due.len(), 0);
-        for (index, DueAction { action, .. }) in due.into_iter().enumerate() {
-            byte_count += encode(&action).len();
-            if index > 0 && byte_count > MAX_VISIT_BYTES {
+        let mut groups = self.remove_filed(list_groups(services, channels));
+        groups.sort_by_key(|group| Reverse(group.stake));
+        let mut byte_count = 0;
+        self.has_backlog = false;
+        for (index, group) in groups.into_iter().enumerate() {
+            byte_count += encode(&group.actions).len();
+            self.has_backlog = index > 0 && byte_count > MAX_VISIT_BYTES;
+            if self.has_backlog {
                 break;
             }
-            actions.push(action);
+            actions.extend(group.actions);
         }
-        self.has_backlog = actions.len() < openings.len() + due_count;
+        let closed = channels.iter().filter(|channel| channel.is_closed());
+        let sets = closed.flat_map(|channel| Side::BOTH.map(|side| channel.get_funding_set(side)));
+        let known_funding = sets.filter_map(|set| set.get_digest()).collect();
         let nonce = VisitNonce(services.draw_random());
-        Signed::sign(&services.identity, Visit { nonce, actions })
+        Signed::sign(&services.identity, Visit { nonce, actions, known_funding })
     }
 
     /// Notes what the visit that `view` answers has filed, and asks for another if work is left.
@@ -79,72 +84,101 @@ impl VisitProgress {
         view: &AccountView,
     ) {
         self.filed.extend(&view.filed);
-        let due = list_due_actions(services, channels);
-        let conditions = due.iter().filter_map(|due| due.action.get_filed_condition());
-        self.filed = conditions.filter(|it| self.filed.contains(it)).collect();
-        let frozen = channels.iter().filter(|channel| channel.is_frozen());
-        let is_urgent = frozen
-            .flat_map(|channel| list_actions(services, channel))
-            .any(|due| !self.is_done(&due));
-        if is_urgent || self.has_backlog {
+        let groups = list_groups(services, channels);
+        let digests = groups.iter().flat_map(|it| &it.actions).filter_map(Action::to_filing_digest);
+        self.filed = digests.filter(|digest| self.filed.contains(digest)).collect();
+        if self.has_backlog || self.remove_filed(groups).iter().any(|group| group.is_urgent) {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
     }
-}
 
-fn list_due_actions(services: &Services, channels: &ChannelSet) -> Vec<DueAction> {
-    // The incoming lock of such a proof may be missing from an old copy of its channel.
-    let needed = channels.iter().flat_map(|channel| channels.iter_needed_proofs(channel));
-    let needed = needed.map(|(lock, proof)| DueAction::file_proof(lock, proof.clone()));
-    channels.iter().flat_map(|channel| list_actions(services, channel)).chain(needed).collect()
-}
-
-/// What `channel` needs at the ledger: its newest evidence in a close, and the resolutions that
-/// the peer has not countersigned.
-fn list_actions(services: &Services, channel: &Channel) -> Vec<DueAction> {
-    let mut actions = Vec::new();
-    let (id, replica) = (channel.id, &channel.replica);
-    let evidence = &replica.record.evidence;
-    let must_submit = match &channel.listing.status {
-        // In a final state the peer's signature alone shows the balances (C5).
-        LedgerStatus::Open => {
-            channel.is_frozen() || replica.state.is_final() && !replica.is_pending()
-        }
-        LedgerStatus::Disputed { submitted, .. } => {
-            submitted[replica.side] < Some(evidence.get_rank())
-        }
-        LedgerStatus::Closed(_) => false,
-    };
-    if must_submit {
-        let (evidence, offered) = (evidence.clone(), replica.list_offered_locks());
-        let action = Action::Submit { channel: id, evidence, offered };
-        actions.push(DueAction { stake: replica.opening.sum_deposits(), action });
+    fn remove_filed(&self, mut groups: Vec<ActionGroup>) -> Vec<ActionGroup> {
+        let is_filed =
+            |action: &Action| action.to_filing_digest().is_some_and(|it| self.filed.contains(&it));
+        groups.retain_mut(|group| {
+            group.actions.retain(|action| !is_filed(action));
+            !group.actions.is_empty()
+        });
+        groups
     }
-    for known in channel.iter_locks(channel.peer_side()) {
-        if channel.is_resolution_countersigned(known.index) {
-            continue;
+}
+
+fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
+    let mut groups = Vec::new();
+    for channel in channels.iter() {
+        groups.extend(prepare_close(channel));
+        groups.extend(list_resolutions(services, channel));
+        groups.extend(list_funding_ends(channel));
+        // The incoming lock of such a proof may be missing from an old copy of its channel.
+        groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
+            ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
+        }));
+    }
+    groups.extend(channels.iter_unconfirmed_claims().map(|(lock, claim)| {
+        let stake = lock.compute_payout(claim.voucher.total);
+        ActionGroup::new(stake, make_claim_filing(lock, claim), false)
+    }));
+    groups
+}
+
+/// The submission of `channel`. That of a frozen end may cause the payout, so it follows the proofs and claims in this
+/// end's lists: a declared lock may spend what they pay (L7).
+fn prepare_close(channel: &Channel) -> Option<ActionGroup> {
+    let submission = Box::new(channel.prepare_submission()?);
+    let states = [&channel.replica.record.evidence.state, &channel.replica.state];
+    let incoming = states.map(|state| &state.sides[channel.peer_side()]);
+    let filings = channel.replica.iter_unconfirmed_operations().filter_map(|operation| {
+        if let Operation::Settle { index, proof } = operation {
+            let entry = incoming.iter().find_map(|side| side.locks.get(index))?;
+            return Some(make_proof_filing(&entry.lock, proof));
         }
+        let (index, claim) = operation.get_redeemed_claim()?;
+        let entry = incoming.iter().find_map(|side| side.funding.get(index))?;
+        Some(make_claim_filing(&entry.lock, claim))
+    });
+    let filings = filings.filter(|_| channel.is_frozen());
+    let actions = filings.chain([Action::Submit { channel: channel.id, submission }]).collect();
+    Some(ActionGroup { stake: channel.replica.opening.sum_deposits(), actions, is_urgent: true })
+}
+
+/// The resolutions of ordinary locks that the peer has not countersigned.
+fn list_resolutions(services: &Services, channel: &Channel) -> impl Iterator<Item = ActionGroup> {
+    let locks = channel.iter_locks(channel.peer_side());
+    locks.filter(|known| !channel.is_resolution_countersigned(known.index)).filter_map(|known| {
         let committed = known.proof.cloned().map(Resolution::Settle);
-        match committed.or_else(|| channel.get_resolution(known.index)) {
-            Some(Resolution::Settle(_)) if is_filing_premature(services, channel, known.lock) => {}
-            Some(Resolution::Settle(proof)) => {
-                actions.push(DueAction::file_proof(known.lock, proof))
+        let action = match committed.or_else(|| channel.get_resolution(known.index))? {
+            Resolution::Settle(_) if is_filing_premature(services, channel, known.lock) => {
+                return None;
             }
-            Some(Resolution::Release(_)) if channel.is_closed() => {
-                let action = Action::Release { channel: id, index: known.index };
-                actions.push(DueAction { stake: known.lock.amount, action });
+            Resolution::Settle(proof) => make_proof_filing(known.lock, &proof),
+            Resolution::Release(_) if channel.is_closed() => {
+                Action::Release { channel: channel.id, index: known.index }
             }
-            _ => {}
-        }
-    }
-    actions
+            Resolution::Release(_) => return None,
+        };
+        Some(ActionGroup::new(known.lock.amount, action, channel.is_frozen()))
+    })
+}
+
+/// The funding locks that this end has decided to end and that are pending at the ledger (V9).
+fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
+    let incoming = channel.is_closed().then(|| channel.get_funding_set(channel.peer_side()).iter());
+    let ending = incoming.into_iter().flatten().filter(|(index, entry)| {
+        !entry.is_ended && channel.is_ending(*index, &entry.lock.condition)
+    });
+    ending.map(|(index, entry)| {
+        let claim = channel.find_highest_claim(index, entry);
+        let claim = claim.filter(|claim| claim.voucher.total > entry.get_total()).cloned();
+        let action = Action::End { channel: channel.id, index, claim };
+        ActionGroup::new(entry.get_locked_amount(), action, true)
+    })
 }
 
 /// Whether the payee keeps its proof of the incoming `lock` off the ledger for now (L3). A filed
 /// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
-/// the lock. The proof is due when the channel closes, or when one more visit may be the last in time.
+/// the lock. The proof is due when the channel is frozen, or when one more visit may be the last in time.
 fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
     lock.route.is_empty()
-        && channel.listing.status == LedgerStatus::Open
+        && !channel.is_frozen()
         && services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN < lock.get_claim_expiry()
 }

@@ -1,6 +1,8 @@
-//! Opening and closing channels, and keeping the channel list complete (L3 to L6, S9).
+//! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
-use meshpay_base::NodeKind;
+mod proposals;
+
+pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
 use super::ledger_actions::VisitProgress;
@@ -8,17 +10,15 @@ use super::outbox::Key;
 use super::roles::Roles;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
-use crate::channel::{Channel, Resolution};
 use crate::keys::NodeKey;
 use crate::ledger::{
-    AccountView, Certificate, ChannelList, LedgerStatus, ListedChannel, Signed, Visit, VisitNonce,
+    AccountView, Action, Certificate, ChannelList, LedgerStatus, ListedChannel, Outcome, Proposal,
+    Signed, Visit, VisitNonce,
 };
-use crate::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::records::Activity;
-use crate::state::{Opening, Party};
+use crate::state::Side;
 use crate::store::StoreError;
-use crate::view::Refusal;
 
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,9 @@ pub enum ViewError {
 pub(super) struct LedgerClient {
     key: Option<NodeKey>,
     account_balance: Amount,
+    proposals: Vec<Proposal>,
+    /// See [`ChannelList::is_restored`].
+    is_restored: bool,
     visits: VisitProgress,
 }
 
@@ -48,10 +51,21 @@ impl LedgerClient {
         scope: &mut Scope<'_>,
         list: ChannelList,
     ) -> Result<(Self, Vec<ChannelId>), StoreError> {
-        let ChannelList { ledger_key: key, account_balance, channels, .. } = list;
-        let ids = channels.into_iter().map(|listing| load_channel(scope, listing));
-        let ids = ids.collect::<Result<_, _>>()?;
-        Ok((Self { key, account_balance, visits: VisitProgress::default() }, ids))
+        let ChannelList { ledger_key: key, account_balance, proposals, is_restored, .. } = list;
+        let mut ids = Vec::new();
+        for listing in list.channels {
+            let id = load_channel(scope, listing)?;
+            list.consents
+                .get(&id)
+                .inspect(|consent| scope.channels.set_consent(id, **consent, list.ledger_time));
+            ids.push(id);
+        }
+        let visits = VisitProgress::default();
+        Ok((Self { key, account_balance, proposals, is_restored, visits }, ids))
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored
     }
 
     pub fn account_balance(&self) -> Amount {
@@ -62,9 +76,9 @@ impl LedgerClient {
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        openings: &[Opening],
+        actions: Vec<Action>,
     ) -> Signed<Visit> {
-        self.visits.prepare_visit(services, channels, openings)
+        self.visits.prepare_visit(services, channels, actions)
     }
 
     /// Applies the ledger's answer to the visit with `nonce`.
@@ -83,19 +97,26 @@ impl LedgerClient {
         {
             return Err(ViewError::Invalid);
         }
+        self.proposals.clone_from(&view.proposals);
+        if self.key.is_none() && view.balance.is_none() {
+            // Any ledger gives this answer, so it does not show which one is the node's.
+            return Ok(());
+        }
+        let listings = list_current_channels(scope.channels, signed)?;
         let is_first_view = scope.channels.mark_complete();
-        self.key = Some(signed.signer);
+        (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
-        self.account_balance = view.balance;
+        self.account_balance = view.balance.unwrap_or_default();
         let mut changed = Vec::new();
-        for listing in &view.channels {
+        for listing in listings {
             changed.extend(update_listing(scope, listing)?);
         }
+        let ledger_time = scope.services.clock.get_signed_time();
+        scope.channels.advance_closes(scope.services, ledger_time);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
-        close_expiring_channels(scope);
         self.visits.finish_visit(scope.services, scope.channels, view);
         Ok(())
     }
@@ -106,10 +127,16 @@ impl LedgerClient {
             ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
             channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
+            proposals: self.proposals.clone(),
+            consents: (scope.channels.iter().filter(|channel| !channel.is_closed()))
+                .filter_map(|channel| Some((channel.id, channel.consent?)))
+                .collect(),
+            is_restored: self.is_restored,
         });
     }
 
     /// Adds a channel that the channel list lacks, on the ledger's and this node's own signature.
+    /// A restored node that does not know its ledger's key has only the latter, until its next visit.
     pub fn handle_certificate(
         &mut self,
         scope: &mut Scope<'_>,
@@ -120,7 +147,7 @@ impl LedgerClient {
         if scope.channels.get(opening.to_channel_id()).is_some() {
             return Ok(());
         }
-        let is_genuine = Some(certificate.signer) == self.key
+        let is_genuine = self.key.map_or(self.is_restored, |key| key == certificate.signer)
             && certificate.verify()
             && opening.find_side(&own_key).is_some_and(|side| {
                 own_key.verify(&opening.to_digest(), &certificate.body.signatures[side])
@@ -136,49 +163,34 @@ impl LedgerClient {
     }
 }
 
-/// The opening of the next channel with `peer`.
-pub(super) fn make_opening(
-    services: &Services,
+/// The channels in `signed` with their pruned funding sets filled in, and as closed without a payout
+/// each channel whose certificate turns out not to be the ledger's.
+fn list_current_channels(
     channels: &ChannelSet,
-    (peer, peer_kind): (NodeKey, NodeKind),
-    deposit: Amount,
-    peer_deposit: Amount,
-) -> Result<Opening, Refusal> {
-    let newest = channels.get_newest(peer.to_address());
-    if let Some(channel) =
-        newest.filter(|channel| !channel.is_closed() || channel.peer().key != peer)
-    {
-        return Err(Refusal::ChannelExists(channel.id));
+    signed: &Signed<AccountView>,
+) -> Result<Vec<ListedChannel>, ViewError> {
+    let mut listings = signed.body.channels.clone();
+    let get_id = |listing: &ListedChannel| listing.certificate.body.opening.to_channel_id();
+    for listing in &mut listings {
+        let known = channels.get(get_id(listing));
+        let LedgerStatus::Closed(outcome) = &mut listing.status else { continue };
+        for side in Side::BOTH {
+            known.inspect(|channel| outcome.funding[side].fill_from(channel.get_funding_set(side)));
+            if !outcome.funding[side].is_complete() {
+                return Err(ViewError::Invalid);
+            }
+        }
     }
-    if channels.iter().len() >= MAX_CHANNEL_COUNT {
-        return Err(Refusal::LimitReached { subject: "channels", limit: MAX_CHANNEL_COUNT });
+    for channel in channels.iter().filter(|it| it.listing.certificate.signer != signed.signer) {
+        if !listings.iter().any(|listing| get_id(listing) == channel.id) {
+            let certificate = channel.listing.certificate.clone();
+            listings.push(ListedChannel {
+                certificate,
+                status: LedgerStatus::Closed(Outcome::default()),
+            });
+        }
     }
-    let opening = Opening::new(
-        Party { key: services.identity.key(), kind: services.config.kind, deposit },
-        Party { key: peer, kind: peer_kind, deposit: peer_deposit },
-        newest.map_or(0, |channel| channel.replica.opening.generation + 1),
-    );
-    if opening.is_valid() && opening.sum_deposits() > Amount::ZERO {
-        Ok(opening)
-    } else {
-        Err(Refusal::InvalidDeposits)
-    }
-}
-
-/// The proposals in `view` that this node agrees to by itself: those that cost it nothing.
-pub(super) fn select_proposals(
-    services: &Services,
-    channels: &ChannelSet,
-    view: &AccountView,
-) -> Vec<Opening> {
-    let is_free = |opening: &&Opening| {
-        let Some(side) = opening.find_side(&services.identity.key()) else { return false };
-        let peer = opening.parties[side.opposite()];
-        make_opening(services, channels, (peer.key, peer.kind), Amount::ZERO, peer.deposit).as_ref()
-            == Ok(opening)
-    };
-    let max_count = MAX_AUTOMATIC_CHANNEL_COUNT.saturating_sub(channels.iter().len());
-    view.proposals.iter().filter(is_free).take(max_count).cloned().collect()
+    Ok(listings)
 }
 
 fn load_channel(scope: &mut Scope<'_>, listing: ListedChannel) -> Result<ChannelId, StoreError> {
@@ -190,16 +202,16 @@ fn load_channel(scope: &mut Scope<'_>, listing: ListedChannel) -> Result<Channel
 /// Takes over the ledger's `listing`. Returns the channel if it is new or changed.
 fn update_listing(
     scope: &mut Scope<'_>,
-    listing: &ListedChannel,
+    listing: ListedChannel,
 ) -> Result<Option<ChannelId>, StoreError> {
     let id = listing.certificate.body.opening.to_channel_id();
     match scope.channels.get(id) {
-        Some(channel) if channel.listing.status == listing.status => Ok(None),
+        Some(channel) if *channel.listing == listing => Ok(None),
         Some(_) => {
-            scope.channels.set_listing(scope.services, id, listing.clone());
+            scope.channels.set_listing(scope.services, id, listing);
             record_payout(scope, id).map(|()| Some(id))
         }
-        None => load_channel(scope, listing.clone()).map(Some),
+        None => load_channel(scope, listing).map(Some),
     }
 }
 
@@ -212,7 +224,10 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
     let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
         known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()
     });
-    let fees: Amount = paid_by_ledger.filter_map(|known| Some(known.lock.route.first()?.fee)).sum();
+    let fees = paid_by_ledger.filter_map(|known| Some(known.lock.route.first()?.fee));
+    let ended_by_ledger = (outcome.funding[channel.peer_side()].iter_ended(0))
+        .filter(|(index, _)| channel.peer_state().funding.get_open(*index).is_some());
+    let fees: Amount = fees.chain(ended_by_ledger.map(|(_, entry)| entry.compute_fee())).sum();
     let recorded = scope.load(Key::Payout(id))?;
     if recorded >= Some((total, fees)) {
         return Ok(());
@@ -225,23 +240,4 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
     let payout = total.saturating_sub(recorded_total);
     scope.append_history(Activity::ChannelPaidOut { channel: id, peer, payout });
     Ok(())
-}
-
-/// Closes each channel with a lock that nears its claim expiry, by the ledger's time (L4). A
-/// lock that this node is releasing puts none of its money at stake.
-fn close_expiring_channels(scope: &mut Scope<'_>) {
-    let horizon = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
-    let is_expiring = |channel: &&Channel| {
-        let incoming = channel.iter_locks(channel.peer_side()).filter(|known| {
-            let is_released =
-                matches!(channel.get_resolution(known.index), Some(Resolution::Release(_)));
-            !is_released && !channel.is_resolution_countersigned(known.index)
-        });
-        let mut locks = incoming.map(|known| known.lock).chain(channel.iter_unresolved_locks());
-        !channel.is_frozen() && locks.any(|lock| lock.get_claim_expiry() <= horizon)
-    };
-    let ids: Vec<_> = scope.channels.iter().filter(is_expiring).map(|channel| channel.id).collect();
-    for id in ids {
-        scope.channels.close_channel(id, true).expect("the channel is known");
-    }
 }

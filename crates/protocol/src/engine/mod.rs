@@ -110,6 +110,9 @@ impl Engine {
                 change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);
             }
             Message::ChannelQuery => scope.channels.handle_channel_query(scope.services, sender),
+            Message::CloseNotice(id) => {
+                scope.channels.handle_close_notice(scope.services, sender, id)
+            }
             Message::Certificate(certificate) => {
                 ledger_client.handle_certificate(scope, roles, *certificate)?;
             }

@@ -67,6 +67,8 @@ struct IncomingLock {
     lock: Arc<Lock>,
     terms: Terms,
     phase: Phase,
+    /// Whether the ledger may have paid the channel out without this lock (L8).
+    is_refund_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -140,7 +142,7 @@ impl Payee {
         if let Some(timeout) = std::mem::replace(&mut tracked.phase, phase).get_timeout() {
             self.timeouts.remove(&(timeout, reference));
         }
-        let IncomingLock { lock, terms, phase } = tracked;
+        let IncomingLock { lock, terms, phase, .. } = tracked;
         self.invoices.set_hold(terms, Hold::Lock(reference), phase.holds_invoice());
         match phase {
             Phase::Accepted { timeout } => self.timeouts.extend(timeout.map(|at| (at, reference))),
@@ -178,7 +180,9 @@ impl Payee {
         payment.payer_locator = details.payer_locator;
         payment.locks.insert(reference);
         let hash = terms.hash;
-        let tracked = IncomingLock { lock: lock.clone(), terms, phase: phase.clone() };
+        let is_refund_only = scope.channels[reference.channel].is_refund_only();
+        let tracked =
+            IncomingLock { lock: lock.clone(), terms, phase: phase.clone(), is_refund_only };
         self.locks.insert(reference, tracked);
         self.set_phase(scope, reference, phase);
         if self.send_accept(scope.services, reference) {
@@ -237,14 +241,14 @@ impl Payee {
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
-        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { timeout } }) =
+        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { timeout }, is_refund_only }) =
             self.locks.get(&reference)
         else {
             return false;
         };
         let Terms { payer, payment_id, hash, .. } = *terms;
         // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
-        let is_recovered = timeout.is_none() && terms.invoice_id.is_some();
+        let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
         let signature =
             services.identity.sign(&hash_accept(&lock.condition.terms_hash, is_recovered));
         let history = services.get_history_state();
@@ -314,8 +318,10 @@ impl Payee {
         let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
         // A settlement gives the receipt away, so there must be time to enforce it. A release is
-        // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5).
-        if lock.get_claim_expiry() <= scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN {
+        // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
+        if lock.get_claim_expiry() <= scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN
+            || !scope.channels[reference.channel].can_enforce_locks()
+        {
             return Ok(());
         }
         if self.invoices.check_commit(scope, &terms)?.is_none()

@@ -8,7 +8,7 @@ use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
-use crate::ledger::{AccountView, Signed, Visit, VisitNonce};
+use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use crate::lock::{ChannelId, Hop, ReleaseCause};
 use crate::records::{
     FailureReason, HistoryState, IdUse, InvoiceRecord, InvoiceStatus, Order, Payment,
@@ -17,7 +17,7 @@ use crate::reservation::{ReservationId, ReservationOrder, ReservationView};
 use crate::state::Opening;
 use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
-use crate::view::Refusal;
+use crate::view::{ProposalView, Refusal};
 
 impl Engine {
     /// Stores the router's table with the next commit.
@@ -187,7 +187,7 @@ impl Engine {
         roles.payee.cancel_invoice(scope, id);
     }
 
-    /// The opening of the next channel with `peer`, for [`prepare_visit`](Self::prepare_visit).
+    /// The opening of the next channel with `peer`, for [`sign_opening`](Self::sign_opening).
     pub fn make_opening(
         &self,
         peer: (NodeKey, NodeKind),
@@ -197,20 +197,70 @@ impl Engine {
         ledger_client::make_opening(&self.services, &self.channels, peer, deposit, peer_deposit)
     }
 
-    /// The proposals in `view` that this node agrees to by itself: those that cost it nothing.
-    pub fn select_proposals(&self, view: &AccountView) -> Vec<Opening> {
-        ledger_client::select_proposals(&self.services, &self.channels, view)
+    /// The action that agrees to `opening`.
+    pub fn sign_opening(&self, opening: Opening) -> Action {
+        ledger_client::sign_opening(&self.services, opening)
     }
 
-    /// Starts a cooperative close of channel `id`, or with `force` a unilateral one.
+    /// The proposals by and to this node, as of its last visit.
+    pub fn iter_proposals(&self) -> impl Iterator<Item = ProposalView> {
+        self.ledger_client.iter_proposals(self.services.identity.key())
+    }
+
+    /// The answers that this node gives to proposals by itself.
+    pub fn answer_proposals(&self) -> Vec<Action> {
+        self.ledger_client.answer_proposals(&self.services, &self.channels)
+    }
+
+    /// Asks for the close of channel `id`. With `force`, the ledger pays after the dispute window even
+    /// if the peer never answers.
     pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
         self.channels.close_channel(id, force)
     }
 
-    /// A visit that agrees to `openings` and does what the channels need. Send it only after a
+    /// Fails if a forced close of channel `id` could pay out an old copy: neither a resume nor the
+    /// peer's submission vouches for this one.
+    pub fn check_forced_close(&self, id: ChannelId) -> Result<(), Refusal> {
+        let channel = self.channels.get(id).ok_or(Refusal::UnknownChannel(id))?;
+        let has_window = channel.get_dispute().is_some_and(|dispute| dispute.ends_at.is_some());
+        if self.channels.is_old_copy(id) && !channel.has_peer_submitted() && !has_window {
+            let total = channel.replica.opening.sum_deposits();
+            return Err(Refusal::UnconfirmedState {
+                id,
+                balance: channel.get_signed_balance(),
+                total,
+            });
+        }
+        Ok(())
+    }
+
+    /// Whether the ledger may have news that this node waits for: of a proposal, a close or a pending
+    /// lock.
+    pub fn is_awaiting_ledger(&self) -> bool {
+        self.iter_proposals().any(|it| it.is_outgoing && it.refusal.is_none())
+            || self.channels.iter().any(|channel| {
+                let funding = channel.get_funding_set(channel.replica.side);
+                channel.is_closing() && !channel.is_closed()
+                    || channel.is_closed()
+                        && (channel.iter_unresolved_locks().next().is_some()
+                            || funding.count_open() > 0)
+            })
+    }
+
+    /// Whether the channel list was restored and may lack channels that only the peers know (S9).
+    pub fn is_restored(&self) -> bool {
+        self.ledger_client.is_restored()
+    }
+
+    /// Asks `peer` for its channel with this node (S9).
+    pub fn query_channel(&mut self, peer: Address) {
+        self.services.send_channel_query(peer, None);
+    }
+
+    /// A visit that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_visit(&mut self, openings: &[Opening]) -> Signed<Visit> {
-        self.ledger_client.prepare_visit(&mut self.services, &self.channels, openings)
+    pub fn prepare_visit(&mut self, actions: Vec<Action>) -> Signed<Visit> {
+        self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
     }
 
     /// Applies the ledger's answer to the visit with `nonce`.

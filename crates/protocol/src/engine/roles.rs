@@ -9,7 +9,7 @@ use super::payer::Payer;
 use super::relay::Relay;
 use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseReason};
+use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause, ReleaseReason};
 use crate::records::Activity;
 use crate::store::StoreError;
 
@@ -87,6 +87,11 @@ impl Roles {
                 None => self.payer.save_settled_payment(scope, &lock, &proof)?,
             },
             (true, LockStep::Released(reason)) => self.handle_release(scope, &lock, reason),
+            (false, LockStep::Added)
+                if !is_recovery && scope.channels[channel].is_refund_only() =>
+            {
+                scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
+            }
             (false, LockStep::Added) if !is_recovery => {
                 let deadline = find_deadline(deadlines, &scope.services.clock, scope.now, &lock);
                 match lock.route.first() {

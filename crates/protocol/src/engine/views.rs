@@ -84,7 +84,9 @@ fn describe_channel(channel: &Channel) -> ChannelView {
             own_payout: outcome.payouts[side],
             peer_payout: outcome.payouts[side.opposite()],
         },
-        LedgerStatus::Disputed { ends_at, .. } => ChannelPhase::Disputed { ends_at: *ends_at },
+        LedgerStatus::Disputed(dispute) => dispute
+            .ends_at
+            .map_or(ChannelPhase::Closing, |ends_at| ChannelPhase::Disputed { ends_at }),
         LedgerStatus::Open if channel.is_closing() => ChannelPhase::Closing,
         LedgerStatus::Open if channel.is_resumed => ChannelPhase::Open,
         LedgerStatus::Open => ChannelPhase::Resuming,
@@ -96,15 +98,21 @@ fn describe_channel(channel: &Channel) -> ChannelView {
     let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
     let signed: Vec<_> =
         signed.map(|(index, lock)| describe_lock(channel, true, index, lock)).collect();
+    let decided = channel.get_dispute().filter(|_| channel.is_behind_ledger());
+    let (own_balance, peer_balance) = match decided.and_then(|dispute| dispute.balances) {
+        Some(balances) => (balances[side], balances[side.opposite()]),
+        None => (channel.get_signed_balance(), channel.peer_state().balance),
+    };
     ChannelView {
         id: channel.id,
         peer: channel.peer().key,
         peer_kind: channel.peer().kind,
         phase,
         version: channel.replica.state.version,
-        own_balance: channel.get_signed_balance(),
-        peer_balance: channel.peer_state().balance,
+        own_balance,
+        peer_balance,
         is_pending: !channel.is_frozen() && channel.replica.is_pending(),
+        is_frozen: channel.is_frozen(),
         locks: committed.chain(signed).collect(),
         funding: describe_funding(channel),
     }

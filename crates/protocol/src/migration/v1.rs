@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
 
+use super::Upgrade;
 use crate::codec::Digest;
+use crate::ledger;
 use crate::state::BootNonce;
 use crate::{
     Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature, freeze,
@@ -103,10 +105,11 @@ freeze! {
         claim: Claim,
     }
     pub struct Outcome => crate::ledger::Outcome { payouts: [Amount; 2], locks: Vec<LockOutcome> }
-    pub enum LedgerStatus => crate::ledger::LedgerStatus {
+    with |_| { funding: Default::default() }
+    pub enum LedgerStatus {
         Open,
         Disputed { ends_at: Timestamp, submitted: [Option<(u64, bool)>; 2] },
-        Closed(outcome: Outcome),
+        Closed(Outcome),
     }
     pub struct ListedChannel => crate::ledger::ListedChannel {
         certificate: Certificate,
@@ -117,6 +120,23 @@ freeze! {
         ledger_time: Timestamp,
         account_balance: Amount,
         channels: Vec<ListedChannel>,
+    } with |_| { proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false }
+}
+
+impl Upgrade for LedgerStatus {
+    type Current = ledger::LedgerStatus;
+
+    fn upgrade(self) -> Self::Current {
+        match self {
+            Self::Open => ledger::LedgerStatus::Open,
+            Self::Disputed { ends_at, submitted } => {
+                let submitted = submitted.map(|rank| Some((rank?, ledger::Consent::Withheld)));
+                let status =
+                    ledger::DisputeStatus { ends_at: Some(ends_at), submitted, balances: None };
+                ledger::LedgerStatus::Disputed(status)
+            }
+            Self::Closed(outcome) => ledger::LedgerStatus::Closed(outcome.upgrade()),
+        }
     }
 }
 

@@ -57,7 +57,7 @@ impl Generator {
         };
         let candidates: Vec<_> = (0..self.node_count).filter(has_intact_peers).collect();
         let mut disruptions = Disruptions::default();
-        match (self.random.random_range(0..6).max(1), candidates.choose(&mut self.random)) {
+        match (self.random.random_range(0..6), candidates.choose(&mut self.random)) {
             _ if self.may_exceed_guarantee => {}
             (0, _) => {
                 disruptions.forced_closes = self.draw_forced_closes(scenario);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshpay_history::Entry;
-use meshpay_node::api::{ChannelView, Request};
+use meshpay_node::api::{ChannelView, CloseMode, Request};
 use meshpay_protocol::ledger::{LedgerStatus, Outcome};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
@@ -69,7 +69,7 @@ impl Town<'_> {
         for Fault { node, .. } in self.disruptions.iter_restores() {
             for (index, channel) in self.scenario.channels.iter().enumerate() {
                 if [channel.node_a, channel.node_b].contains(&node) {
-                    self.request_close(node, index, true);
+                    self.request_close(node, index, CloseMode::ForcedAtRisk);
                 }
             }
             self.send_request(node, Request::VisitLedger, Purpose::Ignored);
@@ -98,12 +98,16 @@ impl Town<'_> {
         for &index in indices {
             let Channel { node_a, node_b, .. } = self.scenario.channels[index];
             let node = if self.disruptions.is_cooperative(node_a) { node_a } else { node_b };
-            self.request_close(node, index, force);
+            self.request_close(
+                node,
+                index,
+                if force { CloseMode::ForcedAtRisk } else { CloseMode::Cooperative },
+            );
         }
     }
 
-    pub(super) fn request_close(&mut self, node: NodeId, index: usize, force: bool) {
-        let request = Request::CloseChannel { id: self.openings[index].to_channel_id(), force };
+    pub(super) fn request_close(&mut self, node: NodeId, index: usize, mode: CloseMode) {
+        let request = Request::CloseChannel { id: self.openings[index].to_channel_id(), mode };
         self.send_request(node, request, Purpose::Ignored);
     }
 

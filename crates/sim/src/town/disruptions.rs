@@ -112,7 +112,7 @@ impl Town<'_> {
         if self.engine.is_running(node) {
             let peer = if node == node_a { node_b } else { node_a };
             self.push_record(Entry::ForcedClose { node, peer });
-            self.request_close(node, channel_index, true);
+            self.request_close(node, channel_index, meshpay_node::api::CloseMode::Forced);
         }
     }
 

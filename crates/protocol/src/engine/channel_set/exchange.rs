@@ -6,7 +6,7 @@ use crate::engine::{Defect, Effect, Services};
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 use crate::message::{Handshake, IssuedToken, Message, Token, Update};
-use crate::state::BootNonce;
+use crate::state::{BootNonce, Operation};
 
 /// What a peer's message changed on one channel.
 pub(crate) struct ChannelChange {
@@ -32,6 +32,7 @@ impl ChannelSet {
     ) -> Option<ChannelChange> {
         let newest = self.get_newest(sender.to_address());
         let id = self.select_channel(services, sender, newest.map(|channel| channel.id))?;
+        self.check_mergeable(services, id, update, None).then_some(())?;
         let channel = self.touch(id);
         if !channel.session.is_current(nonce, echo) {
             self.send_challenge(services, id, nonce, None);
@@ -58,6 +59,9 @@ impl ChannelSet {
         handshake: Handshake,
     ) -> Option<ChannelChange> {
         let id = self.select_channel(services, sender, Some(handshake.channel))?;
+        if let Some(snapshot) = &handshake.snapshot {
+            self.check_mergeable(services, id, &snapshot.update, Some(snapshot)).then_some(())?;
+        }
         let ignores_snapshot = services.config.has_defect(Defect::NoResume);
         let channel = self.touch(id);
         let echo = channel.session.handle_echo(nonce, handshake.token, handshake.echo);
@@ -111,8 +115,9 @@ impl ChannelSet {
         let channel = id.and_then(|id| self.channels.get(&id));
         match channel.filter(|channel| channel.peer().key == sender) {
             Some(channel) if !channel.is_frozen() => return Some(channel.id),
-            Some(channel) if !channel.is_closed() => {}
-            _ => {
+            Some(channel) if !channel.is_closed() => self.send_close_notice(services, channel.id),
+            closed => {
+                closed.inspect(|channel| self.send_close_notice(services, channel.id));
                 services.send_to(sender, &[], Message::ChannelQuery, None);
                 // The old list may be the sender's, which then lacks the pair's next channel.
                 self.handle_channel_query(services, sender);
@@ -175,7 +180,10 @@ impl ChannelSet {
         }
         let has_new_fence = channel.needs_fence && channel.is_fenced(services.boot_nonce);
         channel.needs_fence &= !has_new_fence;
-        if channel.replica.state.is_final() {
+        let is_close_flag = |it: &Operation| *it == Operation::Close;
+        if channel.replica.state.is_final()
+            || channel.replica.record.evidence.list.iter().flatten().any(is_close_flag)
+        {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
         self.funding_index.update(&self.channels[&id]);

@@ -168,7 +168,6 @@ impl ChannelSet {
     }
 
     /// Each claim that an incoming channel has not countersigned, with a lock that it is for (L3).
-    #[allow(dead_code)]
     pub fn iter_unconfirmed_claims(
         &self,
     ) -> impl Iterator<Item = (&Arc<FundingLock>, &Arc<FundingClaim>)> {

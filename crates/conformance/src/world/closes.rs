@@ -1,0 +1,94 @@
+//! The promise that a close holds up no lock, and pays out without a window (L8).
+
+use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::limits::DRAIN_PERIOD;
+use meshpay_protocol::state::Side;
+use meshpay_protocol::{ChannelPhase, ChannelView};
+
+use super::oracle::require;
+use super::{NodeIndex, TIMEOUT, Violation, World};
+
+/// More rounds of visits than a close and the resolution of its locks need on the longest path.
+const ROUND_COUNT: usize = 6;
+
+impl World {
+    /// Checks that every lock resolves within two payment timeouts, once with the ledger and no exchange
+    /// on a closing channel, and once with every exchange and no ledger.
+    pub fn check_prompt_closes(&self) -> Result<(), Violation> {
+        let is_closing = |(_, channel): (_, ChannelView)| {
+            !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+        };
+        if !self.are_all_honest()
+            || self.elapsed >= DRAIN_PERIOD
+            || !self.iter_honest_ends().any(is_closing)
+        {
+            return Ok(());
+        }
+        self.clone().resolve_with_ledger()?;
+        let has_lost_disk = self.hosts.iter().any(|host| host.has_lost_disk);
+        // An end that has met its peer at the ledger finishes there.
+        let has_met = self.iter_honest_ends().any(|([node, _], channel)| {
+            channel.is_frozen && self.has_peer_submitted(node, &channel)
+        });
+        if has_lost_disk || has_met { Ok(()) } else { self.clone().resolve_without_ledger() }
+    }
+
+    fn has_peer_submitted(&self, node: NodeIndex, channel: &ChannelView) -> bool {
+        let side = if channel.peer < self.get_identity(node).key() { Side::A } else { Side::B };
+        match self.ledger.get_status(channel.id) {
+            Some(LedgerStatus::Disputed(dispute)) => dispute.submitted[side].is_some(),
+            status => matches!(status, Some(LedgerStatus::Closed(_))),
+        }
+    }
+
+    fn list_filed_ends(&self) -> Vec<([NodeIndex; 2], ChannelView)> {
+        let is_filed = |id| self.ledger.get_status(id) != Some(LedgerStatus::Open);
+        self.iter_honest_ends().filter(|(_, channel)| is_filed(channel.id)).collect()
+    }
+
+    fn pass_deadlines(&mut self) {
+        for node in self.iter_nodes() {
+            self.set_stalled(node, false);
+        }
+        self.advance_time(TIMEOUT);
+        for payment in self.iter_payments() {
+            self.request_payment(payment, true);
+        }
+    }
+
+    fn resolve_with_ledger(&mut self) -> Result<(), Violation> {
+        self.pass_deadlines();
+        for _ in 0..ROUND_COUNT {
+            self.visit_with_honest_nodes();
+            self.advance_time(TIMEOUT / ROUND_COUNT as u32);
+            let cut = Vec::from_iter(
+                self.list_filed_ends()
+                    .into_iter()
+                    .filter(|(ends, channel)| self.get_channel(ends[0], ends[1]).id == channel.id)
+                    .map(|(ends, _)| ends),
+            );
+            self.run_until_stable(|packet| {
+                !packet.is_channel_message() || !cut.contains(&[packet.sender, packet.receiver])
+            })?;
+        }
+        for (ends, channel) in self.list_filed_ends() {
+            let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
+            let may_withhold = ends.iter().any(|node| self.hosts[*node].has_lost_disk);
+            require(is_closed || may_withhold, Violation::NotPaidOut(ends))?;
+        }
+        self.check_no_locks()
+    }
+
+    fn resolve_without_ledger(&mut self) -> Result<(), Violation> {
+        self.pass_deadlines();
+        self.run_until_stable(|_| true)?;
+        self.check_no_locks()
+    }
+
+    fn check_no_locks(&self) -> Result<(), Violation> {
+        let mut ends = self.iter_honest_ends();
+        ends.try_for_each(|(ends, channel)| {
+            require(channel.locks.is_empty(), Violation::HeldUp(ends))
+        })
+    }
+}

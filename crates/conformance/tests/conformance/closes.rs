@@ -1,0 +1,117 @@
+//! The consents of a close (L8).
+
+use meshpay_conformance::{DAY, Forgery, Status, TIMEOUT};
+use meshpay_protocol::ChannelPhase;
+use meshpay_protocol::ledger::{Consent, LedgerStatus};
+use meshpay_protocol::state::Operation::Add;
+
+use crate::dishonest::reveal_secret;
+use crate::*;
+
+fn is_paid_out(world: &World, node: NodeIndex, peer: NodeIndex) -> bool {
+    let status = world.get_ledger().get_status(world.get_channel(node, peer).id);
+    matches!(status, Some(LedgerStatus::Closed(_)))
+}
+
+#[test]
+fn idle_channel_is_paid_out_at_the_second_ends_visit() {
+    for force in [false, true] {
+        let mut world = create_started();
+        world.deliver_all();
+        world.close_channel(RELAY_1, RELAY_2, force);
+        world.visit_ledger(RELAY_1);
+        assert!(!is_paid_out(&world, RELAY_1, RELAY_2));
+        world.reboot(RELAY_2);
+        world.visit_ledger(RELAY_2);
+        assert!(is_paid_out(&world, RELAY_1, RELAY_2));
+    }
+}
+
+#[test]
+fn wiped_end_consents_when_a_lock_waits_for_it() {
+    let mut world = create_committed();
+    world.close_channel(RELAY_1, RELAY_2, true);
+    world.wipe(RELAY_2);
+    for node in [RELAY_1, RELAY_2, RELAY_1] {
+        world.visit_ledger(node);
+    }
+    assert!(is_paid_out(&world, RELAY_1, RELAY_2));
+    assert_eq!(world.check_prompt_closes(), Ok(()));
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+/// The peer releases the lock off the ledger, and submits the older state that it can still claim.
+#[test]
+fn draining_end_has_a_whole_window_for_its_next_visit() {
+    let mut world = create_settling();
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    world.close_channel(RELAY_2, PAYEE, true);
+    world.visit_ledger(RELAY_2);
+    world.advance_time(DAY);
+    world.visit_ledger(RELAY_2);
+    world.submit_evidence(
+        PAYEE,
+        RELAY_2,
+        world.list_evidence(PAYEE, RELAY_2).len() - 2,
+        Consent::Full,
+    );
+    world.deliver_forged_list([PAYEE, RELAY_2], Forgery::Concurrent, &[build_release(0)]);
+    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
+    world.visit_ledger(PAYEE);
+    world.advance_time(30 * DAY - TIMEOUT);
+    assert!(!is_paid_out(&world, RELAY_2, PAYEE));
+    world.visit_ledger(RELAY_2);
+    assert!(world.assert_heals()[RELAY_2] >= 0);
+}
+
+#[test]
+fn end_stops_draining_when_the_window_is_too_short() {
+    let mut world = create_locked();
+    world.close_channel(RELAY_2, PAYEE, true);
+    world.visit_ledger(RELAY_2);
+    assert!(!world.get_channel(RELAY_2, PAYEE).is_frozen);
+    world.advance_time(DAY + TIMEOUT);
+    world.visit_ledger(RELAY_2);
+    assert!(world.get_channel(RELAY_2, PAYEE).is_frozen);
+}
+
+/// The ledger has paid out on the payee's consent, and the payee does not know.
+#[test]
+fn end_that_has_consented_signs_no_receipt_for_a_later_lock() {
+    for is_rebooted in [false, true] {
+        let (mut world, path) = (World::new(&Setup::build_line(2)), [0, 1]);
+        let (lock, terms, proof) = world.forge_lock(&path, AMOUNT, 1);
+        world.make_dishonest(0);
+        world.close_channel(1, 0, true);
+        world.drop_packets();
+        world.visit_ledger(1);
+        let newest = world.list_evidence(0, 1).len() - 1;
+        world.submit_evidence(0, 1, newest, Consent::Full);
+        assert!(is_paid_out(&world, 1, 0));
+        if is_rebooted {
+            world.reboot(1);
+        }
+        let forgery = if is_rebooted { Forgery::Resume(newest) } else { Forgery::Concurrent };
+        world.deliver_forged_list(path, forgery, &[Add(lock)]);
+        assert_eq!(count_locks(&world, 1, 0), 1);
+        reveal_secret(&mut world, &path, &terms, &proof);
+        assert_eq!(world.list_known_proofs(0), []);
+        assert_eq!(world.assert_heals(), [0, 0]);
+    }
+}
+
+#[test]
+fn relay_stops_using_a_channel_that_its_peer_has_frozen() {
+    let mut world = create_locked();
+    world.close_channel(PAYEE, RELAY_2, true);
+    world.drop_packets();
+    world.visit_ledger(PAYEE);
+    world.advance_time(2 * DAY);
+    world.visit_ledger(PAYEE);
+    world.reboot(RELAY_2);
+    world.deliver_channel_messages();
+    assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Closing);
+    assert_eq!(world.assert_heals(), REFUNDED);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+}

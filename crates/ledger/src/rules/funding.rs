@@ -1,0 +1,145 @@
+//! Filed claims, and the funding locks of closed channels (V9).
+//!
+//! A pending funding lock pays each higher claim as it is filed. That adds up to paying the highest
+//! one at the end, and the receiver does not wait for its money.
+
+use std::sync::Arc;
+
+use meshpay_protocol::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
+use meshpay_protocol::state::{Side, SignedState};
+use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use rayon::prelude::*;
+
+use super::close::get_refund_time;
+use super::records::{RecordKey, Stage};
+use super::{Ledger, Timer};
+use crate::error::ActionError;
+
+/// The fewest claims that are worth a thread.
+const MIN_PARALLEL_CLAIM_COUNT: usize = 64;
+
+/// A funding lock's channel, offerer and index.
+pub(super) type FundingLocation = (ChannelId, Side, u64);
+
+type ClaimFiling<'a> = (&'a FundingCondition, &'a Arc<FundingClaim>);
+
+/// The claims in the state of `evidence`, and those that the list of `signer` redeems.
+pub(super) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFiling<'_>> {
+    let entries = evidence.state.sides.iter().flat_map(|side| side.funding.iter());
+    let redeemed = entries.filter_map(|(_, it)| Some((&it.lock.condition, it.claim.as_ref()?)));
+    let incoming = &evidence.state.sides[signer.opposite()].funding;
+    let redeeming = evidence.list.iter().flatten().filter_map(|operation| {
+        let (index, claim) = operation.get_redeemed_claim()?;
+        Some((&incoming.get(index)?.lock.condition, claim))
+    });
+    redeemed.chain(redeeming).collect()
+}
+
+impl Ledger {
+    /// Files all of `claims`, or none if one is invalid. A claim after its expiry has no effect.
+    pub(super) fn file_claims(&mut self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
+        let is_valid = |(condition, claim): &ClaimFiling<'_>| {
+            self.claims.get(condition) == Some(claim) || condition.is_met_by(claim)
+        };
+        if !claims.par_iter().with_min_len(MIN_PARALLEL_CLAIM_COUNT).all(is_valid) {
+            return Err(ActionError::InvalidClaim);
+        }
+        for &(condition, claim) in claims {
+            if self.time < get_refund_time(condition.get_claim_expiry())
+                && claim.voucher.total > get_claim_total(self.claims.get(condition))
+            {
+                self.claims.insert(*condition, claim.clone());
+                self.mark_changed(RecordKey::Claim(*condition));
+                for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
+                    self.pay_funding_lock(location, false);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends a funding lock at the request of its receiver (V7, V8).
+    pub(super) fn end_funding_lock(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        index: u64,
+        claim: Option<&Arc<FundingClaim>>,
+    ) -> Result<(), ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let Stage::Closed(outcome) = &channel.stage else {
+            return Err(ActionError::ChannelNotClosed(id));
+        };
+        let entry = outcome.funding[side.opposite()].get(index);
+        let condition = entry.ok_or(ActionError::UnknownLock(index))?.lock.condition;
+        self.file_claims(claim.map(|claim| (&condition, claim)).as_slice())?;
+        self.pay_funding_lock((id, side.opposite(), index), true);
+        Ok(())
+    }
+
+    /// Pays the funding locks of the closed channel `id` what is filed, and ends the expired ones.
+    pub(super) fn decide_funding_locks(&mut self, id: ChannelId) {
+        for (location, condition) in self.list_open_funding_locks(id) {
+            self.pay_funding_lock(
+                location,
+                self.time >= get_refund_time(condition.get_claim_expiry()),
+            );
+        }
+    }
+
+    pub(super) fn index_funding_locks(&mut self, id: ChannelId) {
+        for (location, condition) in self.list_open_funding_locks(id) {
+            self.timers.insert(make_timer(location, &condition));
+            self.funding_locks.entry(condition).or_default().insert(location);
+        }
+    }
+
+    fn list_open_funding_locks(&self, id: ChannelId) -> Vec<(FundingLocation, FundingCondition)> {
+        let Stage::Closed(outcome) = &self.channels[&id].stage else { return Vec::new() };
+        let locks = Side::BOTH.into_iter().flat_map(|offerer| {
+            let open = outcome.funding[offerer].iter().filter(|(_, entry)| !entry.is_ended);
+            open.map(move |(index, entry)| ((id, offerer, index), entry.lock.condition))
+        });
+        locks.collect()
+    }
+
+    /// Pays the receiver what the highest filed claim adds, and with `is_ended` the offerer the rest.
+    pub(super) fn pay_funding_lock(&mut self, location: FundingLocation, is_ended: bool) {
+        let (id, offerer, index) = location;
+        let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
+        let Some(old) = outcome.funding[offerer].get_open(index).cloned() else { return };
+        let condition = old.lock.condition;
+        let claim = self.claims.get(&condition).filter(|it| it.voucher.total > old.get_total());
+        if claim.is_none() && !is_ended {
+            return;
+        }
+        let new = old.to_redeemed(claim, is_ended);
+        let (payout, refund) = split_difference(&old, &new);
+        self.edit_outcome(id).funding[offerer].insert(index, new);
+        self.pay_party(id, offerer.opposite(), payout);
+        self.pay_party(id, offerer, refund);
+        if is_ended && let Some(locations) = self.funding_locks.get_mut(&condition) {
+            self.timers.remove(&make_timer(location, &condition));
+            if locations.remove(&location) && locations.is_empty() {
+                self.funding_locks.remove(&condition);
+            }
+        }
+    }
+}
+
+fn make_timer(
+    location: FundingLocation,
+    condition: &FundingCondition,
+) -> (meshpay_base::Timestamp, Timer) {
+    (get_refund_time(condition.get_claim_expiry()), Timer::FundingLock(location))
+}
+
+/// What the receiver and the offerer get when a lock changes from `old` to `new`.
+fn split_difference(old: &FundingEntry, new: &FundingEntry) -> (Amount, Amount) {
+    let payout = new.get_payout().checked_sub(old.get_payout()).expect("a total only rises");
+    let freed = old.get_locked_amount().checked_sub(new.get_locked_amount());
+    (
+        payout,
+        freed.and_then(|it| it.checked_sub(payout)).expect("a lock pays what it holds at most"),
+    )
+}

@@ -1,0 +1,182 @@
+//! What an end may still do on a channel that is closing, and what it tells the ledger (L8).
+//!
+//! | consent | the end exchanges lists | it relies on the peer's signatures |
+//! | --- | --- | --- |
+//! | none, `Draining` | yes | yes: the ledger waits for its next visit |
+//! | `Withheld`, `IfIdle` | only to refund locks that were under way | no, and it has no lock that needs them |
+//! | `Full` | no | no |
+
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+
+use super::{Channel, CloseIntent, Resolution};
+use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission};
+use crate::limits::DISPUTE_WINDOW;
+use crate::state::{Operation, Side};
+
+const DIRECT_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Channel {
+    pub fn is_closed(&self) -> bool {
+        matches!(self.listing.status, LedgerStatus::Closed(_))
+    }
+
+    /// Whether either end has asked for a close.
+    pub fn is_closing(&self) -> bool {
+        self.close_intent != CloseIntent::None
+            || self.has_close_notice
+            || self.consent.is_some()
+            || self.listing.status != LedgerStatus::Open
+            || self.replica.state.sides.iter().any(|side| side.is_closing)
+    }
+
+    /// Whether only the ledger can change the channel now.
+    pub fn is_frozen(&self) -> bool {
+        match self.consent {
+            Some(consent) => consent == Consent::Full || self.is_closed(),
+            None => self.listing.status != LedgerStatus::Open,
+        }
+    }
+
+    /// Whether this end takes a new incoming lock only to release it.
+    pub fn is_refund_only(&self) -> bool {
+        matches!(self.consent, Some(Consent::Withheld | Consent::IfIdle)) && !self.is_closed()
+    }
+
+    /// Whether the ledger will honour the open locks of this copy. It may have paid without them while
+    /// it holds a consent of this end that is not full.
+    pub fn can_enforce_locks(&self) -> bool {
+        self.consent <= Some(Consent::Draining)
+            || self.is_closed()
+            || self.get_filed_consent(self.replica.side) == Some(Consent::Full)
+    }
+
+    pub fn get_dispute(&self) -> Option<&DisputeStatus> {
+        match &self.listing.status {
+            LedgerStatus::Disputed(dispute) => Some(dispute),
+            LedgerStatus::Open | LedgerStatus::Closed(_) => None,
+        }
+    }
+
+    fn get_filed_consent(&self, side: Side) -> Option<Consent> {
+        Some(self.get_dispute()?.submitted[side]?.1)
+    }
+
+    /// Whether the ledger holds a state that the peer submitted.
+    pub fn has_peer_submitted(&self) -> bool {
+        self.get_filed_consent(self.peer_side()).is_some()
+    }
+
+    /// Whether this end signed a newer state than its copy, as the peer's submission shows.
+    pub fn is_behind_ledger(&self) -> bool {
+        let own_rank = (self.replica.state.version, self.replica.record.pending_list.is_some());
+        let submitted = self.get_dispute().and_then(|dispute| dispute.submitted[self.peer_side()]);
+        submitted.is_some_and(|(rank, _)| rank > own_rank)
+    }
+
+    /// Whether this copy is old, or as empty as one that was lost. Every resume leaves a fence.
+    fn is_stale(&self) -> bool {
+        !self.is_resumed && (self.replica.state.version == 0 || self.is_behind_ledger())
+    }
+
+    /// Whether a lock of either kind is open, or the peer has not countersigned its resolution.
+    pub fn has_unresolved_lock(&self) -> bool {
+        let countersigned = &self.replica.record.evidence.state.sides[self.peer_side()];
+        let mut sides = self.replica.state.sides.iter().chain([countersigned]);
+        sides.any(|side| side.iter_open_locks().next().is_some() || side.funding.count_open() > 0)
+            || self.iter_uncommitted_locks().next().is_some()
+            || self.iter_uncommitted_funding_locks().next().is_some()
+            || !self
+                .iter_locks(self.peer_side())
+                .all(|it| self.is_resolution_countersigned(it.index))
+    }
+
+    /// Whether the ends have exchanged close flags, and a payment in flight may still end between them.
+    /// Freezing the channel would make it depend on both ends reaching the ledger again.
+    fn is_resolving_directly(&self, ledger_time: Timestamp) -> bool {
+        let sides = &self.replica.state.sides;
+        self.is_resumed
+            && sides.iter().all(|side| side.is_closing)
+            && sides.iter().any(|side| side.iter_open_locks().next().is_some())
+            && self.consent_since.is_none_or(|time| ledger_time < time + DIRECT_RESOLUTION_TIMEOUT)
+    }
+
+    /// The consent after a visit at `ledger_time`. `is_awaited` tells whether a lock, on this channel
+    /// or another, depends on this channel.
+    pub fn choose_consent(&self, ledger_time: Timestamp, is_awaited: bool) -> Option<Consent> {
+        use Consent::{Draining, Full, IfIdle, Withheld};
+        if self.is_closed()
+            || self.close_intent == CloseIntent::None && self.get_dispute().is_none()
+        {
+            return self.consent;
+        }
+        let filed = self.get_filed_consent(self.replica.side);
+        let ends_at = self.get_dispute().and_then(|dispute| dispute.ends_at);
+        // The next visit may be a whole window away (L2).
+        let can_drain = filed <= Some(Draining)
+            && ends_at.is_none_or(|ends_at| ledger_time + DISPUTE_WINDOW <= ends_at);
+        let chosen = match (self.get_filed_consent(self.peer_side()), is_awaited) {
+            (Some(Draining), _) if can_drain && self.is_resolving_directly(ledger_time) => Draining,
+            // A lock waits, at this end or at the peer.
+            (Some(Draining | Full), _) | (Some(_), true) => Full,
+            (None, true) if self.is_refund_only() => Withheld,
+            (None, true) if can_drain => Draining,
+            (None, true) => Full,
+            _ if self.is_stale() && self.close_intent == CloseIntent::None => Withheld,
+            _ => IfIdle,
+        };
+        Some(chosen).max(self.consent).max(filed)
+    }
+
+    /// What this end has to submit, if the ledger lacks any of it.
+    pub fn prepare_submission(&self) -> Option<Submission> {
+        let (replica, dispute) = (&self.replica, self.get_dispute());
+        // In a final state the peer's signature alone shows the balances (C5).
+        let is_final = replica.state.is_final() && !replica.is_pending();
+        let consent = self.consent.or(is_final.then_some(Consent::Draining))?;
+        // An end that has frozen the channel for its peer must not depend on that peer's next visit.
+        let is_forced = self.close_intent == CloseIntent::Unilateral
+            || consent == Consent::Full && self.has_peer_submitted();
+        let evidence = &replica.record.evidence;
+        let is_filed = dispute.is_some_and(|dispute| {
+            (dispute.ends_at.is_some() || !is_forced)
+                && dispute.submitted[replica.side]
+                    .is_some_and(|(rank, filed)| rank >= evidence.get_rank() && filed >= consent)
+        });
+        (!is_filed && !self.is_closed()).then(|| Submission {
+            evidence: evidence.clone(),
+            offered: replica.list_offered_locks(),
+            consent,
+            is_forced,
+        })
+    }
+
+    /// The first claim expiry of a lock that puts this end's money at stake, which one that it is
+    /// releasing does not (L4).
+    pub fn find_first_claim_expiry(&self) -> Option<Timestamp> {
+        let incoming = self.iter_locks(self.peer_side()).filter(|known| {
+            !matches!(self.get_resolution(known.index), Some(Resolution::Release(_)))
+                && !self.is_resolution_countersigned(known.index)
+        });
+        let ordinary = incoming.map(|known| known.lock).chain(self.iter_unresolved_locks());
+        let incoming = self.get_funding_set(self.peer_side()).iter().filter(|(index, entry)| {
+            let total = self.find_highest_claim(*index, entry).map(|claim| claim.voucher.total);
+            !entry.is_ended && !self.is_ending(*index, &entry.lock.condition)
+                || total.is_some_and(|total| !self.is_total_countersigned(*index, total))
+        });
+        let outgoing =
+            self.get_funding_set(self.replica.side).iter().filter(|(_, it)| !it.is_ended);
+        let funding = incoming.chain(outgoing).map(|(_, entry)| &entry.lock);
+        let funding = funding.chain(self.iter_uncommitted_funding_locks());
+        let funding = funding.map(|lock| lock.condition.get_claim_expiry());
+        ordinary.map(|lock| lock.get_claim_expiry()).chain(funding).min()
+    }
+}
+
+/// Whether one of `lists` adds a funding lock.
+pub(crate) fn adds_funding_lock<'a>(
+    lists: impl IntoIterator<Item = &'a Option<Vec<Operation>>>,
+) -> bool {
+    lists.into_iter().flatten().flatten().any(|it| matches!(it, Operation::AddFunding(_)))
+}

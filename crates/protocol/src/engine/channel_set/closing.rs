@@ -1,0 +1,106 @@
+//! Starts closes, and decides after each ledger visit how far each has come (C5, L4, L8).
+
+use meshpay_base::Timestamp;
+
+use super::ChannelSet;
+use crate::channel::{Channel, CloseIntent, adds_funding_lock};
+use crate::engine::{Effect, Services};
+use crate::keys::NodeKey;
+use crate::ledger::Consent;
+use crate::limits::OFF_LEDGER_MARGIN;
+use crate::lock::ChannelId;
+use crate::message::{Message, Snapshot, Update};
+use crate::view::Refusal;
+
+impl ChannelSet {
+    /// Asks for the close of channel `id`. With `force` it starts a dispute window.
+    pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
+        if !self.channels.contains_key(&id) {
+            return Err(Refusal::UnknownChannel(id));
+        }
+        let channel = self.touch(id);
+        let intent = if force { CloseIntent::Unilateral } else { CloseIntent::Cooperative };
+        channel.close_intent = channel.close_intent.max(intent);
+        channel.is_dirty = true;
+        self.has_ledger_work = true;
+        Ok(())
+    }
+
+    pub fn set_consent(&mut self, id: ChannelId, consent: Consent, ledger_time: Timestamp) {
+        let channel = self.touch(id);
+        (channel.consent, channel.consent_since) = (Some(consent), Some(ledger_time));
+    }
+
+    /// Advances every close after a visit at `ledger_time`, and forces that of each channel with a lock
+    /// that nears its claim expiry. The caller stores the consents before the next visit.
+    pub fn advance_closes(&mut self, services: &mut Services, ledger_time: Timestamp) {
+        for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
+            let channel = &self[id];
+            let is_expiring = (channel.find_first_claim_expiry())
+                .is_some_and(|expiry| expiry <= ledger_time + OFF_LEDGER_MARGIN);
+            let consent = if is_expiring {
+                Some(Consent::Full)
+            } else {
+                channel
+                    .choose_consent(ledger_time, channel.is_closing() && self.is_awaited(channel))
+            };
+            if is_expiring && channel.close_intent != CloseIntent::Unilateral {
+                self.close_channel(id, true).expect("the channel is known");
+            }
+            if let Some(consent) = consent.filter(|_| consent != self[id].consent) {
+                self.set_consent(id, consent, ledger_time);
+                services.outbox.push(Effect::ChannelChanged(self[id].peer_address));
+            }
+        }
+    }
+
+    /// Whether a lock is open on `channel`, or an incoming lock of another channel continues on it.
+    fn is_awaited(&self, channel: &Channel) -> bool {
+        let peer = channel.peer_address;
+        let mut incoming = self.iter().flat_map(|other| other.iter_locks(other.peer_side()));
+        channel.has_unresolved_lock()
+            || self.iter_funding_locks_toward(peer).next().is_some()
+            || incoming.any(|known| {
+                known.proof.is_none()
+                    && known.lock.route.first().is_some_and(|hop| hop.node == peer)
+            })
+    }
+
+    /// Notes that `sender` no longer uses channel `id`, so that the ledger has news of it.
+    pub fn handle_close_notice(&mut self, services: &mut Services, sender: NodeKey, id: ChannelId) {
+        let is_new =
+            |it: &&Channel| it.peer().key == sender && !it.has_close_notice && !it.is_closed();
+        if self.get(id).filter(is_new).is_some() {
+            self.touch(id).has_close_notice = true;
+            self.has_ledger_work = true;
+            services.outbox.push(Effect::ChannelChanged(sender.to_address()));
+        }
+    }
+
+    pub(super) fn send_close_notice(&self, services: &mut Services, id: ChannelId) {
+        services.send_to(self[id].peer().key, &[], Message::CloseNotice(id), None);
+    }
+
+    /// Whether channel `id` may merge `update`, which is part of `snapshot` in a resume. An end that only
+    /// refunds leaves funding locks to the ledger, since a beneficiary never releases one (V2).
+    pub(super) fn check_mergeable(
+        &self,
+        services: &mut Services,
+        id: ChannelId,
+        update: &Update,
+        snapshot: Option<&Snapshot>,
+    ) -> bool {
+        let has_funding = || {
+            adds_funding_lock([&update.last_list, &update.pending_list])
+                || snapshot.is_some_and(|Snapshot { evidence, .. }| {
+                    adds_funding_lock([&evidence.list])
+                        || evidence.state.sides.iter().any(|side| !side.funding.is_empty())
+                })
+        };
+        let is_mergeable = !self[id].is_refund_only() || !has_funding();
+        if !is_mergeable {
+            self.send_close_notice(services, id);
+        }
+        is_mergeable
+    }
+}
