@@ -89,16 +89,16 @@ fn payer_without_a_link_or_a_channel_is_told_so() {
 
 #[test]
 fn failure_says_what_is_still_locked() {
-    let network = Network::start_line(3);
-    let (payer, relay) = (&network.nodes[0], network.nodes[1].get_process());
-    let (_, invoice) = network.nodes[2].create_invoice("5.00", "");
-    relay.send_signal(Signal::STOP);
+    let network = Network::start_line(2);
+    let (payer, payee) = (&network.nodes[0], network.nodes[1].get_process());
+    let (_, invoice) = network.nodes[1].create_invoice("5.00", "");
+    payee.send_signal(Signal::STOP);
     let expected =
-        ["timeout", "relay", "stays locked until the devices on the route are in contact"];
+        ["timeout", "payee", "stays locked until the devices on the route are in contact"];
     let payment = expect_failure(payer, &[&invoice, "--timeout=1"], expected);
     let locked_cents = payment["failure"]["locked_cents"].as_i64().unwrap();
     assert!(locked_cents >= 500 && payer.get_balance() == DEPOSIT_CENTS - locked_cents);
-    relay.send_signal(Signal::CONT);
+    payee.send_signal(Signal::CONT);
     assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS);
     let payment = payer.run(&["status", &get_text(&payment["id"]), "--json"]).parse_json();
     assert_eq!(payment["failure"]["locked_cents"], 0);

@@ -36,7 +36,6 @@ impl Engine {
     pub fn sum_locked_funds(&self, payment: &Payment) -> Amount {
         let is_of_payment = |lock: &Lock| {
             (lock.reference, lock.condition.payee) == (None, payment.order.payee)
-                && lock.deadline == payment.deadline
                 && (lock.open_own_terms(&self.services.identity))
                     .is_some_and(|terms| terms.payment_id == payment.order.id)
         };
