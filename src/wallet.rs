@@ -5,6 +5,7 @@ mod amount;
 mod batch;
 mod channel;
 mod history;
+mod invoice;
 mod output;
 mod overview;
 mod payee;
@@ -12,6 +13,7 @@ mod payment;
 mod receipt;
 mod refund;
 mod setup;
+mod status;
 mod takings;
 
 use std::path::PathBuf;
@@ -21,6 +23,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use meshpay_daemon::model::{ErrorBody, ErrorCode};
 use meshpay_daemon::{Client, ClientError, Home};
+use meshpay_protocol::limits::MAX_TIMEOUT;
 
 pub use self::amount::parse_amount;
 use self::output::Printer;
@@ -91,7 +94,9 @@ pub enum Command {
     /// Print the address that others pay and open channels to
     Address(Args<overview::AddressArgs>),
     /// Request a payment
-    Invoice(Args<payment::InvoiceArgs>),
+    Invoice(Args<invoice::InvoiceArgs>),
+    /// List the invoices
+    Invoices(Args<invoice::ListArgs>),
     /// Pay an invoice, an address or a saved payee
     Pay(Args<payment::PayArgs>),
     /// Pay every recipient of a spreadsheet, once
@@ -101,7 +106,9 @@ pub enum Command {
     /// Save addresses under names
     Payee(Args<payee::PayeeArgs>),
     /// Show the node, a payment or an invoice
-    Status(Args<payment::StatusArgs>),
+    Status(Args<status::StatusArgs>),
+    /// Cancel an invoice, or a payment that is still pending
+    Cancel(Args<status::CancelArgs>),
     /// Show the funds, and what locked funds wait for
     Balance(Args<NoArgs>),
     /// List past payments, or export them as CSV
@@ -136,12 +143,14 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => run_command(args, setup::restore_wallet),
         Command::Phrase(args) => run_command(args, setup::show_phrase),
         Command::Address(args) => run_command(args, overview::show_address),
-        Command::Invoice(args) => run_command(args, payment::create_invoice),
+        Command::Invoice(args) => run_command(args, invoice::create_invoice),
+        Command::Invoices(args) => run_command(args, invoice::list_invoices),
         Command::Pay(args) => run_command(args, payment::pay_target),
         Command::PayAll(args) => run_command(args, batch::pay_batch),
         Command::Refund(args) => run_command(args, refund::refund_payment),
         Command::Payee(args) => run_command(args, payee::manage_payees),
-        Command::Status(args) => run_command(args, payment::show_status),
+        Command::Status(args) => run_command(args, status::show_status),
+        Command::Cancel(args) => run_command(args, status::cancel_request),
         Command::Balance(args) => run_command(args, overview::show_balance),
         Command::History(args) => run_command(args, history::show_history),
         Command::Takings(args) => run_command(args, takings::show_takings),
@@ -172,7 +181,14 @@ fn classify_error(error: &anyhow::Error) -> (Outcome, ErrorCode) {
         Some(ClientError::Api(ErrorBody { code: code @ ErrorCode::LedgerUnreachable, .. })) => {
             (Outcome::Unreachable, *code)
         }
+        Some(ClientError::Api(body)) if body.code == ErrorCode::Unrecorded => {
+            (Outcome::Undecided, body.code)
+        }
         Some(ClientError::Api(body)) => (Outcome::Error, body.code),
         _ => (Outcome::Error, ErrorCode::InvalidRequest),
     }
+}
+
+fn create_seconds_parser() -> impl clap::builder::TypedValueParser<Value = u64> {
+    clap::value_parser!(u64).range(1..=MAX_TIMEOUT.as_secs())
 }

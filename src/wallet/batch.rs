@@ -8,11 +8,11 @@ mod results;
 mod status;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
-use meshpay_daemon::model::{ErrorBody, ErrorCode, PayRequest, format_amount};
+use meshpay_daemon::model::{ErrorBody, ErrorCode, HistoryState, Info, PayRequest, format_amount};
 use meshpay_daemon::{Client, ClientError};
 
 use self::recipients::{Recipient, read_recipients};
@@ -21,7 +21,9 @@ use self::status::{BatchName, Status, find_statuses};
 use super::payment::PaymentLimits;
 use super::{Context, Outcome};
 
-const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a node that has just started gets to learn from its peers that its store is old.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct BatchArgs {
@@ -50,7 +52,7 @@ pub struct BatchArgs {
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
     let recipients = read_recipients(&args.file)?;
     let client = args.limits.create_client(context)?;
-    let info = client.get_info().await?;
+    let info = wait_for_verification(&client).await?;
     let (mut statuses, doubt) = find_statuses(&client, &info, &args.batch, &recipients).await?;
     let summary = Summary::count(&recipients, &statuses);
     let (due_cents, balance_cents) = (summary.get_due_cents(), info.balance.balance_cents);
@@ -74,8 +76,13 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         return Ok(Outcome::Success);
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
-    let result_file =
-        ResultFile::create(args.out.clone().unwrap_or_else(default_path), &args.file)?;
+    let result_path = args.out.clone().unwrap_or_else(default_path);
+    ensure!(
+        info.history != HistoryState::Lost || !result_path.exists(),
+        "{} may hold receipts that this wallet has lost; choose another --out",
+        result_path.display()
+    );
+    let result_file = ResultFile::create(result_path, &args.file)?;
     tokio::select! {
         () = pay_recipients(context, &client, &args, &recipients, &mut statuses) => {}
         result = tokio::signal::ctrl_c() => result.context("cannot wait for Ctrl-C")?,
@@ -91,6 +98,17 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
             .print_warnings(&[format!("{error:#}; run the command again for the results")]);
     }
     Ok(summary.get_outcome())
+}
+
+async fn wait_for_verification(client: &Client) -> Result<Info, ClientError> {
+    let start = Instant::now();
+    loop {
+        let info = client.get_info().await?;
+        if info.history != HistoryState::Unverified || start.elapsed() > VERIFICATION_TIMEOUT {
+            return Ok(info);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
 }
 
 /// Gives each recipient that is not paid one more payment, or waits for the one that it has.
@@ -131,13 +149,14 @@ async fn pay_recipient(
         amount_cents: Some(status.get_amount_cents(recipient)),
         memo: Some(args.batch.to_string()),
         is_repeat,
+        may_reuse_id: !args.force,
         ..args.limits.create_request(id, recipient.address.clone())
     };
     loop {
         match client.pay_with_repeats(request.clone()).await {
             Ok(payment) => *status = Status::from_payment(payment),
             Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. })) => {
-                tokio::time::sleep(RATE_LIMIT_DELAY).await;
+                tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }
             Err(error) if is_repeat || error.is_ambiguous() => {}

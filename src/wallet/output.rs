@@ -91,6 +91,11 @@ pub fn format_field(label: &str, value: impl std::fmt::Display) -> String {
     format!("{label:<14} {value}")
 }
 
+/// Returns the line of a memo that is not empty.
+pub fn describe_memo(memo: &str) -> Option<String> {
+    (!memo.is_empty()).then(|| format_field("Memo", escape_text(memo)))
+}
+
 /// Formats seconds since the Unix epoch in the local time zone.
 pub fn format_local_time(time_s: u64) -> String {
     format_time(time_s, jiff::tz::TimeZone::system(), "%Y-%m-%d %H:%M:%S")

@@ -1,101 +1,21 @@
-//! `invoice`, `pay` and `status`.
+//! `pay`, and a payment in other commands.
 
 use std::time::Duration;
 
-use anyhow::bail;
-use meshpay_daemon::Client;
 use meshpay_daemon::model::{
-    Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Wait,
-    format_amount, get_variant_name,
+    ErrorBody, ErrorCode, PayRequest, Payment, PaymentStatus, Wait, format_amount,
 };
-use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{InvoiceId, PaymentId};
+use meshpay_daemon::{Client, ClientError};
+use meshpay_protocol::PaymentId;
+use serde_json::json;
 
-use super::output::{escape_text, format_field, format_local_time};
-use super::overview::{format_scannable_text, show_node};
+use super::output::{describe_memo, format_field, format_local_time};
 use super::payee::Payees;
-use super::{Context, Outcome, parse_amount};
+use super::{Context, Outcome, create_seconds_parser, parse_amount};
+use crate::console::print_diagnostic;
 
 /// How long `pay` waits past the deadline for a node that does not answer.
 const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
-
-fn create_seconds_parser() -> impl clap::builder::TypedValueParser<Value = u64> {
-    clap::value_parser!(u64).range(1..=MAX_TIMEOUT.as_secs())
-}
-
-#[derive(clap::Args)]
-pub struct InvoiceArgs {
-    /// The amount, such as 2.50 or 250c
-    #[arg(value_parser = parse_amount)]
-    amount: u64,
-    /// What the payment is for; the payer sees it. At most 64 bytes
-    #[arg(long)]
-    memo: Option<String>,
-    /// Seconds until the invoice expires
-    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = create_seconds_parser())]
-    lifetime: u64,
-    /// Also print a QR code
-    #[arg(long, conflicts_with = "json")]
-    qr: bool,
-    /// Wait until the invoice is paid or expired
-    #[arg(long)]
-    wait: bool,
-}
-
-pub(super) async fn create_invoice(
-    context: &Context,
-    args: InvoiceArgs,
-) -> anyhow::Result<Outcome> {
-    let (memo, lifetime_s) = (args.memo.unwrap_or_default(), Some(args.lifetime));
-    let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s };
-    let client = context.create_client(Duration::ZERO)?;
-    let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
-    let invoice = client.create_invoice(&request).await?;
-    let limit_cents = info.balance.max_receivable_cents;
-    let limit_warning = (args.amount > limit_cents)
-        .then(|| format!("Your channels can receive at most {} now.", format_amount(limit_cents)));
-    let warnings = [info.warnings, takings.warnings, limit_warning.into_iter().collect()].concat();
-    context.printer.print_warnings(&warnings);
-    let (amount, expiry) = (format_amount(args.amount), format_local_time(invoice.expires_at));
-    context
-        .printer
-        .print_note(&format!("Invoice {} for {amount}, valid until {expiry}:", invoice.id));
-    let text = invoice.text.as_deref().unwrap_or_default();
-    context.printer.print_result(&invoice, || format_scannable_text(text, args.qr))?;
-    if args.wait {
-        show_invoice(context, invoice.id, MAX_TIMEOUT).await
-    } else {
-        Ok(Outcome::Success)
-    }
-}
-
-async fn show_invoice(context: &Context, id: InvoiceId, wait: Duration) -> anyhow::Result<Outcome> {
-    let invoice = context.create_client(wait)?.wait_for_invoice(id, wait).await?;
-    let payees = Payees::load(context)?;
-    context.printer.print_result(&invoice, || describe_invoice(&invoice, &payees))?;
-    Ok(match invoice.status {
-        InvoiceStatus::Paid => Outcome::Success,
-        InvoiceStatus::Expired | InvoiceStatus::Cancelled => Outcome::Negative,
-        InvoiceStatus::Open | InvoiceStatus::Checking | InvoiceStatus::Unknown => {
-            Outcome::Undecided
-        }
-    })
-}
-
-fn describe_memo(memo: &str) -> Option<String> {
-    (!memo.is_empty()).then(|| format_field("Memo", escape_text(memo)))
-}
-
-fn describe_invoice(invoice: &Invoice, payees: &Payees) -> Vec<String> {
-    let (amount, status) = (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
-    let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
-    lines.extend(describe_memo(&invoice.memo));
-    if let Some(receipt) = &invoice.receipt {
-        lines.push(format_field("Payer", payees.format_node(receipt.payer_key)));
-        lines.push(format_field("Receipt", &receipt.text));
-    }
-    lines
-}
 
 /// The limits of one payment.
 #[derive(clap::Args)]
@@ -142,6 +62,9 @@ pub struct PayArgs {
     /// Learn the result of an earlier `pay` with this --id. Never starts a payment
     #[arg(long, requires = "id")]
     repeat: bool,
+    /// State that this --id has never been used. Matters only in a wallet that has lost history
+    #[arg(long, requires = "id", conflicts_with = "repeat")]
+    first: bool,
 }
 
 pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Result<Outcome> {
@@ -151,19 +74,44 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         amount_cents: args.amount,
         memo: args.memo,
         is_repeat: args.repeat,
-        may_reuse_id: args.id.is_some(),
+        may_reuse_id: args.id.is_some() && !args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
-    match args.limits.create_client(context)?.pay_with_repeats(request).await {
+    let (client, target) = (args.limits.create_client(context)?, request.target.clone());
+    match client.pay_with_repeats(request).await {
         Ok(payment) => Ok(report_payment(context, &payment, &payees)),
+        Err(ClientError::Api(error)) if error.code == ErrorCode::Conflict => {
+            match client.decode_target(target).await.ok().and_then(|target| target.payment) {
+                Some(earlier) => report_earlier_payment(context, error, &earlier, &payees),
+                None => Err(ClientError::Api(error).into()),
+            }
+        }
         Err(error) if error.is_ambiguous() => Err(anyhow::Error::new(error).context(format!(
             "the payment may have been made: run the same command with `--id {id} --repeat` to \
              learn its result"
         ))),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Reports that a request was refused because this wallet has the `earlier` payment of its invoice.
+fn report_earlier_payment(
+    context: &Context,
+    error: ErrorBody,
+    earlier: &Payment,
+    payees: &Payees,
+) -> anyhow::Result<Outcome> {
+    let (verb, outcome) = match earlier.status {
+        PaymentStatus::Saved => ("paid", Outcome::Error),
+        _ => ("began to pay", Outcome::Undecided),
+    };
+    let time = format_local_time(earlier.created_at);
+    print_diagnostic(format!("error: You {verb} this at {time}. It was not paid again."));
+    let result = json!({ "error": error, "payment": earlier });
+    context.printer.print_result(&result, || describe_payment(earlier, payees))?;
+    Ok(outcome)
 }
 
 pub(super) fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outcome {
@@ -192,11 +140,14 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
         PaymentStatus::Failed => format!("Failed to pay {subject}. Nothing was paid."),
         PaymentStatus::Pending => format!("Pending: looking for a route for {subject}.\n{advice}"),
         PaymentStatus::Committed => {
-            format!("Committed: {subject} will be paid, but the receipt has not arrived.\n{advice}")
+            format!(
+                "Committed: {subject} is on its way, and the receipt has not arrived.\n{advice}"
+            )
         }
         PaymentStatus::Unknown => format!(
-            "This wallet and the payee's have both lost history, so neither knows whether {subject} \
-             was paid. Check with the payee before you pay again."
+            "This wallet has lost history, and cannot tell whether an earlier request with this id \
+             paid {subject}. Check with the payee before you pay again. For an id that was never \
+             used, pay with a new one and add --first."
         ),
         PaymentStatus::Recovering => format!(
             "Recovering: the node restarted while it paid {subject}, and only the payee can tell \
@@ -215,31 +166,4 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
         lines.push(format_field("What to do", &failure.remedy));
     }
     lines
-}
-
-#[derive(clap::Args)]
-pub struct StatusArgs {
-    /// The id of a payment or an invoice [default: show the node]
-    id: Option<String>,
-    /// Wait until the payment or invoice is final
-    #[arg(long, requires = "id")]
-    wait: bool,
-    /// The longest wait
-    #[arg(long, value_name = "SECONDS", requires = "wait", value_parser = create_seconds_parser())]
-    timeout: Option<u64>,
-}
-
-pub(super) async fn show_status(context: &Context, args: StatusArgs) -> anyhow::Result<Outcome> {
-    let Some(id) = args.id else { return show_node(context).await };
-    let timeout = args.timeout.map_or(MAX_TIMEOUT, Duration::from_secs);
-    let wait = if args.wait { timeout } else { Duration::ZERO };
-    match (id.parse(), id.parse()) {
-        (Ok(id), _) => {
-            let payment =
-                context.create_client(wait)?.wait_for_payment(id, Wait::Final, wait).await?;
-            Ok(report_payment(context, &payment, &Payees::load(context)?))
-        }
-        (_, Ok(id)) => show_invoice(context, id, wait).await,
-        _ => bail!("{id:?} is not a payment id (32 hexadecimal digits) or an invoice id (16)"),
-    }
 }

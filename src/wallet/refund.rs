@@ -16,6 +16,9 @@ use super::{Context, Outcome};
 pub struct RefundArgs {
     /// The id of a received payment, as `history` shows it, or its receipt (mpr1...)
     payment: String,
+    /// Refund although the wallet has lost history, and cannot rule out an earlier refund
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     limits: PaymentLimits,
 }
@@ -26,7 +29,11 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Ok(id) => find_receipt(&client, id).await?,
         Err(_) => args.payment,
     };
-    let Refund { id, target, amount_cents, memo, payment } = client.prepare_refund(receipt).await?;
+    let Refund { id, target, amount_cents, memo, payment, warnings } =
+        client.prepare_refund(receipt).await?;
+    if let Some(warning) = warnings.first().filter(|_| !args.force) {
+        bail!("{warning} To refund it all the same, add --force");
+    }
     if payment.is_some() {
         context.printer.print_note("This payment has a refund already:");
     }

@@ -8,6 +8,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::network::{DEPOSIT_CENTS, Network};
+use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process, assert_contains, wait_until};
 
 /// Node 1 is the agency, with a channel to each of its neighbors 0 and 2.
@@ -135,4 +136,19 @@ fn invalid_list_names_the_cause_and_pays_nobody() {
     agency.write_list(LIST);
     agency.run("Week 1", &["--out", agency.path.to_str().unwrap()]).expect_error(1, "is the input");
     agency.expect_received([0, 0]);
+}
+
+#[test]
+fn wallet_that_has_lost_history_does_not_guess_whom_it_paid() {
+    let mut agency = Agency::start();
+    agency.write_list(LIST);
+    agency.run("Week 1", &[]).expect_code(0);
+    // A channel keeps its latest receipt, which a restored node finds there.
+    agency.network.pay_invoice(1, 0, "1.00");
+    agency.network.wait_until_idle();
+    wipe_store(&mut agency.network.nodes[1]);
+    agency.run("Week 1", &[]).expect_error(1, "has lost history");
+    agency.run("Week 1", &["--force"]).expect_error(1, "may hold receipts");
+    assert_eq!(agency.read_column("status"), ["paid"; 2]);
+    agency.expect_received([1100, 1250]);
 }

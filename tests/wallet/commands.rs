@@ -84,7 +84,7 @@ fn failed_payments_give_a_reason_and_move_no_money() {
         assert_contains(&exit.stdout, expected_reason);
         assert_contains(&exit.stdout, "What to do");
     }
-    assert_contains(&payer.run(&["pay", &paid_invoice]).expect_code(1).stderr, "already paid");
+    assert_contains(&payer.run(&["pay", &paid_invoice]).expect_code(1).stderr, "You paid this at");
     let exit = network.nodes[1].run(&["pay", &paid_invoice]).expect_code(3);
     assert_contains(&exit.stdout, "(invoice_taken)");
     assert_eq!(network.get_idle_balances(), balances);

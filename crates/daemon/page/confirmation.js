@@ -49,8 +49,8 @@ export async function loadOrder(source, amountCents, signal) {
  * Returns the known reasons why paying may fail, or may pay for the same thing twice.
  * @param {Order} order
  */
-function listWarnings({ target, info, activePayments, entries }) {
-  const warnings = [...info.warnings];
+function listWarnings({ refund, target, info, activePayments, entries }) {
+  const warnings = [...info.warnings, ...(refund?.warnings ?? [])];
   if ((target.amount_cents ?? 0) > info.balance.max_sendable_cents) {
     warnings.push("This is more than you can send now.");
   }

@@ -14,22 +14,23 @@ import {
 } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { createBadge } from "./payees.js";
+import { showScreen } from "./screen.js";
 
 const INVOICE_KEY = "invoice";
-const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
+export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
   open: ["", "", "Waiting for the payment…"],
   checking: ["pending", "Checking…", "A payment may be under way. Do not ask for another yet."],
   cancelled: ["failure", "Cancelled", "This request can no longer be paid."],
-  unknown: ["pending", "Unknown", "This wallet has lost history. Ask for the receipt."],
-  paid: ["success", "Paid", "The money is yours."],
-  expired: [
-    "failure",
-    "Expired",
-    "The request timed out, or this device restarted. Make a new one.",
+  unknown: [
+    "unknown",
+    "Not known",
+    "This wallet cannot tell whether it was paid before a restart. Ask for the receipt.",
   ],
+  paid: ["success", "Paid", "The money is yours."],
+  expired: ["failure", "Expired", "It was not paid, and can no longer be. Make a new one."],
 };
 
 /**
@@ -101,6 +102,31 @@ export async function followInvoice(root, signal, id, showForm) {
     showForm();
   };
   let shown = "";
+  let isAbandoned = false;
+  /**
+   * Hides the code at once. If a payment came first, the screen stays and shows it.
+   * @param {Invoice["status"]} shownStatus
+   */
+  const abandon = (shownStatus) => {
+    isAbandoned = true;
+    setChildren(slot, createCard("centered", createText("Cancelling…", "verdict pending")));
+    cancelInvoice(shownStatus).catch(showError);
+  };
+  /** @param {unknown} error */
+  const showError = (error) => {
+    setChildren(slot, createErrorCard(error), createButton("New request", leave));
+  };
+  /** @param {Invoice["status"]} shownStatus */
+  const cancelInvoice = async (shownStatus) => {
+    /** @type {Invoice} */
+    const invoice = await retryCall(() => callApi(`/v1/invoices/${id}/cancel`, null, {}), signal);
+    signal.throwIfAborted();
+    if (["cancelled", "expired", shownStatus].includes(invoice.status)) {
+      leave();
+    } else {
+      showScreen((nextRoot, nextSignal) => followInvoice(nextRoot, nextSignal, id, showForm));
+    }
+  };
   const refreshInvoice = async () => {
     /** @type {Invoice} */
     const invoice = await callApi(`/v1/invoices/${id}${shown && `?${WAIT_QUERY}`}`, signal);
@@ -112,7 +138,14 @@ export async function followInvoice(root, signal, id, showForm) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
       const badge = info && createBadge(info.key, info.short_address);
       const card = createInvoiceCard(invoice, [...createWarningCards(warnings), code, badge]);
-      setChildren(slot, card, createButton("New request", leave));
+      const isFinal = FINAL_STATUSES.includes(invoice.status);
+      if (!isAbandoned) {
+        setChildren(
+          slot,
+          card,
+          createButton("New request", isFinal ? leave : () => abandon(invoice.status)),
+        );
+      }
       shown = state;
     }
     return invoice.status;
@@ -122,6 +155,6 @@ export async function followInvoice(root, signal, id, showForm) {
       // The node holds each call until the status changes or the wait ends.
     }
   } catch (error) {
-    setChildren(slot, createErrorCard(error), createButton("New request", leave));
+    showError(error);
   }
 }

@@ -24,7 +24,12 @@ const SOURCE_KEY = "payment-source";
 const SHOWN_KEY = "payment-is-shown";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
-const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
+const INVOICE_FAILURES = [
+  "invalid_invoice",
+  "invoice_taken",
+
+  "refused",
+];
 
 /** The receipt whose refund the Pay tab confirms when it is next shown. */
 let receiptToRefund = "";
@@ -160,6 +165,8 @@ async function followPayment(root, signal, repeat, answer) {
   const createRestartButton = () => createButton("New payment", () => showScreen(showTargetForm));
   const source = sessionStorage.getItem(SOURCE_KEY) ?? repeat.target;
   const retry = () => confirmOrder(source, repeat.amount_cents, signal);
+  // It claims nothing: the loop below shows whether the payment had committed first.
+  const stop = () => callApi(`/v1/payments/${repeat.id}/cancel`, signal, {}).catch(() => {});
   // After an error the node may have lost its store, and only a repeat makes it ask the payee.
   let needsRepeat = answer === null;
   const loadPayment = async () => {
@@ -183,7 +190,9 @@ async function followPayment(root, signal, repeat, answer) {
           createPaymentCard(payment, signal),
           canRetry && createForm("Try again", retry),
           // A pending payment is decided by its deadline. The other statuses can last for hours.
-          payment.status !== "pending" && createRestartButton(),
+          payment.status === "pending"
+            ? createButton("Stop this payment", stop)
+            : createRestartButton(),
         );
       }
       if (isFinal(payment)) {

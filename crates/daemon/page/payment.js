@@ -16,7 +16,12 @@ const STATUS_TEXTS = {
   committed: [
     "pending",
     "On its way",
-    "The payment will be paid, and the receipt has not arrived yet. Do not pay again.",
+    "The payment has left, and the receipt has not arrived yet. Do not pay again.",
+  ],
+  unknown: [
+    "unknown",
+    "Not known",
+    "This wallet has lost history. Ask the payee before you pay again.",
   ],
   saved: ["success", "Paid", "You hold the payee's signed receipt."],
   failed: ["failure", "Not paid", "Nothing is paid. Any funds locked for it return by themselves."],
@@ -24,7 +29,7 @@ const STATUS_TEXTS = {
 
 /** @param {Payment} payment */
 export function isFinal({ status }) {
-  return status === "saved" || status === "failed";
+  return ["saved", "failed", "unknown"].includes(status);
 }
 
 /**
@@ -54,6 +59,9 @@ export function createResultNotice(payment) {
   const amount = formatAmount(payment.amount_cents);
   const payee = formatNode(payment.payee_key, payment.payee);
   const subject = `Your last payment: ${amount} to ${payee} at ${formatTime(payment.created_at)}.`;
+  if (payment.status === "unknown") {
+    return createCard("warning", `${subject} ${STATUS_TEXTS.unknown[2]}`);
+  }
   return payment.failure
     ? createCard("failure", `${subject} It was not paid. ${payment.failure.message}`)
     : createCard("success", `${subject} It is paid.`);

@@ -2,7 +2,7 @@
 
 import { callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
-import { createAmountInput, createForm } from "./controls.js";
+import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
   createElement,
@@ -13,7 +13,7 @@ import {
 } from "./dom.js";
 import { formatAmount, formatClockTime, parseAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
-import { findStoredInvoiceId, followInvoice } from "./invoice.js";
+import { FINAL_STATUSES, findStoredInvoiceId, followInvoice } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
 const RECENT_ENTRY_COUNT = 5;
@@ -57,10 +57,11 @@ async function loadTill(signal) {
   const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
   const range = `since=${Math.max(midnight, 0)}&until=${time + 1}`;
-  /** @type {[Takings, HistoryPage]} */
-  const [takings, { entries }] = await Promise.all([
+  /** @type {[Takings, HistoryPage, { invoices: Invoice[] }]} */
+  const [takings, { entries }, { invoices }] = await Promise.all([
     callApi(`/v1/takings?${range}`, signal),
     callApi("/v1/history", signal),
+    callApi("/v1/invoices", signal),
   ]);
   const received = entries.filter((entry) => entry.kind === "received" && entry.time >= midnight);
   return {
@@ -68,6 +69,14 @@ async function loadTill(signal) {
     short_address,
     warnings: [...warnings, ...takings.warnings],
     takings,
+    invoices: invoices
+      .filter(({ status }) => !FINAL_STATUSES.includes(status))
+      .map(({ id, status, amount_cents, created_at }) => ({
+        id,
+        status,
+        amount_cents,
+        created_at,
+      })),
     entries: received.slice(0, RECENT_ENTRY_COUNT),
   };
 }
@@ -75,12 +84,24 @@ async function loadTill(signal) {
 /** @type {View} */
 function showInvoiceForm(root, signal) {
   const createSlot = () => createElement("div", {});
-  const [warningSlot, addressSlot, newestSlot] = [createSlot(), createSlot(), createSlot()];
+  const [noticeSlot, addressSlot, newestSlot] = [createSlot(), createSlot(), createSlot()];
   const takingsSlot = createElement("div", { role: "status" });
-  setChildren(root, createInvoiceForm(signal), warningSlot, addressSlot, takingsSlot);
+  setChildren(root, createInvoiceForm(signal), noticeSlot, addressSlot, takingsSlot);
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
-  const showData = ({ address, short_address, warnings, takings, entries }) => {
-    setChildren(warningSlot, ...createWarningCards(warnings));
+  const showData = ({ address, short_address, warnings, takings, invoices, entries }) => {
+    const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
+      const label = `${status === "open" ? "Open" : "Checking"}, ${formatClockTime(created_at)}`;
+      return createButton(
+        createRow(label, formatAmount(amount_cents)),
+        () => showInvoice(id),
+        "payee",
+      );
+    });
+    setChildren(
+      noticeSlot,
+      ...createWarningCards(warnings),
+      createSection("Requests that are not final", buttons),
+    );
     // Beside the code, so that the vendor sees a payment while a customer scans it.
     const [newest] = entries;
     const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";

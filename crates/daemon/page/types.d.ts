@@ -38,7 +38,7 @@ interface PayRequest {
 
 interface Payment {
   id: string;
-  status: "pending" | "recovering" | "committed" | "saved" | "failed";
+  status: "pending" | "recovering" | "committed" | "saved" | "failed" | "unknown";
   payee: string;
   payee_key: string;
   created_at: number;
@@ -81,6 +81,7 @@ interface Refund {
   amount_cents: number;
   memo: string;
   payment: Payment | null;
+  warnings: string[];
 }
 
 interface Takings {

@@ -1,6 +1,7 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
 mod connections;
+mod invoices;
 mod listener;
 mod page;
 mod payees;
@@ -152,7 +153,7 @@ impl IntoResponse for ErrorBody {
         let status = match self.code {
             ErrorCode::InvalidRequest | ErrorCode::Expired => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
-            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::NotFound | ErrorCode::Unrecorded => StatusCode::NOT_FOUND,
             ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             ErrorCode::Conflict => StatusCode::CONFLICT,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

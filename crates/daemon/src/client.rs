@@ -17,8 +17,8 @@ use serde::de::DeserializeOwned;
 use crate::clock::{get_boot_time, get_system_time};
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
-    InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment, Refund, Takings,
-    TextRequest, Wait, get_variant_name,
+    InvoicePage, InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
+    Refund, Takings, Target, TextRequest, Wait, get_variant_name,
 };
 use crate::{Home, HomeError};
 
@@ -75,6 +75,11 @@ fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(bytes).map_err(|error| ClientError::InvalidResponse(error.to_string()))
 }
 
+fn format_page_query(before: Option<u64>, limit: usize) -> String {
+    let before = before.map(|sequence| format!("&before={sequence}")).unwrap_or_default();
+    format!("limit={limit}{before}")
+}
+
 fn build_http_client(max_idle_count: usize) -> HttpClient<HttpConnector, Full<Bytes>> {
     HttpClient::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
@@ -123,13 +128,37 @@ impl Client {
         self.post("/v1/invoices", request).await
     }
 
-    /// Returns an invoice once it is paid or expired, or after `timeout`, which may be zero.
+    /// Returns an invoice once it is neither open nor checking, or after `timeout`, which may be zero.
     pub async fn wait_for_invoice(
         &self,
         id: InvoiceId,
         timeout: Duration,
     ) -> Result<Invoice, ClientError> {
         self.wait_across_restarts(&format!("/v1/invoices/{id}?wait=final"), timeout).await
+    }
+
+    /// Returns the newest `limit` invoices below the position `before`.
+    pub async fn list_invoices(
+        &self,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<InvoicePage, ClientError> {
+        self.get(&format!("/v1/invoices?{}", format_page_query(before, limit))).await
+    }
+
+    /// Makes an invoice take no new payment.
+    pub async fn cancel_invoice(&self, id: InvoiceId) -> Result<Invoice, ClientError> {
+        self.post(&format!("/v1/invoices/{id}/cancel"), &()).await
+    }
+
+    /// Fails a payment if it is still pending.
+    pub async fn cancel_payment(&self, id: PaymentId) -> Result<Payment, ClientError> {
+        self.post(&format!("/v1/payments/{id}/cancel"), &()).await
+    }
+
+    /// Returns the content of an invoice or an address, and this node's payment of the invoice.
+    pub async fn decode_target(&self, text: String) -> Result<Target, ClientError> {
+        self.post("/v1/decode", &TextRequest { text }).await
     }
 
     /// Sends one request to pay, with `sent_at_ms` set to now unless the caller has set it.
@@ -195,10 +224,9 @@ impl Client {
         limit: usize,
         times: Option<Range<u64>>,
     ) -> Result<HistoryPage, ClientError> {
-        let before = before.map(|sequence| format!("&before={sequence}")).unwrap_or_default();
         let times =
             times.map(|it| format!("&since={}&until={}", it.start, it.end)).unwrap_or_default();
-        self.get(&format!("/v1/history?limit={limit}{before}{times}")).await
+        self.get(&format!("/v1/history?{}{times}", format_page_query(before, limit))).await
     }
 
     /// Returns the payments to this node in the span `times`.

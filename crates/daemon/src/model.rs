@@ -4,6 +4,7 @@
 mod channel;
 mod failure;
 mod history;
+mod invoice;
 mod node;
 mod payee;
 mod payment;
@@ -16,11 +17,12 @@ pub use channel::{
 };
 pub use failure::{Failure, FailureParty};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
+pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
+pub use meshpay_node::api::HistoryState;
 pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
-    Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Payment, PaymentStatus, Receipt, Target,
-    TextRequest, Wait, WaitQuery,
+    PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
 pub use refund::{Refund, derive_payment_id};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};

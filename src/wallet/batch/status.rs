@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::str::FromStr;
 
 use meshpay_daemon::model::{
-    Failure, HistoryEntry, HistoryKind, Info, Payment, PaymentStatus, derive_payment_id,
+    Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
+    derive_payment_id,
 };
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
@@ -172,7 +173,12 @@ pub async fn find_statuses(
             memos.len()
         )
     });
-    Ok((statuses, doubt))
+    let lost_history = (info.history == HistoryState::Lost).then(|| {
+        "this wallet has lost history, so it cannot tell whom this batch has paid. Remove the \
+         recipients that an earlier result file shows as paid or running, and add --force"
+            .to_owned()
+    });
+    Ok((statuses, lost_history.or(doubt)))
 }
 
 #[cfg(test)]

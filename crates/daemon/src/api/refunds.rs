@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use meshpay_base::NodeKind;
-use meshpay_node::api::{Request, Response, Wait};
+use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{PaymentStatus, Receipt};
 
@@ -38,12 +38,18 @@ pub(super) async fn prepare_refund(
             }
             Ok(Response::Payment(payment)) => break (id, Some((&*payment).into())),
             Ok(other) => unreachable!("expected a payment, got {other:?}"),
-            Err(error) if error.code == ErrorCode::NotFound => break (id, None),
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
+                break (id, None);
+            }
             Err(error) => return Err(error),
         }
     };
+    let warning =
+        "This wallet has lost history, so it cannot tell whether it has refunded this payment.";
+    let is_in_doubt = payment.is_none() && info.history == HistoryState::Lost;
+    let warnings = Vec::from_iter(is_in_doubt.then(|| warning.to_owned()));
     // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
     let contact = Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
     let (amount_cents, memo) = (receipt.terms.amount.0, format!("Refund of payment {subject:.8}"));
-    Ok(Json(Refund { id, target: contact.to_string(), amount_cents, memo, payment }))
+    Ok(Json(Refund { id, target: contact.to_string(), amount_cents, memo, payment, warnings }))
 }

@@ -12,25 +12,23 @@ use axum::{Json, Router};
 use meshpay_base::Instant;
 use meshpay_node::api::{ApiError, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, text};
+use meshpay_protocol::{ChannelId, PaymentId, text};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{payees, refunds, takings};
+use super::{invoices, payees, refunds, takings};
 use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
-    HistoryQuery, Info, Invoice, InvoiceRequest, InvoiceStatus, OpenChannelRequest,
-    OpenChannelResponse, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+    HistoryQuery, Info, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
+    PaymentStatus, Target, TextRequest, Wait, WaitQuery,
 };
 use crate::runtime::NodeHandle;
 use crate::{metrics, qr};
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
-/// How often a waiting request looks for the expiry of its invoice, which has no event.
-const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) type Handle = State<Arc<NodeHandle>>;
 pub(super) type Answer<T> = Result<Json<T>, ErrorBody>;
@@ -51,10 +49,12 @@ pub(super) use call_node;
 pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
     Router::new()
         .route("/v1/info", get(get_info))
-        .route("/v1/invoices", post(create_invoice))
-        .route("/v1/invoices/{id}", get(get_invoice))
+        .route("/v1/invoices", get(invoices::list_invoices).post(invoices::create_invoice))
+        .route("/v1/invoices/{id}", get(invoices::get_invoice))
+        .route("/v1/invoices/{id}/cancel", post(invoices::cancel_invoice))
         .route("/v1/payments", get(list_active_payments).post(create_payment))
         .route("/v1/payments/{id}", get(get_payment))
+        .route("/v1/payments/{id}/cancel", post(cancel_payment))
         .route("/v1/decode", post(decode_target))
         .route("/v1/refunds", post(refunds::prepare_refund))
         .route("/v1/history", get(list_history))
@@ -74,8 +74,10 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
     paths(
-        get_info, create_invoice, get_invoice, list_active_payments, create_payment, get_payment,
-        decode_target, list_history, list_channels, open_channel, accept_proposal, close_channel, visit_ledger,
+        get_info, invoices::create_invoice, invoices::get_invoice, invoices::list_invoices,
+        invoices::cancel_invoice, list_active_payments, create_payment, get_payment, cancel_payment,
+        decode_target, list_history, list_channels, open_channel, accept_proposal, close_channel,
+        visit_ledger,
         stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
         payees::remove_payee, takings::get_takings, refunds::prepare_refund
     ),
@@ -120,18 +122,11 @@ async fn request_info(handle: &NodeHandle, request: Request) -> Answer<Info> {
     Ok(Json(info))
 }
 
-/// Creates an invoice.
-#[utoipa::path(post, path = "/v1/invoices",
-    responses((status = OK, description = "The open invoice", body = Invoice)))]
-async fn create_invoice(
-    State(handle): Handle,
-    Json(body): Json<InvoiceRequest>,
-) -> Answer<Invoice> {
-    Ok(Json((*call_node!(handle, body.into(), Response::Invoice)).into()))
-}
-
 /// Returns when the wait that `query` asks for ends.
-fn compute_deadline(handle: &NodeHandle, query: WaitQuery) -> Result<Instant, ErrorBody> {
+pub(super) fn compute_deadline(
+    handle: &NodeHandle,
+    query: WaitQuery,
+) -> Result<Instant, ErrorBody> {
     let timeout_ms = query.timeout_ms.unwrap_or(PayRequest::DEFAULT_TIMEOUT_MS);
     let timeout = Duration::from_millis(timeout_ms);
     if timeout > MAX_TIMEOUT {
@@ -141,38 +136,6 @@ fn compute_deadline(handle: &NodeHandle, query: WaitQuery) -> Result<Instant, Er
     }
     let is_waiting = query.wait.is_some_and(|wait| wait != Wait::None);
     Ok(handle.clock.get_instant() + if is_waiting { timeout } else { Duration::ZERO })
-}
-
-/// Returns an invoice, optionally once it is paid or expired.
-#[utoipa::path(get, path = "/v1/invoices/{id}",
-    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$"), WaitQuery),
-    responses((status = OK, description = "The invoice", body = Invoice)))]
-async fn get_invoice(
-    State(handle): Handle,
-    Path(id): Path<InvoiceId>,
-    Query(query): Query<WaitQuery>,
-) -> Answer<Invoice> {
-    let deadline = compute_deadline(&handle, query)?;
-    loop {
-        // Subscribed before the read, so that a payment between the two is not missed.
-        let mut events = handle.subscribe_events();
-        let invoice =
-            Invoice::from(*call_node!(handle, Request::GetInvoice { id }, Response::Invoice));
-        let now = handle.clock.get_instant();
-        if !matches!(invoice.status, InvoiceStatus::Open | InvoiceStatus::Checking)
-            || deadline <= now
-        {
-            return Ok(Json(invoice));
-        }
-        let wait_for_receipt = async {
-            while let Some(event) = events.recv().await {
-                if matches!(&*event, WalletEvent::Received(it) if it.terms.invoice_id == Some(id)) {
-                    break;
-                }
-            }
-        };
-        tokio::time::timeout(EXPIRY_POLL_INTERVAL.min(deadline - now), wait_for_receipt).await.ok();
-    }
 }
 
 /// Pays an invoice or an address.
@@ -222,6 +185,15 @@ async fn get_payment(
     }
 }
 
+/// Fails a payment that is still pending. Any other status stays as it is.
+#[utoipa::path(post, path = "/v1/payments/{id}/cancel",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{32}$")),
+    responses((status = OK, description = "The payment", body = Payment)))]
+async fn cancel_payment(State(handle): Handle, Path(id): Path<PaymentId>) -> Answer<Payment> {
+    let payment = call_node!(handle, Request::CancelPayment { id }, Response::Payment);
+    Ok(add_locked_funds(&handle, (&*payment).into()).await)
+}
+
 /// Adds what a failed `payment` still has locked. An error here must not hide the payment's result.
 async fn add_locked_funds(handle: &NodeHandle, mut payment: Payment) -> Json<Payment> {
     if let Some(failure) = &mut payment.failure
@@ -236,8 +208,23 @@ async fn add_locked_funds(handle: &NodeHandle, mut payment: Payment) -> Json<Pay
 /// Decodes an invoice or an address without paying it.
 #[utoipa::path(post, path = "/v1/decode",
     responses((status = OK, description = "The content", body = Target)))]
-async fn decode_target(Json(body): Json<TextRequest>) -> Answer<Target> {
-    Ok(Json(body.text.parse::<text::Target>().map_err(ApiError::from)?.into()))
+async fn decode_target(State(handle): Handle, Json(body): Json<TextRequest>) -> Answer<Target> {
+    let mut target = Target::from(body.text.parse::<text::Target>().map_err(ApiError::from)?);
+    if target.amount_cents.is_some() {
+        let request = Request::FindInvoicePayment { invoice: body.text };
+        target.payment = call_node!(handle, request, Response::Payments).first().map(Payment::from);
+    }
+    Ok(Json(target))
+}
+
+/// Returns the size of a page: `limit`, or the default.
+pub(super) fn check_page_limit(limit: Option<usize>) -> Result<usize, ErrorBody> {
+    let limit = limit.unwrap_or(50);
+    if !(1..=HistoryQuery::MAX_LIMIT).contains(&limit) {
+        let message = format!("limit is {limit}; expected 1 to {}", HistoryQuery::MAX_LIMIT);
+        return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
+    }
+    Ok(limit)
 }
 
 /// Returns one page of the history, newest first.
@@ -247,11 +234,7 @@ async fn list_history(
     State(handle): Handle,
     Query(query): Query<HistoryQuery>,
 ) -> Answer<HistoryPage> {
-    let limit = query.limit.unwrap_or(50);
-    if !(1..=HistoryQuery::MAX_LIMIT).contains(&limit) {
-        let message = format!("limit is {limit}; expected 1 to {}", HistoryQuery::MAX_LIMIT);
-        return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
-    }
+    let limit = check_page_limit(query.limit)?;
     let times = query.since.unwrap_or(0)..query.until.unwrap_or(u64::MAX);
     let is_filtered = query.since.or(query.until).is_some();
     let page_size = if is_filtered { HistoryQuery::MAX_LIMIT } else { limit };

@@ -26,6 +26,10 @@ pub struct Info {
     pub time: u64,
     /// The time of the last ledger visit by the ledger's clock; 0 before the first.
     pub ledger_time: u64,
+    /// `complete`; `unverified` until every channel has resumed; or `lost` once the node has run on
+    /// an old or empty store.
+    #[schema(value_type = String)]
+    pub history: api::HistoryState,
     pub balance: Balance,
     /// What the owner should know or fix, for display.
     pub warnings: Vec<String>,
@@ -113,6 +117,7 @@ impl Info {
             kind: info.kind,
             time: time.0,
             ledger_time: info.ledger_time.0,
+            history: info.history,
             balance: Balance {
                 balance_cents: info.balance.0,
                 closing_cents: info.closing.0,
@@ -185,6 +190,8 @@ pub enum ErrorCode {
     Unauthorized,
     /// 404: no such route, payment, invoice or channel.
     NotFound,
+    /// 404: the node has no record of the id, but may have lost it. It may have been paid.
+    Unrecorded,
     /// 405: the route does not take this method.
     MethodNotAllowed,
     /// 409: the request contradicts the node's or the ledger's state.
@@ -221,10 +228,10 @@ impl From<api::ApiError> for ErrorBody {
         use api::ApiError::*;
         use meshpay_protocol::Refusal::*;
         let code = match &error {
-            UnknownPayment(_)
-            | UnknownInvoice(_)
-            | Unrecorded { .. }
-            | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
+            Unrecorded { .. } => ErrorCode::Unrecorded,
+            UnknownPayment(_) | UnknownInvoice(_) | Refused(UnknownChannel(_)) => {
+                ErrorCode::NotFound
+            }
             LedgerRejected(_)
             | OtherLedger(_)
             | Refused(

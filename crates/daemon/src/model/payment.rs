@@ -1,4 +1,4 @@
-//! Payments, invoices and receipts.
+//! Payments and receipts.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ pub enum Wait {
     None,
     /// `committed`, `saved` or `failed`.
     Decided,
-    /// `saved` or `failed`; for an invoice, `paid` or `expired`.
+    /// `saved` or `failed`; for an invoice, any but `open` and `checking`.
     Final,
 }
 
@@ -202,86 +202,6 @@ impl From<&protocol::Payment> for Payment {
     }
 }
 
-/// A request to create an invoice.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct InvoiceRequest {
-    #[schema(minimum = 1, maximum = 1_000_000_000_000_u64)]
-    pub amount_cents: u64,
-    /// At most 64 bytes of UTF-8, shown to the payer.
-    #[serde(default)]
-    pub memo: String,
-    /// From now to the expiry; 600 by default and at most one day.
-    #[schema(minimum = 1, maximum = 86_400)]
-    pub lifetime_s: Option<u64>,
-}
-
-impl From<InvoiceRequest> for api::Request {
-    fn from(request: InvoiceRequest) -> Self {
-        let lifetime = Duration::from_secs(request.lifetime_s.unwrap_or(600));
-        Self::CreateInvoice { amount: Amount(request.amount_cents), memo: request.memo, lifetime }
-    }
-}
-
-/// The stage of an invoice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum InvoiceStatus {
-    /// It can be paid.
-    Open,
-    /// It takes no new payment, but one may be under way or may have arrived before a restart.
-    Checking,
-    /// Final.
-    Paid,
-    /// Final: it is not paid.
-    Expired,
-    /// Final: it is not paid.
-    Cancelled,
-    /// The node has lost history, so it may have been paid. It takes no new payment.
-    Unknown,
-}
-
-/// An invoice at its payee.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Invoice {
-    #[schema(value_type = String)]
-    pub id: InvoiceId,
-    pub status: InvoiceStatus,
-    pub amount_cents: u64,
-    pub memo: String,
-    pub created_at: u64,
-    pub expires_at: u64,
-    /// What the payer scans (`mpi1...`), while the invoice is open.
-    pub text: Option<String>,
-    /// The receipt of a paid invoice.
-    pub receipt: Option<Receipt>,
-}
-
-impl From<api::InvoiceView> for Invoice {
-    fn from(view: api::InvoiceView) -> Self {
-        let (status, receipt) = match view.status {
-            protocol::InvoiceStatus::Open => (InvoiceStatus::Open, None),
-            protocol::InvoiceStatus::Checking => (InvoiceStatus::Checking, None),
-            protocol::InvoiceStatus::Cancelled => (InvoiceStatus::Cancelled, None),
-            protocol::InvoiceStatus::Unknown => (InvoiceStatus::Unknown, None),
-            protocol::InvoiceStatus::Paid(receipt) => {
-                (InvoiceStatus::Paid, Some((&*receipt).into()))
-            }
-            protocol::InvoiceStatus::Expired => (InvoiceStatus::Expired, None),
-        };
-        Self {
-            id: view.record.id,
-            status,
-            amount_cents: view.record.amount.0,
-            memo: view.record.memo,
-            created_at: view.record.created_at.0,
-            expires_at: view.record.expires_at.0,
-            text: view.text,
-            receipt,
-        }
-    }
-}
-
 /// A payee's signed statement that it was paid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
@@ -345,6 +265,8 @@ pub struct Target {
     pub memo: Option<String>,
     /// By the payee's clock. Null for an address.
     pub expires_at: Option<u64>,
+    /// This node's payment of the invoice, unless there is none or it has failed.
+    pub payment: Option<Payment>,
 }
 
 impl From<text::Target> for Target {
@@ -359,6 +281,7 @@ impl From<text::Target> for Target {
             amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
             expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),
             memo: invoice.map(|invoice| invoice.memo),
+            payment: None,
         }
     }
 }

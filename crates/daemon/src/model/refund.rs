@@ -18,6 +18,8 @@ pub struct Refund {
     pub memo: String,
     /// The refund, if it is saved or running.
     pub payment: Option<Payment>,
+    /// Why the payment may have been refunded although `payment` is null, for display.
+    pub warnings: Vec<String>,
 }
 
 /// Returns the id of the payment to `payee` for `subject`, after `failure_count` of them have

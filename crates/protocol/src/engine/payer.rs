@@ -135,7 +135,16 @@ impl Payer {
     pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
-            let is_unknown = reason == FailureReason::InvoiceUnknown && self.may_be_paid(scope, id);
+            // A payee that has its history would have answered a paid id with the receipt. No
+            // other failure says anything about an earlier request.
+            let is_answered = matches!(
+                reason,
+                FailureReason::Refused
+                    | FailureReason::InvalidInvoice
+                    | FailureReason::InvoiceTaken
+                    | FailureReason::InvoiceCancelled
+            );
+            let is_unknown = !is_answered && self.may_be_paid(scope, id);
             let status =
                 if is_unknown { PaymentStatus::Unknown } else { PaymentStatus::Failed(reason) };
             self.set_status(scope, id, status);
