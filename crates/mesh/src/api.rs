@@ -44,6 +44,40 @@ impl Locator {
     }
 }
 
+/// Ends the replicas of one message. The message holds only the token's hash, so a third party that
+/// cannot compute the token cannot stop the message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeToken(pub [u8; 8]);
+
+impl PurgeToken {
+    /// The token of a message whose sender names none. Any node can compute it.
+    pub(crate) fn from_payload(payload: &[u8]) -> Self {
+        Self(crate::wire::replication::hash_parts(&[b"public purge token", payload]))
+    }
+}
+
+/// How widely a message is replicated if it has no live route.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spread {
+    /// Toward fresher news of the destination.
+    #[default]
+    Narrow,
+    /// The same with three times the slack.
+    Wide,
+    /// To every node, whatever the news says, which may be false.
+    Epidemic,
+}
+
+/// How a message is carried when no live route exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Carry {
+    /// A secret that the destination can compute from the payload, and then passes to
+    /// [`Mesh::purge`](crate::Mesh::purge). Without one, any node can end the message's replicas.
+    pub purge_token: Option<PurgeToken>,
+    /// A sender widens this when it repeats a message.
+    pub spread: Spread,
+}
+
 /// A message for [`Mesh::send`](crate::Mesh::send).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
@@ -55,8 +89,8 @@ pub struct Message {
     pub priority: Priority,
     /// How long a delivery remains useful.
     pub lifetime: Duration,
-    /// Whether nodes may store and carry the message when no live route exists.
-    pub carry: bool,
+    /// Present if nodes may store and carry the message when no live route exists.
+    pub carry: Option<Carry>,
     /// A newer message with the same source, destination and topic supersedes older ones.
     pub topic: Option<u32>,
     /// At most [`MAX_PAYLOAD_BYTES`] opaque bytes. A larger payload is undeliverable.
@@ -86,6 +120,8 @@ pub enum Event {
         /// Whether the message was relayed or carried although its source is a neighbour now. A
         /// source uses its direct link, so such a message is probably old.
         is_detoured: bool,
+        /// Whether replicas of the message exist, which [`Mesh::purge`](crate::Mesh::purge) ends.
+        is_replicated: bool,
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
@@ -93,8 +129,6 @@ pub enum Event {
     Undeliverable {
         /// The message's destination.
         destination: Address,
-        /// The message's topic.
-        topic: Option<u32>,
     },
 }
 
@@ -127,12 +161,12 @@ pub struct MeshStatistics {
     pub forwarded_count: u64,
     /// Packets that found no route at this node and waited.
     pub held_count: u64,
-    /// Packets taken into custody, duplicates included.
-    pub custody_count: u64,
-    /// Copies of packets in custody that were passed on.
-    pub custody_transfer_count: u64,
-    /// Packets dropped because the custody store was full.
-    pub custody_eviction_count: u64,
+    /// Replicas that this node has stored.
+    pub replica_count: u64,
+    /// Replicas that it has passed on.
+    pub replica_transfer_count: u64,
+    /// Replicas dropped because the store was full.
+    pub replica_eviction_count: u64,
     /// Packets dropped because no route appeared in time.
     pub no_route_drop_count: u64,
     /// Packets dropped because a queue was full.
@@ -148,6 +182,9 @@ pub struct MeshStatistics {
     pub rate_limited_count: u64,
     /// Frames and messages that did not decode.
     pub invalid_count: u64,
-    /// Why the latest of them did not decode.
+    /// The frame version of the latest neighbor that speaks another than [`FRAME_VERSION`](crate::FRAME_VERSION).
+    /// The two exchange nothing.
+    pub incompatible_version: Option<u8>,
+    /// Why the latest invalid frame or message did not decode.
     pub last_error: Option<WireError>,
 }

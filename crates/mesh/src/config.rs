@@ -27,15 +27,16 @@ impl MeshConfig {
 pub struct MeshOptions {
     /// Whether messages cross more than one link. Off, this is the direct-contact-only baseline.
     pub relay: bool,
-    /// How many copies of a packet are meant to cross each gap between kiosks. More copies are lost
-    /// less often and cost radio time (`journal/custody.md`). With zero, no walker gets a copy.
-    pub custody_copy_count: u8,
-    /// The most copies of a packet that spread at random where kiosks give no direction.
-    pub max_spray_copy_count: u8,
+    /// How much older than the freshest news that a replica has passed a node's news may be, for the
+    /// node to pass the replica on. More slack is faster and costs radio time; 65535 is a plain
+    /// epidemic (`journal/replication.md`).
+    pub replica_slack_s: u16,
+    /// What a phone spends on other nodes' replicas. A kiosk spends four times as much.
+    pub replica_bytes_per_hour: u64,
 }
 
 impl Default for MeshOptions {
     fn default() -> Self {
-        Self { relay: true, custody_copy_count: 3, max_spray_copy_count: 64 }
+        Self { relay: true, replica_slack_s: 20, replica_bytes_per_hour: 10_000_000 }
     }
 }

@@ -42,6 +42,10 @@ impl Gradient {
         self.routes[0]
     }
 
+    pub fn get_routes(&self) -> [Option<Route>; MAX_OFFER_COUNT] {
+        self.routes
+    }
+
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.deadline
     }
@@ -94,7 +98,8 @@ impl Gradient {
             self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
     }
 
-    fn iter_routes(&self) -> impl Iterator<Item = Route> {
+    /// The home route first.
+    pub fn iter_routes(&self) -> impl Iterator<Item = Route> {
         self.routes.iter().flatten().copied()
     }
 

@@ -9,7 +9,7 @@ use crate::wire::packet::Packet;
 
 /// How long after its first failure a packet is reported to its source.
 pub(crate) const REPORT_DELAY: Duration = Duration::from_millis(500);
-/// How long after its first failure a packet is dropped, or taken into custody.
+/// How long after its first failure a packet is dropped.
 pub(crate) const MAX_HOLD_TIME: Duration = Duration::from_secs(6);
 /// The times after its first failure at which a packet is tried again without any other cause.
 const RETRY_DELAYS: [Duration; 3] = [REPORT_DELAY, Duration::from_millis(2500), MAX_HOLD_TIME];

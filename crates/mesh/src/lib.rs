@@ -4,7 +4,6 @@
 mod api;
 mod backbone;
 mod config;
-mod custody;
 mod directory;
 mod expiring_map;
 mod gradient;
@@ -14,14 +13,16 @@ mod link;
 mod mesh;
 mod peers;
 mod registrant;
+mod replication;
 mod timer;
 mod wire;
 
 pub use api::{
-    Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message, PathEstimate, Priority,
+    Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message, PathEstimate,
+    Priority, PurgeToken, Spread,
 };
 pub use config::{MeshConfig, MeshOptions};
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
 pub use wire::WireError;
-pub use wire::frame::clear_acknowledgement;
+pub use wire::frame::{FRAME_VERSION, clear_acknowledgement};

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 
+use crate::Spread;
 use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 
@@ -26,16 +27,20 @@ pub(crate) struct Whereabouts {
     failed_at: Option<Instant>,
     /// The home kiosk of this node that was last announced to the peer.
     announced_kiosk: Option<KioskId>,
+    /// How widely the node spread its latest message. An answer needs as much.
+    pub spread: Spread,
 }
 
 impl Whereabouts {
     /// The kiosk to address, given the caller's `locator`.
     pub fn select_kiosk(&self, now: Instant, locator: Option<KioskId>) -> Option<KioskId> {
-        // A carried packet was the latest news, and the caller's locator is likely to be older still.
-        let max_age =
-            if self.hop_count.is_some() { FRESH_LOCATION_AGE } else { CORRESPONDENT_LIFETIME };
-        let is_fresh = self.heard_at.is_some_and(|at| now - at < max_age);
+        let is_fresh = self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE);
         if is_fresh { self.kiosk.or(locator) } else { locator.or(self.kiosk) }
+    }
+
+    /// How long ago the node was last heard over a live path.
+    pub fn get_age(&self, now: Instant) -> Option<Duration> {
+        self.heard_at.map(|at| now - at)
     }
 
     /// Whether the node was heard over a live path within [`FRESH_LOCATION_AGE`].
@@ -74,24 +79,23 @@ impl Peers {
         uninformed
     }
 
-    /// Records that `address` was at `kiosk` `age` ago. Returns whether that is its first or a new location.
-    pub fn record_carried(
-        &mut self,
-        now: Instant,
-        address: Address,
-        kiosk: KioskId,
-        age: Duration,
-    ) -> bool {
+    pub fn get_channel_peer_count(&self) -> usize {
+        self.channel_peers.len()
+    }
+
+    /// Records how widely the latest message from `address` was spread.
+    pub fn record_spread(&mut self, now: Instant, address: Address, spread: Spread) {
         let old = self.get(now, address);
-        let heard_at = Some(Instant(now.0.saturating_sub(age.as_micros() as u64)));
-        if heard_at >= old.heard_at {
-            self.set(
-                now,
-                address,
-                Whereabouts { kiosk: Some(kiosk), heard_at, hop_count: None, ..old },
-            );
+        if old.spread != spread {
+            self.set(now, address, Whereabouts { spread, ..old });
         }
-        heard_at >= old.heard_at && old.kiosk != Some(kiosk)
+    }
+
+    /// The spread for an answer to `address`. It applies once, or two nodes would keep it for good.
+    pub fn take_spread(&mut self, now: Instant, address: Address) -> Spread {
+        let spread = self.get(now, address).spread;
+        self.record_spread(now, address, Spread::Narrow);
+        if spread == Spread::Epidemic { Spread::Wide } else { Spread::Narrow }
     }
 
     pub fn is_kiosk(&self, address: Address) -> bool {

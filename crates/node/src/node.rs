@@ -269,10 +269,6 @@ impl Node {
         }
         self.needs_exchange = true;
         if is_due(self.pathfinder.router.get_next_deadline()) {
-            if self.config.kind == meshpay_base::NodeKind::Kiosk {
-                self.mesh
-                    .set_town_kiosk_count(instant, self.pathfinder.router.count_known_kiosks());
-            }
             self.pathfinder
                 .router
                 .handle_timeout(instant, &MeshRadio { mesh: &self.mesh, now: instant });

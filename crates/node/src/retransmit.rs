@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::{Locator, Mesh, PathEstimate};
+use meshpay_mesh::{Locator, Mesh, PathEstimate, Spread};
 use meshpay_protocol::Topic;
 
 /// The links retransmit by themselves, so a message on a live path is rarely lost. This exceeds a
@@ -17,24 +17,23 @@ const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
 /// The latency that is assumed toward a node of unknown position.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
-/// The first timeout of a message that the mesh holds until a path returns. The mesh reports that
-/// return, so this only covers the loss of both the held copy and the report.
-const HELD_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_HELD_TIMEOUT: Duration = Duration::from_secs(1500);
-/// The bounds on the timeout of a message that walkers carry.
+/// The bounds on the timeout of a message that is replicated. A repeat costs hundreds of copies, and
+/// the mesh reports a live path that returns.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(2400);
-/// The carry delay that is assumed where the mesh has learned none.
-const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(200);
+/// The first timeout of such a message, in expected one-way delays.
+const CARRY_DELAYS_PER_TIMEOUT: u32 = 4;
+/// The carry delay that is assumed where the mesh has no news.
+const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(150);
+/// The spreads of a message's repeats, in a cycle. One that ignores the news defeats false news.
+const RETRY_SPREADS: [Spread; 4] = [Spread::Narrow, Spread::Wide, Spread::Wide, Spread::Epidemic];
 
 /// How the mesh expects to deliver a message.
 #[derive(Clone, Copy, Debug)]
 pub enum Path {
     /// At once, with this latency.
     Live(Duration),
-    /// When a path returns, which may be at any moment.
-    Held,
-    /// By walkers, with this delay.
+    /// By replication, with this delay.
     Carried(Duration),
 }
 
@@ -48,28 +47,36 @@ impl Path {
     ) -> Self {
         match mesh.estimate_path(now, receiver, locator) {
             PathEstimate::Live { latency, .. } => Self::Live(latency),
-            _ if mesh.is_partitioned() => Self::Carried(
-                mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
-            ),
             PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY),
-            PathEstimate::Unreachable => Self::Held,
+            PathEstimate::Unreachable => Self::estimate_carried(mesh, now, receiver, locator),
         }
+    }
+
+    /// The path of a message for `receiver` that has found no live route.
+    pub fn estimate_carried(
+        mesh: &Mesh,
+        now: Instant,
+        receiver: Address,
+        locator: Option<Locator>,
+    ) -> Self {
+        Self::Carried(
+            mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
+        )
     }
 
     /// Returns how long to wait for an answer after `retry_count` retransmissions.
     pub fn compute_timeout(self, retry_count: u32) -> Duration {
-        let (first, limit) = match self {
+        match self {
             Self::Live(latency) => {
                 let queueing_delay = (QUEUEING_FACTOR * latency).min(MAX_QUEUEING_DELAY);
-                ((MIN_TIMEOUT + queueing_delay).max(4 * latency), MAX_TIMEOUT)
+                let first = (MIN_TIMEOUT + queueing_delay).max(4 * latency);
+                first.saturating_mul(1 << retry_count.min(8)).min(MAX_TIMEOUT)
             }
-            Self::Held => (HELD_TIMEOUT, MAX_HELD_TIMEOUT),
             Self::Carried(delay) => {
-                let first = (delay * 5 / 2).max(MIN_CARRIED_TIMEOUT);
-                return (first + first / 2 * retry_count.min(16)).min(MAX_CARRIED_TIMEOUT);
+                let first = MIN_CARRIED_TIMEOUT + delay * CARRY_DELAYS_PER_TIMEOUT;
+                first.saturating_mul(1 + retry_count.min(16)).min(MAX_CARRIED_TIMEOUT)
             }
-        };
-        first.saturating_mul(1 << retry_count.min(8)).min(limit)
+        }
     }
 }
 
@@ -91,28 +98,52 @@ struct Timer {
     retry_count: u32,
     /// The retries since the mesh last found a way to the receiver.
     backoff_count: u32,
+    /// Whether the message has no live route.
+    is_carried: bool,
+    /// The carried transmissions that timed out.
+    loss_count: usize,
 }
 
 impl Retransmitter {
-    /// Starts the timer for a message of `topic`. Returns how often it was sent before.
+    /// Starts the timer for a message of `topic`. Returns how often it was sent before, and how widely to spread it.
     pub fn handle_send(
         &mut self,
         now: Instant,
         topic: Topic,
         receiver: Address,
         path: Path,
-    ) -> u32 {
+    ) -> (u32, Spread) {
         let fired = self.remove(topic).filter(|timer| timer.deadline.is_none());
         let retry_count = fired.as_ref().map_or(0, |timer| timer.retry_count + 1);
-        let backoff_count = fired.map_or(0, |timer| timer.backoff_count + 1);
+        let backoff_count = fired.as_ref().map_or(0, |timer| timer.backoff_count + 1);
+        let loss_count = fired.map_or(0, |timer| timer.loss_count + usize::from(timer.is_carried));
         let deadline = now + path.compute_timeout(backoff_count);
         self.timers.insert(
             topic,
-            Timer { receiver, sent_at: now, deadline: Some(deadline), retry_count, backoff_count },
+            Timer {
+                receiver,
+                sent_at: now,
+                deadline: Some(deadline),
+                retry_count,
+                backoff_count,
+                loss_count,
+                is_carried: matches!(path, Path::Carried(_)),
+            },
         );
         self.by_deadline.insert((deadline, topic));
         self.by_receiver.entry(receiver).or_default().insert(topic);
-        retry_count
+        (retry_count, RETRY_SPREADS[loss_count % RETRY_SPREADS.len()])
+    }
+
+    /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
+    pub fn handle_live_message(&mut self, now: Instant, sender: Address) {
+        self.move_deadlines(sender, |timer, deadline| {
+            if !std::mem::take(&mut timer.is_carried) {
+                return deadline;
+            }
+            timer.backoff_count = 0;
+            deadline.min(now + MIN_TIMEOUT)
+        });
     }
 
     /// Brings forward the timers of `receiver`, to which the mesh found a way. Unless the way is a
@@ -120,7 +151,7 @@ impl Retransmitter {
     pub fn handle_reachable(&mut self, now: Instant, receiver: Address, is_neighbor: bool) {
         let earliest = if is_neighbor { now } else { now + MIN_TIMEOUT };
         self.move_deadlines(receiver, |timer, deadline| {
-            timer.backoff_count = 0;
+            (timer.backoff_count, timer.is_carried) = (0, false);
             earliest.max(timer.sent_at + MIN_TIMEOUT).min(deadline)
         });
     }
@@ -128,6 +159,7 @@ impl Retransmitter {
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
     pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
         self.move_deadlines(receiver, |timer, deadline| {
+            timer.is_carried = true;
             deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
         });
     }
@@ -195,7 +227,10 @@ mod tests {
         let (mut retransmitter, mut now) = (Retransmitter::default(), at_ms(0));
         let mut timeouts_s = Vec::new();
         for expected_retry_count in 0..9 {
-            assert_eq!(retransmitter.handle_send(now, TOPIC, RECEIVER, LIVE), expected_retry_count);
+            assert_eq!(
+                retransmitter.handle_send(now, TOPIC, RECEIVER, LIVE).0,
+                expected_retry_count
+            );
             let deadline = retransmitter.get_next_deadline().unwrap();
             timeouts_s.push((deadline - now).as_secs());
             now = deadline;
@@ -213,11 +248,11 @@ mod tests {
     }
 
     #[test]
-    fn a_message_in_custody_is_not_repeated_until_the_receiver_is_a_neighbor() {
+    fn a_carried_message_is_not_repeated_until_the_receiver_is_a_neighbor() {
         let mut retransmitter = Retransmitter::default();
         retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, LIVE);
         retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
-        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(750_000)));
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(1_290_000)));
         retransmitter.handle_reachable(at_ms(9000), RECEIVER, false);
         assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
         retransmitter.handle_reachable(at_ms(9500), RECEIVER, true);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
-use meshpay_mesh::{Locator, Priority};
+use meshpay_mesh::{Carry, Locator, Priority, PurgeToken, Spread};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
@@ -77,7 +77,12 @@ impl Transport {
     }
 
     /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
-    pub fn pack(&mut self, outgoing: &Outgoing, retry_count: u32) -> Option<meshpay_mesh::Message> {
+    pub fn pack(
+        &mut self,
+        outgoing: &Outgoing,
+        retry_count: u32,
+        spread: Spread,
+    ) -> Option<meshpay_mesh::Message> {
         let Outgoing { receiver, receiver_key, locator, message, .. } = outgoing;
         // A channel peer has the key unless its channel list is old, which is rare.
         let is_for_peer = matches!(outgoing.topic, Some(Topic::Channel(_)));
@@ -92,15 +97,21 @@ impl Transport {
             (Some(key), _) => self.sealer.seal(key, &encode(message), include_key)?,
             (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
         };
+        let purge_token = receiver_key.and_then(|key| self.derive_purge_token(&key, &payload));
         Some(meshpay_mesh::Message {
             destination: *receiver,
             locator: decode_locator(locator),
             priority: get_priority(message),
             lifetime: PAYMENT_MESSAGE_LIFETIME,
-            carry: true,
+            carry: Some(Carry { purge_token, spread }),
             topic: get_mesh_topic(message),
             payload,
         })
+    }
+
+    /// The token that ends the replicas of `payload`, which was exchanged with the node `other`.
+    pub fn derive_purge_token(&self, other: &NodeKey, payload: &[u8]) -> Option<PurgeToken> {
+        self.sealer.derive_delivery_secret(other, payload).map(PurgeToken)
     }
 
     /// Returns whether the update with `signature` differs from the last one to `receiver`.
@@ -156,7 +167,7 @@ pub(crate) fn pack_routing(
         locator: None,
         priority: if is_upkeep { Priority::Upkeep } else { Priority::Discovery },
         lifetime: ROUTING_MESSAGE_LIFETIME,
-        carry: false,
+        carry: None,
         topic: None,
         payload: [&[ROUTING_KIND], body].concat(),
     }
@@ -255,7 +266,7 @@ mod tests {
                 message: create_update(version),
                 topic: None,
             };
-            self.sender.pack(&outgoing, 0).unwrap().payload
+            self.sender.pack(&outgoing, 0, Spread::Narrow).unwrap().payload
         }
 
         fn unpack_message(

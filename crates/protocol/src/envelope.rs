@@ -138,6 +138,13 @@ impl Sealer {
         decode(&cipher.decrypt(counter, ciphertext)?).ok()
     }
 
+    /// A secret about `envelope` that only this node and `other` can compute. The receiver reveals it
+    /// to tell the carriers that the envelope has arrived.
+    pub fn derive_delivery_secret(&self, other: &NodeKey, envelope: &[u8]) -> Option<[u8; 8]> {
+        let cipher = self.identity.derive_cipher(other, &hash("delivery secret", &envelope))?;
+        cipher.encrypt(0, &[]).first_chunk().copied()
+    }
+
     fn derive_session_cipher(&self, other: &NodeKey, session: &PeerSession) -> Option<Cipher> {
         self.identity.derive_cipher(other, &hash("compact envelope", session))
     }

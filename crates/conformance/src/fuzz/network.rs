@@ -42,7 +42,7 @@ fn create_mesh(node: u8, kind: NodeKind) -> Mesh {
                 locator: None,
                 priority,
                 lifetime,
-                carry: true,
+                carry: Some(Default::default()),
                 topic: Some(1),
                 payload,
             },

@@ -49,6 +49,8 @@ pub(crate) struct Backbone {
     /// The sorted kiosks that this one reaches without phones.
     component_members: Vec<KioskId>,
     component: ShortId,
+    /// At least the reachable kiosks, and at most a quarter more. Every change reaches all phones.
+    advertised_kiosk_count: u16,
     settled_at: Option<Instant>,
     sequence: u16,
     /// Whether other kiosks hold a record of this one that it did not originate in this boot.
@@ -73,6 +75,7 @@ impl Backbone {
             tree_stale_since: None,
             component_members: vec![kiosk],
             component: SETTLING_COMPONENT,
+            advertised_kiosk_count: 1,
             settled_at: None,
             sequence: 0,
             is_record_overridden: false,
@@ -89,10 +92,10 @@ impl Backbone {
         self.settled_at.is_some_and(|at| at <= now)
     }
 
-    pub fn build_advertisement(&self, is_partitioned: bool) -> Advertisement {
-        [Offer { kiosk: self.kiosk, component: self.component, hop_count: 0, is_partitioned }]
-            .into_iter()
-            .collect()
+    pub fn build_advertisement(&self) -> Advertisement {
+        let (kiosk, component, kiosk_count) =
+            (self.kiosk, self.component, self.advertised_kiosk_count);
+        [Offer { kiosk, component, hop_count: 0, kiosk_count }].into_iter().collect()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
@@ -153,13 +156,9 @@ impl Backbone {
         self.component_members.binary_search(&kiosk).is_ok()
     }
 
-    /// The kiosks that this one reaches without phones, and the costs of the paths.
-    pub fn iter_member_distances(&self) -> impl Iterator<Item = (KioskId, u16)> {
-        self.component_members.iter().filter_map(|kiosk| Some((*kiosk, self.get_distance(*kiosk)?)))
-    }
-
-    pub fn get_member_count(&self) -> usize {
-        self.component_members.len()
+    /// The adjacent kiosks, and the links on the path to each.
+    pub fn iter_link_counts(&self) -> impl Iterator<Item = (KioskId, u16)> {
+        self.adjacencies.iter_live_edges().map(|(kiosk, cost)| (kiosk, (cost / LINK_COST).into()))
     }
 
     pub fn get_reachable_count(&self) -> usize {
@@ -234,6 +233,10 @@ impl Backbone {
         }
         if let Some(at) = self.map.find_next_expiry(now) {
             self.schedule_review(at);
+        }
+        let kiosk_count = self.get_reachable_count() as u16;
+        if !(kiosk_count..=kiosk_count + kiosk_count / 4).contains(&self.advertised_kiosk_count) {
+            self.advertised_kiosk_count = kiosk_count + kiosk_count / 8;
         }
         let direct = self.adjacencies.iter_live().filter(|adjacency| !adjacency.is_bridge());
         self.component_members =

@@ -20,7 +20,7 @@ pub(crate) use self::receiver::Received;
 use self::receiver::Receiver;
 use self::scheduler::Scheduler;
 use self::sender::{Sender, WINDOW_FRAME_COUNT};
-pub(crate) use self::table::LinkTable;
+pub(crate) use self::table::{LinkChange, LinkTable};
 use crate::wire::WireError;
 use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
 use crate::wire::packet::Packet;

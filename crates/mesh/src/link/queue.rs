@@ -52,9 +52,9 @@ pub(crate) enum Flow {
     Direct {
         has_topic: bool,
     },
-    /// This node's other messages, unless they come out of custody.
+    /// This node's other messages.
     Own,
-    /// Packets that waited at this node, and its control packets.
+    /// Replicas, packets that waited at this node, and its control packets.
     Stored,
     Link(LinkId),
 }

@@ -1,5 +1,6 @@
 //! All links of a node, and what is known about the neighbour on each.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, Rate, TokenBucket};
@@ -30,6 +31,13 @@ pub(crate) struct Neighbor {
     pub is_child: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LinkChange {
+    Usable(Neighbor),
+    /// The link ended, stalled or began a new session.
+    Unusable(LinkId),
+}
+
 #[derive(Debug)]
 struct Slot {
     id: LinkId,
@@ -57,8 +65,8 @@ pub(crate) struct LinkTable {
     deadlines: Vec<(LinkId, Instant)>,
     /// Packets that lost their link and need another route.
     pub orphans: Vec<Packet>,
-    /// Neighbours whose link became usable.
-    pub arrivals: Vec<Address>,
+    /// The links that became usable or unusable, in order.
+    pub changes: VecDeque<LinkChange>,
     /// Whether the usable neighbours or their advertisements changed. The owner resets it.
     pub has_changed: bool,
     pub stall_count: u64,
@@ -76,7 +84,7 @@ impl LinkTable {
             dirty_links: Vec::new(),
             deadlines: Vec::new(),
             orphans: Vec::new(),
-            arrivals: Vec::new(),
+            changes: VecDeque::new(),
             has_changed: false,
             stall_count: 0,
             max_resolve_wait_frame_count: 0,
@@ -115,6 +123,7 @@ impl LinkTable {
         let mut slot = self.slots.swap_remove(index);
         slot.link.take_packets(&mut self.orphans);
         self.has_changed |= !slot.is_stalled;
+        self.changes.push_back(LinkChange::Unusable(id));
         if self.slots.capacity() > 4 * self.slots.len() + 8 {
             self.slots.shrink_to_fit();
             self.ids.shrink_to_fit();
@@ -187,9 +196,10 @@ impl LinkTable {
         self.has_changed = true;
         if slot.is_stalled {
             self.stall_count += 1;
+            self.changes.push_back(LinkChange::Unusable(slot.id));
             slot.link.take_packets(&mut self.orphans);
         } else {
-            self.arrivals.extend(slot.neighbor.map(|neighbor| neighbor.address));
+            self.changes.extend(slot.neighbor.map(LinkChange::Usable));
         }
     }
 
@@ -218,7 +228,7 @@ impl LinkTable {
     /// Names the neighbour on link `id`. A second hello on one link is ignored.
     pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind) {
         let Some(slot) = self.find_slot(id).filter(|slot| slot.neighbor.is_none()) else { return };
-        slot.neighbor = Some(Neighbor {
+        let neighbor = *slot.neighbor.insert(Neighbor {
             link: id,
             address,
             kiosk: (kind == NodeKind::Kiosk).then(|| address.into()),
@@ -226,7 +236,7 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             is_child: false,
         });
-        self.arrivals.push(address);
+        self.changes.push_back(LinkChange::Usable(neighbor));
         self.has_changed = true;
     }
 

@@ -5,13 +5,12 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, Rate};
 use rand::RngExt;
 
-use super::custody::PASS_DELAY;
 use super::{Mesh, Role};
 use crate::Event;
 use crate::backbone::Outgoing;
 use crate::id::{Edge, KioskId};
 use crate::timer::{self, find_earliest};
-use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, Registration, VicinityRecord};
+use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecord};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
@@ -31,18 +30,16 @@ impl Mesh {
         match &mut self.role {
             Role::Phone(phone) => {
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+                let old_routes = phone.gradient.get_routes();
                 phone.gradient.select_routes(now, &self.links);
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
-                if let Some(home) = phone.gradient.get_home() {
-                    phone.is_partitioned = home.offer.is_partitioned;
+                if phone.gradient.get_routes() != old_routes {
+                    self.update_attachment(now);
                 }
-                self.availability.set_state(now, new.is_some());
                 self.send_advertisements(now);
                 if new != old {
                     self.register(now);
-                    self.schedule_pass(now + PASS_DELAY);
                 }
-
                 if new.is_some_and(|new| old.is_some_and(|old| old.0 == new.0 && old.1 != new.1)) {
                     self.links.notify_children();
                 }
@@ -52,16 +49,9 @@ impl Mesh {
                 }
             }
             Role::Kiosk(kiosk) => {
-                self.availability
-                    .set_state(now, self.links.iter_radio_neighbors().next().is_some());
                 if kiosk.backbone.update_adjacencies(now, &mut self.links) {
-                    kiosk.delays.set_adjacencies(
-                        now,
-                        kiosk.backbone.iter_adjacent().map(|adjacent| adjacent.0),
-                    );
                     self.handle_attached(now);
-                    self.send_delays(now, false);
-                    self.schedule_pass(now + PASS_DELAY);
+                    self.update_attachment(now);
                     self.handle_routes_gained();
                 }
                 self.send_advertisements(now);
@@ -74,7 +64,7 @@ impl Mesh {
         self.advertise_at = (ready_at > now).then_some(ready_at);
         let build = |link| match &self.role {
             Role::Phone(phone) => phone.gradient.build_advertisement(link),
-            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(kiosk.is_partitioned),
+            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
         };
         if ready_at <= now && self.links.update_advertisements(build) {
             self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);
@@ -94,15 +84,9 @@ impl Mesh {
     /// Sends a phone's registration to its home kiosk.
     fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach(now) };
+        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach() };
         let is_first = phone.registrant.get_last_kiosk().is_none();
-        let is_carrying = self.store.get_packet_count() > 0;
-        let mut registration =
-            Registration { is_carrying, ..phone.registrant.register(now, home.offer.kiosk) };
-        // Only a partitioned town has enough use for a resident's habits to disclose them.
-        if home.offer.is_partitioned && registration.travel_s.is_some() {
-            registration.destinations = phone.registrant.get_destinations();
-        }
+        let registration = phone.registrant.register(now, home.offer.kiosk);
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
         if registration.should_publish {
             let delay_ms = if is_first {
@@ -112,8 +96,7 @@ impl Mesh {
             };
             phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
         }
-        let peer_count = if home.offer.is_partitioned { 0 } else { MAX_REGISTERED_PEER_COUNT };
-        let peers = self.peers.iter_channel_peers().take(peer_count);
+        let peers = self.peers.iter_channel_peers().take(MAX_REGISTERED_PEER_COUNT);
         let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None)).collect();
         self.links.send_message(home.link, &LinkMessage::Register(registration, peers));
     }
@@ -148,12 +131,9 @@ impl Mesh {
                 phone.probe_at,
                 phone.announce_at,
             ]),
-            Role::Kiosk(kiosk) => find_earliest([
-                kiosk.backbone.get_next_deadline(),
-                kiosk.recompute_at,
-                kiosk.gossip_at,
-                kiosk.publish_at,
-            ]),
+            Role::Kiosk(kiosk) => {
+                find_earliest([kiosk.backbone.get_next_deadline(), kiosk.publish_at])
+            }
         }
     }
 
@@ -180,24 +160,15 @@ impl Mesh {
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
-                let is_gossip_due = is_due(kiosk.gossip_at);
-                let is_recompute_due = is_due(kiosk.recompute_at);
                 let mut is_publication_due = is_due(kiosk.publish_at);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;
-                    kiosk.update_partitioned();
                     is_publication_due = true;
                     self.handle_routes_gained();
-                    self.schedule_pass(now + PASS_DELAY);
+                    self.update_attachment(now);
                 }
                 if is_publication_due {
                     self.publish_visitors(now);
-                }
-                if is_gossip_due {
-                    self.send_locations(now);
-                }
-                if is_recompute_due {
-                    self.recompute_delays(now);
                 }
                 self.send_to_kiosks(now, outgoing);
             }

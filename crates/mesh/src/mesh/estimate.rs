@@ -18,8 +18,14 @@ const DEFAULT_BACKBONE_HOP_COUNT: u32 = 10;
 /// The length that a phone assumes for a host route.
 const HOST_ROUTE_HOP_COUNT: u32 = 3;
 
-/// In a partitioned town, a phone takes a kiosk with at most this carry delay to have a live path.
-pub(super) const MAX_LIVE_CARRY_DELAY: Duration = Duration::from_secs(100);
+/// News this fresh has probably come over a path that still exists.
+const MAX_LIVE_NEWS_AGE: Duration = Duration::from_secs(12);
+/// A phone whose news would be older than this is not in the same cloud of phones.
+const MAX_NEARBY_NEWS_AGE: Duration = Duration::from_secs(60);
+/// What a link adds to the age of news, with the wait for the next update.
+const NEWS_AGE_PER_LINK: Duration = Duration::from_secs(3);
+/// The least delay of a packet that has no live route.
+const MIN_CARRY_DELAY: Duration = Duration::from_secs(10);
 
 impl Mesh {
     /// What to expect of a message sent to `destination` now. A kiosk knows its distance to every
@@ -39,23 +45,18 @@ impl Mesh {
         let whereabouts = self.peers.get(now, destination);
         if !self.config.options.relay
             || whereabouts.is_unreachable(now)
-            || self.is_absent(destination)
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;
         }
-        let endpoint = self.resolve_endpoint(now, destination, locator);
-        // Away from all kiosks, a phone searches the phones around it in any town.
-        let is_partitioned = self.is_partitioned() && self.get_kiosk_hop_count().is_some();
-        if matches!(self.role, Role::Phone(_))
-            && is_partitioned
-            && !whereabouts.is_recently_live(now)
-            && self
-                .estimate_carry_delay(now, destination, locator)
-                .is_none_or(|delay| delay > MAX_LIVE_CARRY_DELAY)
-        {
+        let news_age = self.replicator.get_news_age(now, destination);
+        let by_news = news_age
+            .filter(|age| *age <= MAX_LIVE_NEWS_AGE)
+            .map(|age| age.div_duration_f32(NEWS_AGE_PER_LINK) as u32 + 1);
+        if self.is_absent(destination) && by_news.is_none() {
             return PathEstimate::Unreachable;
         }
+        let endpoint = self.resolve_endpoint(now, destination, locator);
         let observed_hop_count = whereabouts.hop_count.map(u32::from);
         let hop_count = match &self.role {
             Role::Kiosk(kiosk) => {
@@ -72,6 +73,7 @@ impl Mesh {
                 (Some(home), _) if home.offer.kiosk == destination.into() => {
                     Some(home.offer.hop_count.into())
                 }
+                (Some(_), kiosk) if !self.replicator.is_probably_live(now, kiosk) => None,
                 (Some(home), Some(kiosk)) => {
                     let beyond_home =
                         if kiosk == home.offer.kiosk { 1 } else { DEFAULT_BACKBONE_HOP_COUNT };
@@ -85,35 +87,58 @@ impl Mesh {
             self.find_host_link(now, destination)
                 .map(|_| observed_hop_count.unwrap_or(HOST_ROUTE_HOP_COUNT))
         };
-        match hop_count.or_else(host_route) {
-            Some(hop_count) => self.estimate_hops(hop_count),
-            None if endpoint.get_phone().is_some()
-                && !(is_partitioned && endpoint.kiosk.is_some()) =>
-            {
-                PathEstimate::Unknown
-            }
-            None => PathEstimate::Unreachable,
+        let by_packet = observed_hop_count
+            .filter(|_| matches!(self.role, Role::Phone(_)) && whereabouts.is_recently_live(now));
+        if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_news) {
+            return self.estimate_hops(hop_count);
         }
+        let is_far = self
+            .replicator
+            .estimate_news_age(now, endpoint)
+            .is_some_and(|age| age > MAX_NEARBY_NEWS_AGE);
+        let is_cut_off =
+            endpoint.get_phone().is_none() && (news_age.is_some() || self.get_uplink().is_none());
+        if is_far || is_cut_off { PathEstimate::Unreachable } else { PathEstimate::Unknown }
     }
 
-    /// The expected delay of a carried message to `destination`, if this node has learned one. It is
-    /// known in a partitioned town, and includes about 20 s for each kiosk on the way.
+    /// The expected delay of a carried message to `destination`, if this node has news of it or of
+    /// the kiosk that it was last near.
     pub fn estimate_carry_delay(
         &self,
         now: Instant,
         destination: Address,
         locator: Option<Locator>,
     ) -> Option<Duration> {
-        let vector = match &self.role {
-            Role::Phone(phone) => &phone.delays.as_ref()?.1,
-            Role::Kiosk(kiosk) => &kiosk.delays.vector,
-        };
-        let phone_delay_s =
-            || vector.get_delay_s(self.resolve_endpoint(now, destination, locator).kiosk?);
-        vector
-            .get_delay_s(destination.into())
-            .or_else(phone_delay_s)
-            .map(|delay_s| Duration::from_secs(delay_s.into()))
+        let endpoint = self.resolve_endpoint(now, destination, locator);
+        Some(self.replicator.estimate_news_age(now, endpoint)? + MIN_CARRY_DELAY)
+    }
+
+    /// The age of the freshest news of `address`: seconds if a live path exists, and otherwise about
+    /// the time that its packets need to get here. Of a phone with few channels, only this node's own
+    /// contacts and the packets that it has seen are news.
+    pub fn get_news_age(&self, now: Instant, address: Address) -> Option<Duration> {
+        if self.links.find_radio_link(address).is_some() {
+            return Some(Duration::ZERO);
+        }
+        let sighting_age = || Some(self.replicator.find_sighting(now, address)?.1);
+        self.replicator.get_news_age(now, address).or_else(sighting_age)
+    }
+
+    /// About how many kiosks this node has a live route to, itself included.
+    pub fn get_reachable_kiosk_count(&self) -> usize {
+        match &self.role {
+            Role::Phone(phone) => {
+                phone.gradient.get_home().map_or(0, |home| home.offer.kiosk_count.into())
+            }
+            Role::Kiosk(kiosk) => kiosk.backbone.get_reachable_count(),
+        }
+    }
+
+    /// Whether most of the kiosks of which this node has news have no live route. The mesh itself
+    /// makes no use of this.
+    pub fn is_partitioned(&self) -> bool {
+        let known_count = self.replicator.count_known_kiosks().max(2);
+        2 * self.get_reachable_kiosk_count() <= known_count && self.replicator.has_demand()
     }
 
     /// The neighbours on usable radio links.

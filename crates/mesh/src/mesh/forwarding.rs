@@ -3,8 +3,6 @@
 //! A packet climbs the gradient to a kiosk, crosses the backbone to the destination's kiosk, and
 //! descends host routes to the phone. A direct link to the destination wins at every node.
 
-use std::time::Duration;
-
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::lookup::Step;
@@ -13,8 +11,11 @@ use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
 use crate::wire::control::Control;
-use crate::wire::packet::{CustodyTag, Packet};
-use crate::{Event, Priority};
+use crate::wire::packet::Packet;
+use crate::{Event, Priority, PurgeToken};
+
+/// A replica that arrives within this many seconds has crossed a live path.
+const MAX_LIVE_REPLICA_AGE_S: u16 = 1;
 
 impl Mesh {
     /// Handles a packet that arrived on `link`.
@@ -24,7 +25,11 @@ impl Mesh {
         if self.is_destination(&packet) || may_relay {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
-            self.route_packet(now, Some(link), packet);
+            if packet.is_for_store() && !self.is_destination(&packet) {
+                self.accept_replica(now, link, packet);
+            } else {
+                self.route_packet(now, Some(link), packet);
+            }
         }
     }
 
@@ -54,19 +59,8 @@ impl Mesh {
             self.statistics.hop_limit_drop_count += 1;
             return;
         }
-        if self.is_source(&packet) {
+        if self.is_source(&packet) && packet.replica.is_none() {
             packet.source = self.get_endpoint();
-        }
-        if let Some(carrier) = packet.custody.and_then(|tag| tag.carrier) {
-            let link =
-                self.links.find_radio_link(carrier).or_else(|| self.find_host_link(now, carrier));
-            if let Some(link) = link.filter(|link| Some(*link) != ingress) {
-                return self.enqueue_packet(link, ingress, packet);
-            }
-            if self.find_direct_link(&packet).is_none() {
-                return self.take_custody(now, packet);
-            }
-            packet.custody = packet.custody.map(|tag| CustodyTag { carrier: None, ..tag });
         }
         let link = self.find_direct_link(&packet).or_else(|| match self.role {
             _ if !self.config.options.relay => None,
@@ -74,7 +68,13 @@ impl Mesh {
             Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
         });
         match link {
-            Some(link) => self.enqueue_packet(link, ingress, packet),
+            Some(link) => {
+                // The route may fail, and the link with it, but then the packet is replicated again.
+                if std::mem::take(&mut packet.is_replicated_here) && packet.held_since.is_some() {
+                    self.replicator.mark_routed(&packet);
+                }
+                self.enqueue_packet(link, ingress, packet)
+            }
             None => self.hold_packet(now, packet),
         }
     }
@@ -88,7 +88,7 @@ impl Mesh {
         self.statistics.forwarded_count += 1;
         let flow = match ingress {
             Some(ingress) => Flow::Link(ingress),
-            None if !packet.is_local || packet.custody.is_some() => Flow::Stored,
+            None if !packet.is_local => Flow::Stored,
             None if self.find_direct_link(&packet) == Some(link) => {
                 Flow::Direct { has_topic: packet.topic.is_some() }
             }
@@ -104,7 +104,7 @@ impl Mesh {
                 && self.is_source(&dropped)
                 && !dropped.is_control
             {
-                self.events.push_back(Event::Undeliverable { destination, topic: dropped.topic });
+                self.events.push_back(Event::Undeliverable { destination });
             }
         }
     }
@@ -118,39 +118,44 @@ impl Mesh {
     }
 
     fn deliver(&mut self, now: Instant, packet: Packet) {
-        if packet.custody.is_some_and(|tag| !self.store.record_delivery(now, tag)) {
-            return;
+        let is_replicated = packet.replica.is_some();
+        if is_replicated {
+            if !self.replicator.record_delivery(&packet) {
+                return;
+            }
+            self.purge(now, PurgeToken::from_payload(&packet.payload));
         }
         if packet.is_control {
             return self.handle_control(now, &packet);
         }
         let Some(source) = packet.source.address else { return };
         self.record_source(now, &packet);
+        self.peers.record_spread(now, source, packet.spread);
         if packet.priority.is_payment() && packet.progress.hop_count > 0 {
             self.mark_active(now);
         }
         self.statistics.delivered_count += 1;
         self.statistics.delivered_hop_count += u64::from(packet.progress.hop_count);
-        let is_detoured = (packet.progress.hop_count > 1 || packet.custody.is_some())
+        let is_detoured = (packet.progress.hop_count > 1 || is_replicated)
             && self.links.find_radio_link(source).is_some();
-        self.events.push_back(Event::Delivered { source, payload: packet.payload, is_detoured });
+        self.events.push_back(Event::Delivered {
+            source,
+            payload: packet.payload,
+            is_detoured,
+            is_replicated,
+        });
     }
 
     /// Remembers how to answer the source of `packet`.
     pub(super) fn record_source(&mut self, now: Instant, packet: &Packet) {
         let Some(source) = packet.source.address else { return };
         let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
-        let has_new_route = match (packet.custody, packet.source.kiosk) {
-            (None, kiosk) => {
-                self.peers.record_success(now, source, kiosk, hop_count)
-                    | self.presence.mark_present(source)
-            }
-            (Some(tag), Some(kiosk)) => {
-                self.peers.record_carried(now, source, kiosk, Duration::from_secs(tag.age_s.into()))
-                    && packet.is_control
-            }
-            (Some(_), None) => false,
-        };
+        self.replicator.record_source(now, packet);
+        if packet.replica.is_some_and(|tag| tag.age_s > MAX_LIVE_REPLICA_AGE_S) {
+            return;
+        }
+        let has_new_route = self.peers.record_success(now, source, packet.source.kiosk, hop_count)
+            | self.presence.mark_present(source);
         if has_new_route {
             self.events.push_back(Event::Reachable(source));
         }
@@ -204,6 +209,12 @@ impl Mesh {
         {
             self.start_search(now, destination);
         }
+        if uplink.is_some()
+            && packet.is_local
+            && !self.replicator.is_probably_live(now, packet.destination.kiosk)
+        {
+            self.replicate(now, packet);
+        }
         uplink
     }
 
@@ -228,7 +239,7 @@ impl Mesh {
             let as_kiosk = destination.address.map(KioskId::from);
             let as_kiosk = || {
                 as_kiosk.filter(|id| {
-                    kiosk.backbone.contains(*id) || kiosk.delays.vector.get_delay_s(*id).is_some()
+                    kiosk.backbone.contains(*id) || self.replicator.is_known_kiosk(now, *id)
                 })
             };
             packet.destination.kiosk = destination.kiosk.or_else(as_kiosk);
@@ -244,8 +255,15 @@ impl Mesh {
                         {
                             Step::Hold
                         }
-                        None if packet.carry && kiosk.is_partitioned => Step::Hold,
-                        None => self.target_resolver(packet),
+                        None => {
+                            // A resolver would replace the target, which the replication needs.
+                            let is_urgent = packet.destination.get_phone().is_some()
+                                || kiosk.backbone.get_reachable_count() == 1;
+                            if is_urgent && kiosk.backbone.get_distance(target).is_none() {
+                                self.replicate(now, packet);
+                            }
+                            self.target_resolver(packet)
+                        }
                     }
                 }
             };
@@ -260,25 +278,29 @@ impl Mesh {
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
         let held_since = *packet.held_since.get_or_insert(now);
-        let has_custody = packet.carry && (packet.custody.is_some() || self.is_partitioned());
-        if (now - held_since >= REPORT_DELAY || has_custody)
-            && !std::mem::replace(&mut packet.progress.is_reported, true)
-        {
-            self.report_failure(now, &packet);
+        // Routes between attached nodes are usually repaired within the delay.
+        let is_in_cloud = self.get_kiosk_hop_count().is_none()
+            && self.links.iter_radio_neighbors().next().is_some();
+        if now - held_since >= REPORT_DELAY || is_in_cloud || packet.replica.is_some() {
+            self.replicate(now, &mut packet);
         }
-        let is_over = has_custody || now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
+        if now - held_since >= REPORT_DELAY {
+            self.report_failure_once(now, &mut packet);
+        }
+        let is_over = now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
         match dropped {
-            Some(packet) if packet.carry && packet.expires_at > now => {
-                self.take_custody(now, packet)
-            }
+            Some(mut packet) if packet.commitment.is_some() => self.replicate(now, &mut packet),
             Some(_) => self.statistics.no_route_drop_count += 1,
             None => {}
         }
     }
 
-    /// Tells the source of `packet` that it has found no route.
-    fn report_failure(&mut self, now: Instant, packet: &Packet) {
+    /// Tells the source of `packet` that it has found no route, unless a node has done so.
+    pub(super) fn report_failure_once(&mut self, now: Instant, packet: &mut Packet) {
+        if std::mem::replace(&mut packet.progress.is_reported, true) {
+            return;
+        }
         let Some(destination) = packet.destination.address else {
             return self.replace_failed_pointer(now, packet);
         };
@@ -292,21 +314,16 @@ impl Mesh {
             return;
         }
         if self.is_source(packet) {
-            self.report_unreachable(now, destination, packet.topic);
+            self.report_unreachable(now, destination);
         } else if packet.source.address.is_some() {
-            let control = Control::Unreachable { destination, topic: packet.topic };
+            let control = Control::Unreachable { destination };
             self.send_control(now, packet.source, Priority::Discovery, &control);
         }
     }
 
-    pub(super) fn report_unreachable(
-        &mut self,
-        now: Instant,
-        destination: Address,
-        topic: Option<u32>,
-    ) {
+    pub(super) fn report_unreachable(&mut self, now: Instant, destination: Address) {
         self.peers.record_failure(now, destination);
         self.suspect_peer(now, destination);
-        self.events.push_back(Event::Undeliverable { destination, topic });
+        self.events.push_back(Event::Undeliverable { destination });
     }
 }

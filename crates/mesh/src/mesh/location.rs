@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, Rate};
 
-use super::{Kiosk, Mesh, Role};
+use super::{Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
 use crate::timer::schedule_earliest;
@@ -12,9 +12,6 @@ use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Event, Priority};
-
-/// In a partitioned town, smaller components change too often to keep resolvers.
-const MIN_RESOLVED_MEMBER_COUNT: usize = 8;
 
 /// A kiosk publishes 4 bindings a second, so that a town that starts at once overflows no queue.
 const PUBLISH_RATE: Rate =
@@ -24,12 +21,6 @@ const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 /// The time from one resolver's confirmation to the publication at the next.
 const REPLICA_DELAY: Duration = Duration::from_secs(40);
-
-impl Kiosk {
-    fn uses_resolvers(&self) -> bool {
-        !self.is_partitioned || self.backbone.get_member_count() >= MIN_RESOLVED_MEMBER_COUNT
-    }
-}
 
 impl Mesh {
     /// Tells a phone's home kiosk to the channel peers that were last told another.
@@ -74,7 +65,7 @@ impl Mesh {
         registration: Registration,
         peers: &[Endpoint],
     ) {
-        let Registration { binding, former_kiosks, should_publish, .. } = registration;
+        let Registration { binding, former_kiosks, should_publish } = registration;
         let Binding { phone, version, .. } = binding;
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         let known = kiosk.directory.get_version(now, phone);
@@ -104,7 +95,6 @@ impl Mesh {
             if should_publish {
                 self.publish_visitors(now);
             }
-            self.handle_visitor(now, &registration);
         }
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
         self.notify_waiters(now, phone, self.id);
@@ -115,7 +105,7 @@ impl Mesh {
     pub(super) fn publish_visitors(&mut self, now: Instant) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         kiosk.publish_at = None;
-        if !kiosk.backbone.is_settled(now) || !kiosk.uses_resolvers() {
+        if !kiosk.backbone.is_settled(now) {
             return;
         }
         let mut publications = Vec::new();
@@ -165,9 +155,6 @@ impl Mesh {
     /// Sends the resolvers the binding of `phone` to the kiosk `home`, once.
     fn publish_for_home(&mut self, now: Instant, phone: Address, version: Version, home: Endpoint) {
         let Role::Kiosk(kiosk) = &self.role else { return };
-        if !kiosk.uses_resolvers() {
-            return;
-        }
         for (resolver, _) in kiosk.backbone.find_resolvers(now, phone).into_iter().flatten() {
             self.send_control(
                 now,
@@ -200,9 +187,7 @@ impl Mesh {
             return self.record_error(WireError::Malformed);
         };
         match (control, &mut self.role, packet.source.kiosk) {
-            (Control::Unreachable { destination, topic }, ..) => {
-                self.report_unreachable(now, destination, topic)
-            }
+            (Control::Unreachable { destination }, ..) => self.report_unreachable(now, destination),
             (Control::Located { phone, kiosk }, ..) => {
                 if self.peers.record_success(now, phone, Some(kiosk), None)
                     | self.presence.mark_present(phone)
@@ -215,11 +200,7 @@ impl Mesh {
                 self.record_source(now, packet);
                 self.send_control(now, packet.source, Priority::Upkeep, &Control::Announce);
             }
-            (Control::Locations(records), ..) => self.handle_locations(now, packet, records),
             (Control::Announce, ..) => self.record_source(now, packet),
-            (Control::Delays { kiosk, vector, requested }, ..) => {
-                self.handle_delays(now, kiosk, vector, requested)
-            }
             (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
                 kiosk.backbone.handle_update(now, sender, records);
             }
@@ -251,9 +232,7 @@ impl Mesh {
                 if visitor.is_some_and(|visitor| visitor.resolvers == Resolvers::default()) {
                     self.publish_for_home(now, phone, version, packet.source);
                 }
-                let lifetime =
-                    if self.is_partitioned() { BINDING_LIFETIME } else { POINTER_LIFETIME };
-                self.store_binding(now, phone, home, version, lifetime);
+                self.store_binding(now, phone, home, version, POINTER_LIFETIME);
             }
             _ => self.record_error(WireError::Malformed),
         }

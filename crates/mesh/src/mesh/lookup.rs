@@ -38,7 +38,6 @@ impl Mesh {
             return Step::Send(link);
         }
         let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
-        let is_carried = packet.carry && kiosk.is_partitioned;
         if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
             let absence = now - *visitor.lost_at.get_or_insert(now);
             if absence < MAX_SEARCHED_ABSENCE
@@ -47,21 +46,21 @@ impl Mesh {
             {
                 self.start_search(now, phone);
             }
-            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 || is_carried {
+            if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {
                 packet.destination.kiosk = Some(self.id);
                 return Step::Hold;
             }
         } else if let Some(home) =
             kiosk.directory.find_remote(now, phone).filter(|home| *home != self.id)
-            && (packet.progress.redirect_count < MAX_REDIRECT_COUNT || is_carried)
+            && packet.progress.redirect_count < MAX_REDIRECT_COUNT
         {
-            packet.progress.redirect_count =
-                MAX_REDIRECT_COUNT.min(packet.progress.redirect_count + 1);
+            packet.progress.redirect_count += 1;
             packet.set_target(home);
             return Step::Retarget;
         }
-        if is_carried && packet.destination.kiosk.is_some() {
-            return Step::Hold;
+        // The lookup goes on, but a replica that was sent here is to look for the phone here.
+        if packet.replica.is_some() {
+            self.replicate(now, packet);
         }
         self.handle_unknown_phone(now, phone, packet)
     }

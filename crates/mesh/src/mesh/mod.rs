@@ -1,16 +1,13 @@
 //! The mesh of one node: its inputs and outputs. The submodules hold the behaviour.
 
 mod attachment;
-mod custody;
+mod carrying;
 mod estimate;
 mod forwarding;
-mod gossip;
 mod location;
 mod lookup;
 mod presence;
-mod redirection;
 mod search;
-mod walkers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,29 +18,26 @@ use rand::{RngExt, SeedableRng};
 
 use self::presence::Presence;
 use self::search::Search;
-use self::walkers::Walker;
 use crate::backbone::Backbone;
-use crate::custody::{Availability, CustodyStore, DelayTable, LocationTable};
 use crate::directory::Directory;
 use crate::gradient::Gradient;
 use crate::hold::HoldBuffer;
 use crate::id::KioskId;
-use crate::link::{LinkTable, MIN_MTU_BYTES, Received};
+use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::registrant::Registrant;
-use crate::timer::{find_earliest, is_due};
-use crate::wire::control::{Control, DelayVector, LinkMessage};
+use crate::replication::Replicator;
+use crate::timer::find_earliest;
+use crate::wire::control::{Control, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::wire::{WireError, encode};
 use crate::{
     Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
+    PurgeToken,
 };
 
+const SIGHTING_MARGIN: Duration = Duration::from_secs(5);
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
-/// The lifetime of the locations of phones where they may have to be carried.
-const CARRIED_CONTROL_LIFETIME: Duration = Duration::from_secs(900);
-const PHONE_STORE_BYTES: usize = 384 * 1024;
-const KIOSK_STORE_BYTES: usize = 4 * 1024 * 1024;
 
 #[derive(Debug)]
 struct Phone {
@@ -54,30 +48,14 @@ struct Phone {
     probe_at: Option<Instant>,
     /// When the channel peers are told the home kiosk.
     announce_at: Option<Instant>,
-
-    /// The delay vector that the phone was last given, and whose it is.
-    delays: Option<(KioskId, DelayVector)>,
-    /// What the latest home kiosk advertised. It still holds on the way between two districts.
-    is_partitioned: bool,
 }
 
 #[derive(Debug)]
 struct Kiosk {
     backbone: Backbone,
     directory: Directory,
-    delays: DelayTable,
-    locations: LocationTable,
-    gossip_at: Option<Instant>,
-    recompute_at: Option<Instant>,
     publish_at: Option<Instant>,
     publish_bucket: TokenBucket,
-    walkers: Vec<Walker>,
-    /// Until when walkers get the delay vector although the town is not partitioned.
-    border_until: Instant,
-    /// Whether this kiosk has no live path to most of the kiosks that it knows of.
-    is_partitioned: bool,
-    /// The kiosks that the node knows of from other sources than the mesh.
-    town_kiosk_count: usize,
 }
 
 #[derive(Debug)]
@@ -100,13 +78,9 @@ pub struct Mesh {
     role: Role,
     search: Search,
     held: HoldBuffer,
-    store: CustodyStore,
-    /// When the custody store is next examined.
-    pass_at: Option<Instant>,
+    replicator: Replicator,
     peers: Peers,
     presence: Presence,
-    /// The share of time in which a phone has a route to a kiosk, or a kiosk has a neighbour.
-    availability: Availability,
     advertisement_bucket: TokenBucket,
     /// When advertisements that the rate limit held back are sent.
     advertise_at: Option<Instant>,
@@ -130,29 +104,16 @@ impl Mesh {
                 active_until: now,
                 probe_at: None,
                 announce_at: None,
-                delays: None,
-                is_partitioned: false,
             })),
             NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
                 backbone: Backbone::new(now, id, rng.random()),
                 directory: Directory::default(),
-                delays: DelayTable::default(),
-                locations: LocationTable::default(),
-                gossip_at: None,
-                recompute_at: None,
                 publish_at: None,
                 publish_bucket: TokenBucket::default(),
-                walkers: Vec::new(),
-                border_until: now,
-                is_partitioned: false,
-                town_kiosk_count: 0,
             })),
         };
-        let store_bytes =
-            if config.kind == NodeKind::Kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES };
-        Self {
-            store: CustodyStore::new(store_bytes),
-            pass_at: None,
+        let mut mesh = Self {
+            replicator: Replicator::new(now, &config, rng.random()),
             links: LinkTable::new(config.address, config.kind),
             config,
             id,
@@ -162,14 +123,15 @@ impl Mesh {
             held: HoldBuffer::default(),
             peers: Peers::default(),
             presence: Presence::default(),
-            availability: Availability::new(now, 0.0),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
             unrouted: VecDeque::new(),
             received: Vec::new(),
             events: VecDeque::new(),
             statistics: MeshStatistics::default(),
-        }
+        };
+        mesh.update_attachment(now);
+        mesh
     }
 
     /// Starts using `link`. A link whose `mtu_bytes` is below [`MIN_MTU_BYTES`] is ignored.
@@ -210,6 +172,7 @@ impl Mesh {
         received.shrink_to(4);
         self.received = received;
         self.propagate_changes(now);
+        self.replicator.send_requested(now, &mut self.links, link);
     }
 
     /// Records that `frame_count` frames have left the queue of `link`. Their retransmission
@@ -226,9 +189,7 @@ impl Mesh {
         self.unrouted.extend(self.held.take_due(now));
         self.propagate_changes(now);
         self.run_presence_timers(now);
-        if is_due(self.pass_at, now) {
-            self.run_custody_pass(now);
-        }
+        self.replicator.handle_timeout(now, &mut self.links);
         self.propagate_changes(now);
     }
 
@@ -241,7 +202,7 @@ impl Mesh {
             self.held.get_next_deadline(),
             self.presence.get_next_deadline(),
             self.advertise_at,
-            self.pass_at,
+            self.replicator.get_next_deadline(),
         ])
     }
 
@@ -259,23 +220,32 @@ impl Mesh {
     pub fn send(&mut self, now: Instant, message: Message) {
         let Message { destination, locator, priority, lifetime, carry, topic, payload } = message;
         if payload.len() > MAX_PAYLOAD_BYTES {
-            return self.events.push_back(Event::Undeliverable { destination, topic });
+            return self.events.push_back(Event::Undeliverable { destination });
         }
         self.statistics.sent_count += 1;
+        let purge_token = carry
+            .map(|carry| carry.purge_token.unwrap_or_else(|| PurgeToken::from_payload(&payload)));
+        let spread = carry.unwrap_or_default().spread.max(self.peers.take_spread(now, destination));
         let destination = self.resolve_endpoint(now, destination, locator);
         let packet =
             Packet::new(priority, self.get_endpoint(), destination, now + lifetime, payload);
-        let packet = Packet { carry, topic, is_local: true, ..packet };
+        let commitment = purge_token.map(Into::into);
+        let packet = Packet { commitment, purge_token, spread, topic, is_local: true, ..packet };
         if topic.is_some() {
             self.links.remove_superseded(&packet);
             self.held.take_matching(|held| packet.supersedes(held));
-            self.store.retain(now, |stored| !packet.supersedes(&stored.packet));
+            self.replicator.purge_superseded(now, &packet);
         }
         if priority.is_payment() {
             self.mark_active(now);
         }
         self.unrouted.push_back(packet);
         self.propagate_changes(now);
+    }
+
+    /// Ends the replicas of a delivered message whose sender gave it `token`.
+    pub fn purge(&mut self, now: Instant, token: PurgeToken) {
+        self.replicator.purge(now, token, None);
     }
 
     /// Tells the channel peers where this phone is, and tests its uplink for a few seconds. Call it
@@ -296,6 +266,7 @@ impl Mesh {
     /// Starts tracking the channel peer `address`.
     pub fn add_peer(&mut self, address: Address, kind: NodeKind) {
         self.peers.add(address, kind);
+        self.replicator.set_peer_count(self.peers.get_channel_peer_count());
     }
 
     /// Stops tracking `address`.
@@ -308,7 +279,9 @@ impl Mesh {
         MeshStatistics {
             link_stall_count: self.links.stall_count,
             max_resolve_wait_frame_count: self.links.max_resolve_wait_frame_count,
-            custody_eviction_count: self.store.eviction_count,
+            replica_count: self.replicator.stored_count,
+            replica_transfer_count: self.replicator.transfer_count,
+            replica_eviction_count: self.replicator.get_eviction_count(),
             ..self.statistics
         }
     }
@@ -316,19 +289,14 @@ impl Mesh {
     /// The size of the routing state, without queued and carried messages.
     pub fn get_state_size_bytes(&self) -> usize {
         let role_bytes = match &self.role {
-            Role::Phone(phone) => {
-                size_of::<Phone>()
-                    + phone.delays.as_ref().map_or(0, |delays| delays.1.get_size_bytes())
-            }
+            Role::Phone(_) => size_of::<Phone>(),
             Role::Kiosk(kiosk) => {
-                kiosk.backbone.get_size_bytes()
-                    + kiosk.directory.get_size_bytes()
-                    + kiosk.delays.get_size_bytes()
-                    + kiosk.locations.get_size_bytes()
+                kiosk.backbone.get_size_bytes() + kiosk.directory.get_size_bytes()
             }
         };
         role_bytes
             + self.links.get_size_bytes()
+            + self.replicator.get_size_bytes()
             + self.search.get_size_bytes()
             + self.peers.get_size_bytes()
             + self.presence.get_size_bytes()
@@ -342,7 +310,9 @@ impl Mesh {
             return;
         }
         let neighbor = self.links.get_neighbor_mut(link);
-        let Some(neighbor) = neighbor.filter(|n| n.is_radio && self.config.options.relay) else {
+        let is_accepted =
+            self.config.options.relay || matches!(message, LinkMessage::Replication(_));
+        let Some(neighbor) = neighbor.filter(|n| n.is_radio && is_accepted) else {
             return;
         };
         let sender = neighbor.address;
@@ -364,6 +334,9 @@ impl Mesh {
             LinkMessage::PathChanged => self.handle_path_changed(now, link),
             LinkMessage::Query(query) => self.handle_query(now, link, sender, query),
             LinkMessage::Reply { id, target } => self.handle_reply(now, sender, id, target),
+            LinkMessage::Replication(message) => {
+                self.replicator.handle_message(now, &mut self.links, link, message)
+            }
             LinkMessage::Hello { .. } | LinkMessage::Advertisement(_) | LinkMessage::Probe => {}
         }
     }
@@ -373,14 +346,23 @@ impl Mesh {
         if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
             self.update_routes(now);
         }
-        while let Some(neighbor) = self.links.arrivals.pop() {
-            self.peers.clear_failure(now, neighbor);
-            self.presence.mark_present(neighbor);
-            self.events.push_back(Event::Reachable(neighbor));
-            self.retry_destination(now, neighbor);
-            self.schedule_pass(now + custody::PASS_DELAY);
+        while let Some(change) = self.links.changes.pop_front() {
+            match change {
+                LinkChange::Usable(neighbor) => {
+                    let (link, address) = (neighbor.link, neighbor.address);
+                    self.peers.clear_failure(now, address);
+                    self.presence.mark_present(address);
+                    self.events.push_back(Event::Reachable(address));
+                    self.retry_held(address);
+                    if neighbor.is_radio {
+                        self.replicator.open_session(now, &mut self.links, link, address);
+                    }
+                }
+                LinkChange::Unusable(link) => self.replicator.close_session(now, link),
+            }
         }
-        for mut packet in std::mem::take(&mut self.links.orphans) {
+        let orphans = std::mem::take(&mut self.links.orphans);
+        for mut packet in orphans.into_iter().filter(|packet| !packet.is_for_store()) {
             self.undo_last_hop(&mut packet);
             self.unrouted.push_back(packet);
         }
@@ -391,14 +373,23 @@ impl Mesh {
     }
 
     fn retry_destination(&mut self, now: Instant, address: Address) {
-        self.release_custody(now, address);
+        if self.links.find_radio_link(address).is_none() {
+            self.route_replicas(now, None, Some(address));
+        }
+        self.retry_held(address);
+    }
+
+    fn retry_held(&mut self, address: Address) {
         let is_match = |packet: &Packet| packet.destination.address == Some(address);
         self.unrouted.extend(self.held.take_matching(is_match));
     }
 
     fn get_endpoint(&self) -> Endpoint {
         let kiosk = match &self.role {
-            Role::Phone(phone) => phone.registrant.get_last_kiosk(),
+            Role::Phone(phone) if phone.gradient.get_home().is_some() => {
+                phone.registrant.get_last_kiosk()
+            }
+            Role::Phone(_) => self.replicator.get_nearest_kiosk(),
             Role::Kiosk(_) => Some(self.id),
         };
         Endpoint::new(self.config.address, kiosk)
@@ -415,8 +406,14 @@ impl Mesh {
             Some(destination.into())
         } else {
             let whereabouts = self.peers.get(now, destination);
-            let gossiped = self.find_gossiped_kiosk(now, destination);
-            gossiped.or_else(|| whereabouts.select_kiosk(now, locator.map(|locator| locator.kiosk)))
+            // A sighting is only near the phone's home kiosk, so a recent live packet knows better.
+            let sighting = self.replicator.find_sighting(now, destination).filter(|(_, age)| {
+                locator.is_none()
+                    && whereabouts.get_age(now).is_none_or(|other| *age + SIGHTING_MARGIN < other)
+            });
+            sighting
+                .map(|sighting| sighting.0)
+                .or_else(|| whereabouts.select_kiosk(now, locator.map(|locator| locator.kiosk)))
         };
         Endpoint::new(destination, kiosk)
     }
@@ -431,22 +428,16 @@ impl Mesh {
         let is_between_kiosks =
             destination.address.is_none() && matches!(self.role, Role::Kiosk(_));
         let source = if is_between_kiosks { self.id.into() } else { self.get_endpoint() };
-        let carry = self.is_control_carried(control);
-        let lifetime = if carry { CARRIED_CONTROL_LIFETIME } else { CONTROL_LIFETIME };
-        let packet = Packet::new(priority, source, destination, now + lifetime, encode(control));
-        self.unrouted.push_back(Packet { is_control: true, carry, ..packet });
-    }
-
-    /// Whether this node, or a phone's latest home kiosk, has no live path to most of the town.
-    pub fn is_partitioned(&self) -> bool {
-        match &self.role {
-            Role::Phone(phone) => phone.is_partitioned,
-            Role::Kiosk(kiosk) => kiosk.is_partitioned,
-        }
+        let packet =
+            Packet::new(priority, source, destination, now + CONTROL_LIFETIME, encode(control));
+        self.unrouted.push_back(Packet { is_control: true, ..packet });
     }
 
     fn record_error(&mut self, error: WireError) {
         self.statistics.invalid_count += 1;
+        if let WireError::UnsupportedVersion(version) = error {
+            self.statistics.incompatible_version = Some(version);
+        }
         self.statistics.last_error = Some(error);
     }
 }

@@ -67,15 +67,15 @@ impl Presence {
 }
 
 impl Mesh {
-    /// Whether `peer` is a channel peer that is known to have left a connected town.
+    /// Whether `peer` is a channel peer that is known to have left the live mesh.
     pub(super) fn is_absent(&self, peer: Address) -> bool {
         self.presence.suspects.get(&peer).is_some_and(|suspect| suspect.is_absent)
             && self.is_connected()
     }
 
-    /// Whether this node has live paths to most of the town. Otherwise silence proves nothing.
+    /// Whether this node has a route to a kiosk. Otherwise silence proves nothing.
     fn is_connected(&self) -> bool {
-        self.get_kiosk_hop_count().is_some() && !self.is_partitioned()
+        self.get_kiosk_hop_count().is_some()
     }
 
     /// Handles a report that a packet found no route to `peer`.

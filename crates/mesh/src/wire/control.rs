@@ -5,6 +5,7 @@ use meshpay_base::{Address, NodeKind};
 use serde::{Deserialize, Serialize};
 
 use super::packet::Endpoint;
+use super::replication::ReplicationMessage;
 use crate::id::{KioskId, ShortId, is_sequence_newer};
 
 /// The most kiosks that one advertisement offers.
@@ -14,16 +15,15 @@ pub(crate) const MAX_EDGE_COUNT: usize = 14;
 
 /// The most channel peers in one registration.
 pub(crate) const MAX_REGISTERED_PEER_COUNT: usize = 8;
-/// The most habitual destinations in one registration.
-pub(crate) const MAX_DESTINATION_COUNT: usize = 5;
-/// The most kiosks in one delay vector.
-const MAX_DELAY_COUNT: usize = 1024;
 
 /// A message for a neighbour.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LinkMessage {
     /// The first message on a link.
-    Hello { address: Address, kind: NodeKind },
+    Hello {
+        address: Address,
+        kind: NodeKind,
+    },
     /// Replaces the sender's previous advertisement.
     Advertisement(Advertisement),
     /// Travels up the gradient to a kiosk, and leaves a host route to the phone. The list holds
@@ -34,11 +34,15 @@ pub(crate) enum LinkMessage {
     /// Searches the vicinity for a node.
     Query(Query),
     /// Returns along the path of the query `id`, and leaves a host route to `target`.
-    Reply { id: QueryId, target: Address },
+    Reply {
+        id: QueryId,
+        target: Address,
+    },
     /// Has no effect other than its acknowledgement, which shows that the link works.
     Probe,
     /// Travels up the gradient to a kiosk: the sender has lost its host routes to these phones.
     Lost(Vec<Address>),
+    Replication(ReplicationMessage),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.
@@ -73,8 +77,8 @@ pub(crate) struct Offer {
     pub component: ShortId,
     /// From the sender to `kiosk`.
     pub hop_count: u8,
-    /// Whether `kiosk` has no live path to most of the town.
-    pub is_partitioned: bool,
+    /// About how many kiosks `kiosk` reaches live, itself included.
+    pub kiosk_count: u16,
 }
 
 /// Orders the registrations of one phone, or the vicinity records of one kiosk.
@@ -100,16 +104,6 @@ pub(crate) struct Binding {
     pub version: Version,
 }
 
-/// A binding as the kiosks of a partitioned town gossip it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LocationRecord {
-    pub binding: Binding,
-    /// The kiosk at which the phone entered its current district.
-    pub anchor: KioskId,
-    /// The seconds since the registration.
-    pub age_s: u32,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub binding: Binding,
@@ -118,12 +112,6 @@ pub(crate) struct Registration {
     pub former_kiosks: [Option<KioskId>; 2],
     /// Whether the resolvers get the binding too.
     pub should_publish: bool,
-    /// If the phone has walked here from the first of `former_kiosks`, how long that took.
-    pub travel_s: Option<u16>,
-    /// Whether the phone has packets in custody, and so needs the kiosk's delay vector.
-    pub is_carrying: bool,
-    /// Kiosks at which a walking phone has stayed before, and to which it may be returning.
-    pub destinations: [Option<KioskId>; MAX_DESTINATION_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,15 +140,11 @@ pub(crate) enum Control {
     /// For a former home kiosk: the phone is registered at the packet's source.
     Moved { phone: Address, version: Version },
     /// For the source of a packet that found no route.
-    Unreachable { destination: Address, topic: Option<u32> },
+    Unreachable { destination: Address },
     /// For a node that was told `Unreachable`: the phone has registered again.
     Located { phone: Address, kiosk: KioskId },
     /// For a channel peer: the packet's source field holds the sender's location.
     Announce,
-    /// The delay vector of `kiosk`. A phone answers with the vector of `requested`, if it has it.
-    Delays { kiosk: KioskId, vector: DelayVector, requested: Option<KioskId> },
-    /// For a neighbouring kiosk in a partitioned town: where phones have registered lately.
-    Locations(Vec<LocationRecord>),
     /// The current edges of a nearby kiosk.
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
@@ -180,45 +164,6 @@ pub(crate) struct VicinityRecord {
     pub hop_limit: u8,
     /// As [`KioskRecord::edges`].
     pub edges: Vec<(KioskId, u8)>,
-}
-
-/// Expected store-and-carry delays to kiosks, in seconds: at most [`MAX_DELAY_COUNT`], sorted by id.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<(KioskId, u16)>")]
-pub(crate) struct DelayVector(Vec<(KioskId, u16)>);
-
-impl From<Vec<(KioskId, u16)>> for DelayVector {
-    /// Keeps the lowest delay of each kiosk, and the nearest kiosks if there are too many.
-    fn from(mut entries: Vec<(KioskId, u16)>) -> Self {
-        // The input consists of sorted runs, which the stable sort merges.
-        entries.sort();
-        entries.dedup_by_key(|entry| entry.0);
-        if entries.len() > MAX_DELAY_COUNT {
-            entries.select_nth_unstable_by_key(MAX_DELAY_COUNT, |entry| (entry.1, entry.0));
-            entries.truncate(MAX_DELAY_COUNT);
-            entries.sort_unstable();
-        }
-        entries.shrink_to_fit();
-        Self(entries)
-    }
-}
-
-impl DelayVector {
-    pub fn get_delay_s(&self, kiosk: KioskId) -> Option<u16> {
-        self.0.binary_search_by_key(&kiosk, |entry| entry.0).ok().map(|index| self.0[index].1)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (KioskId, u16)> {
-        self.0.iter().copied()
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn get_size_bytes(&self) -> usize {
-        size_of_val(&*self.0)
-    }
 }
 
 /// One kiosk's entry in the kiosk map.

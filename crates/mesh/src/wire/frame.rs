@@ -5,7 +5,8 @@ use bytes::{Buf, BufMut};
 use super::{WireError, encode_flag};
 use crate::Priority;
 
-const VERSION: u8 = 1;
+/// The version of the mesh's wire format. Nodes of different versions exchange nothing.
+pub const FRAME_VERSION: u8 = 2;
 const VERSION_SHIFT: u8 = 5;
 const HAS_SEQUENCE: u8 = 1;
 const HAS_SESSION: u8 = 2;
@@ -51,7 +52,7 @@ impl FrameHeader {
         let Acknowledgement { next_sequence, selective_bits, is_rtt_sample } = self.acknowledgement;
         let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + records.len());
         bytes.push(
-            VERSION << VERSION_SHIFT
+            FRAME_VERSION << VERSION_SHIFT
                 | encode_flag(self.sequence.is_some(), HAS_SEQUENCE)
                 | encode_flag(self.session.is_some(), HAS_SESSION)
                 | encode_flag(selective_bits != 0, HAS_SELECTIVE_ACKS)
@@ -73,7 +74,7 @@ impl FrameHeader {
     /// Splits a frame into its header and its records.
     pub fn decode(mut bytes: &[u8]) -> Result<(Self, &[u8]), WireError> {
         let flags = bytes.try_get_u8()?;
-        if flags >> VERSION_SHIFT != VERSION {
+        if flags >> VERSION_SHIFT != FRAME_VERSION {
             return Err(WireError::UnsupportedVersion(flags >> VERSION_SHIFT));
         }
         let is_set = |mask| flags & mask != 0;

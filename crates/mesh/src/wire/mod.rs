@@ -4,6 +4,7 @@
 pub(crate) mod control;
 pub(crate) mod frame;
 pub(crate) mod packet;
+pub(crate) mod replication;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,7 @@ use serde::de::DeserializeOwned;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
     /// The frame has a format version that this node does not implement.
-    #[error("unsupported frame version {0}")]
+    #[error("the neighbor uses frame version {0}, and this node version {own}", own = frame::FRAME_VERSION)]
     UnsupportedVersion(u8),
     /// The bytes end inside a field.
     #[error("the frame or message is truncated")]

@@ -6,10 +6,11 @@ use bytes::{Buf, BufMut};
 use meshpay_base::{Address, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::control::{Control, Version};
+use super::control::Control;
+use super::replication::{Commitment, ReplicaTag};
 use super::{WireError, check_length, decode_prefix, encode, encode_flag};
 use crate::id::{Edge, KioskId, ShortId};
-use crate::{MAX_PAYLOAD_BYTES, Priority};
+use crate::{MAX_PAYLOAD_BYTES, Priority, PurgeToken, Spread};
 
 pub(crate) const MAX_FAILED_EDGE_COUNT: usize = 16;
 pub(crate) const MAX_ROUTE_LENGTH: usize = 255;
@@ -20,13 +21,13 @@ pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 const TYPICAL_HEADER_BYTES: usize = 32;
 
 const IS_CONTROL: u8 = 0x10;
-const CARRY: u8 = 0x20;
-const HAS_TOPIC: u8 = 0x40;
+/// Two bits: zero if the packet may not be carried, else its [`Spread`] plus one.
+const SPREAD_SHIFT: u8 = 5;
 const HAS_DETOUR: u8 = 0x80;
 const IS_DESCENDING: u8 = 0x10;
 const IS_BOUNCED: u8 = 0x20;
 const IS_REPORTED: u8 = 0x40;
-const HAS_CUSTODY: u8 = 0x80;
+const HAS_REPLICA_TAG: u8 = 0x80;
 
 /// The source or the destination of a packet. At least one field is present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,39 +131,6 @@ impl Detour {
     }
 }
 
-/// The state of a packet that has been in custody.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CustodyTag {
-    /// Random, and the same in all copies.
-    #[serde(with = "postcard::fixint::le")]
-    pub id: u32,
-    /// The seconds that the packet has been stored, over all nodes.
-    pub age_s: u32,
-    /// The expected delay to the target from the kiosk that made this copy, or [`Self::NO_DELAY`].
-    pub delay_s: u16,
-    /// The copies that the holder may still spray, its own included; zero before spraying starts.
-    pub copy_count: u8,
-    /// The phone that is to store this copy.
-    pub carrier: Option<Address>,
-    /// The registration of the destination that the packet follows, if a kiosk has looked it up.
-    pub location_version: Option<Version>,
-}
-
-impl CustodyTag {
-    pub const NO_DELAY: u16 = u16::MAX;
-
-    pub fn new(id: u32, age_s: u32) -> Self {
-        Self {
-            id,
-            age_s,
-            delay_s: Self::NO_DELAY,
-            copy_count: 0,
-            carrier: None,
-            location_version: None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Packet {
     pub priority: Priority,
@@ -170,13 +138,21 @@ pub(crate) struct Packet {
     pub source: Endpoint,
     /// Whether `payload` is a [`Control`] message for the mesh itself.
     pub is_control: bool,
-    pub carry: bool,
-    pub topic: Option<u32>,
+    /// Present if the packet may be carried.
+    pub commitment: Option<Commitment>,
+    pub spread: Spread,
     pub expires_at: Instant,
     pub progress: Progress,
     pub detour: Detour,
-    pub custody: Option<CustodyTag>,
+    /// Present if replicas of the packet exist.
+    pub replica: Option<ReplicaTag>,
     pub payload: Vec<u8>,
+    /// The topic of a message of this node. Not transmitted.
+    pub topic: Option<u32>,
+    /// The token behind `commitment`, in a message of this node. Not transmitted.
+    pub purge_token: Option<PurgeToken>,
+    /// Whether this node has stored a replica of the packet. Not transmitted.
+    pub is_replicated_here: bool,
     /// When this node first found no route for the packet. Not transmitted.
     pub held_since: Option<Instant>,
     /// Whether this is a message of this node that has crossed no link. Not transmitted: a source
@@ -199,12 +175,15 @@ impl Packet {
             destination,
             source,
             is_control: false,
-            carry: false,
+            commitment: None,
+            spread: Spread::Narrow,
+            purge_token: None,
+            is_replicated_here: false,
             topic: None,
             expires_at,
             progress: Progress { distance: u8::MAX, ..Progress::default() },
             detour: Detour::default(),
-            custody: None,
+            replica: None,
             payload,
             held_since: None,
             is_local: false,
@@ -215,6 +194,11 @@ impl Packet {
     /// The control message in the payload, if the packet holds a valid one.
     pub fn get_control(&self) -> Option<Control> {
         self.is_control.then(|| super::decode(&self.payload).ok()).flatten()
+    }
+
+    /// Whether the receiver of this packet stores it, and does not route it.
+    pub fn is_for_store(&self) -> bool {
+        self.replica.is_some_and(|tag| !tag.is_routed)
     }
 
     /// The size that queues and stores account for.
@@ -232,9 +216,11 @@ impl Packet {
 
     /// Forgets the routing state of earlier attempts.
     pub fn restart(&mut self) {
-        self.progress = Progress { distance: u8::MAX, is_reported: true, ..Progress::default() };
+        let hop_count = self.progress.hop_count.min(u8::MAX / 2);
+        self.progress =
+            Progress { hop_count, distance: u8::MAX, is_reported: true, ..Progress::default() };
         self.detour = Detour::default();
-        self.held_since = None;
+        (self.held_since, self.is_local, self.is_replicated_here) = (None, false, false);
     }
 
     /// Sends the packet toward another kiosk.
@@ -242,39 +228,38 @@ impl Packet {
         self.destination.kiosk = Some(kiosk);
         self.progress.distance = u8::MAX;
         self.detour = Detour::default();
-        if let Some(tag) = &mut self.custody {
-            tag.delay_s = CustodyTag::NO_DELAY;
+        if let Some(tag) = &mut self.replica {
+            *tag = ReplicaTag { is_routed: true, age_s: tag.age_s, ..ReplicaTag::INITIAL };
         }
     }
 
     pub fn encode(&self, now: Instant) -> Vec<u8> {
         let progress = self.progress;
         let has_detour = self.detour != Detour::default();
-        let mut bytes = Vec::with_capacity(self.get_size_bytes());
+        let mut bytes = Vec::with_capacity(TYPICAL_HEADER_BYTES + self.get_size_bytes());
         bytes.extend_from_slice(&[
             encode_flag(self.is_control, IS_CONTROL)
-                | encode_flag(self.carry, CARRY)
-                | encode_flag(self.topic.is_some(), HAS_TOPIC)
+                | self.commitment.map_or(0, |_| self.spread as u8 + 1) << SPREAD_SHIFT
                 | encode_flag(has_detour, HAS_DETOUR),
             progress.lookup_count
                 | progress.redirect_count << 2
                 | encode_flag(progress.is_descending, IS_DESCENDING)
                 | encode_flag(progress.is_bounced, IS_BOUNCED)
                 | encode_flag(progress.is_reported, IS_REPORTED)
-                | encode_flag(self.custody.is_some(), HAS_CUSTODY),
+                | encode_flag(self.replica.is_some(), HAS_REPLICA_TAG),
             progress.hop_count,
             progress.distance,
             encode_lifetime(self.expires_at - now),
         ]);
         let forms = self.destination.encode(&mut bytes) | self.source.encode(&mut bytes) << 2;
         bytes[0] |= forms;
-        if let Some(topic) = self.topic {
-            bytes.extend(encode(&topic));
+        if let Some(commitment) = self.commitment {
+            bytes.put_u64(commitment.0);
         }
         if has_detour {
             bytes.extend(encode(&self.detour));
         }
-        if let Some(tag) = self.custody {
+        if let Some(tag) = self.replica {
             bytes.extend(encode(&tag));
         }
         bytes.extend_from_slice(&self.payload);
@@ -287,18 +272,25 @@ impl Packet {
         let [flags, state, hop_count, distance, lifetime] = fixed;
         let destination = Endpoint::decode(flags & 3, &mut input)?;
         let source = Endpoint::decode(flags >> 2 & 3, &mut input)?;
-        let topic = (flags & HAS_TOPIC != 0).then(|| decode_prefix(&mut input)).transpose()?;
+        let spread = match flags >> SPREAD_SHIFT & 3 {
+            0 => None,
+            1 => Some(Spread::Narrow),
+            2 => Some(Spread::Wide),
+            _ => Some(Spread::Epidemic),
+        };
+        let commitment = spread.map(|_| input.try_get_u64()).transpose()?.map(Commitment);
         let detour: Detour =
             if flags & HAS_DETOUR != 0 { decode_prefix(&mut input)? } else { Detour::default() };
-        let custody = (state & HAS_CUSTODY != 0).then(|| decode_prefix(&mut input)).transpose()?;
+        let replica =
+            (state & HAS_REPLICA_TAG != 0).then(|| decode_prefix(&mut input)).transpose()?;
         check_length(detour.route.len(), MAX_ROUTE_LENGTH)?;
         check_length(detour.failed_edges.len(), MAX_FAILED_EDGE_COUNT)?;
         check_length(input.len(), MAX_PAYLOAD_BYTES)?;
         let expires_at = now + decode_lifetime(lifetime);
         Ok(Self {
             is_control: flags & IS_CONTROL != 0,
-            carry: flags & CARRY != 0,
-            topic,
+            commitment,
+            spread: spread.unwrap_or_default(),
             progress: Progress {
                 hop_count,
                 distance,
@@ -309,7 +301,7 @@ impl Packet {
                 is_reported: state & IS_REPORTED != 0,
             },
             detour,
-            custody,
+            replica,
             ..Self::new(priority, source, destination, expires_at, input.to_vec())
         })
     }

@@ -8,10 +8,11 @@ use proptest::test_runner::RngSeed;
 
 use super::control::{Control, LinkMessage};
 use super::frame::{Acknowledgement, FrameHeader, MAX_HEADER_BYTES, Record, Stream};
-use super::packet::{CustodyTag, Detour, Endpoint, Packet, Progress};
+use super::packet::{Detour, Endpoint, Packet, Progress};
+use super::replication::{AgeCode, Commitment, ReplicaTag};
 use super::{WireError, decode};
-use crate::Priority;
 use crate::id::{Edge, KioskId, ShortId};
+use crate::{Priority, PurgeToken, Spread};
 
 fn generate_endpoint() -> impl Strategy<Value = Endpoint> {
     (any::<[u8; 6]>(), any::<u32>(), 0..4).prop_map(|(address, kiosk, form)| match form {
@@ -63,20 +64,22 @@ proptest! {
     #[test]
     fn packets_round_trip(
         (source, destination, detour) in (generate_endpoint(), generate_endpoint(), generate_detour()),
-        (is_control, carry, topic) in any::<(bool, bool, Option<u32>)>(),
+        (is_control, carry) in (any::<bool>(), option::of((any::<u64>(), 0..3usize))),
         (hop_count, distance, lookup_count, redirect_count) in (any::<u8>(), any::<u8>(), 0..4u8, 0..4u8),
         (is_descending, is_bounced, is_reported) in any::<(bool, bool, bool)>(),
         payload in vec(any::<u8>(), 0..64),
-        tag in any::<Option<(u32, u32, u16, u8, Option<[u8; 6]>)>>(),
+        tag in any::<Option<(bool, u16, u8, Option<[u8; 8]>)>>(),
     ) {
         let progress = Progress {
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));
-        let custody = tag.map(|(id, age_s, delay_s, copy_count, carrier)| CustodyTag { location_version: Some(super::control::Version { boot: copy_count, sequence: delay_s }),
-            id, age_s, delay_s, copy_count, carrier: carrier.map(Address),
+        let replica = tag.map(|(is_routed, age_s, code, token)| ReplicaTag {
+            is_routed, age_s, best_age: AgeCode(code), superseded: token.map(PurgeToken), ..ReplicaTag::INITIAL
         });
-        let packet = Packet { is_control, carry, topic, progress, detour, custody, payload, ..packet };
+        let commitment = carry.map(|carry| Commitment(carry.0));
+        let spread = [Spread::Narrow, Spread::Wide, Spread::Epidemic][carry.map_or(0, |carry| carry.1)];
+        let packet = Packet { is_control, commitment, spread, progress, detour, replica, payload, ..packet };
         let bytes = packet.encode(Instant(0));
         prop_assert_eq!(Packet::decode(Instant(0), Priority::Lock, &bytes), Ok(packet));
     }
@@ -122,5 +125,17 @@ fn the_packet_header_takes_17_bytes_between_kiosks_and_4_more_per_phone() {
 
 #[test]
 fn an_unknown_frame_version_is_named() {
-    assert_eq!(FrameHeader::decode(&[0b0100_0000, 0]), Err(WireError::UnsupportedVersion(2)));
+    assert_eq!(FrameHeader::decode(&[0b0010_0000, 0]), Err(WireError::UnsupportedVersion(1)));
+}
+
+#[test]
+fn an_age_is_rounded_up_by_less_than_a_tenth() {
+    for age_s in 0..4700 {
+        let rounded_s = AgeCode::from_seconds(age_s).to_seconds().unwrap();
+        assert!(
+            (age_s..=age_s + age_s / 10 + 1).contains(&rounded_s),
+            "{age_s} became {rounded_s}"
+        );
+    }
+    assert_eq!(AgeCode::from_seconds(5000), AgeCode::UNKNOWN);
 }

@@ -35,7 +35,7 @@ fn a_larger_payload_is_undeliverable() {
     let mut network = connect_pair();
     network
         .send(0, Message { topic: Some(7), ..create_message(1, &vec![0; MAX_PAYLOAD_BYTES + 1]) });
-    let expected = Event::Undeliverable { destination: get_address(1), topic: Some(7) };
+    let expected = Event::Undeliverable { destination: get_address(1) };
     assert_eq!(network.events.last().map(|event| &event.2), Some(&expected));
 }
 

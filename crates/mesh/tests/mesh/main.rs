@@ -1,8 +1,8 @@
 //! The mesh's behaviour, through its public interface, on small scripted networks.
 
-mod custody;
 mod invalid_input;
 mod link;
 mod location;
 mod network;
+mod replication;
 mod routing;

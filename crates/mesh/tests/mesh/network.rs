@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LINK_QUEUE_FRAME_COUNT, LinkId, LinkKind, NodeKind};
-use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, MeshOptions, Message, Priority};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -21,7 +21,7 @@ pub fn create_message(destination: usize, payload: &[u8]) -> Message {
         locator: None,
         priority: Priority::Lock,
         lifetime: Duration::from_secs(30),
-        carry: false,
+        carry: None,
         topic: None,
         payload: payload.to_vec(),
     }
@@ -29,7 +29,7 @@ pub fn create_message(destination: usize, payload: &[u8]) -> Message {
 
 pub fn create_carried_message(destination: usize, payload: &[u8]) -> Message {
     Message {
-        carry: true,
+        carry: Some(Carry::default()),
         lifetime: Duration::from_secs(3600),
         ..create_message(destination, payload)
     }
@@ -56,6 +56,8 @@ pub struct Network {
     pub links: Vec<Link>,
     pub loss_rate: f64,
     pub mtu_bytes: usize,
+    /// The options of the meshes that are created from now on.
+    pub options: MeshOptions,
     pub events: Vec<(Instant, usize, Event)>,
     kinds: Vec<NodeKind>,
     /// By time and order of creation.
@@ -74,6 +76,7 @@ impl Network {
             links: Vec::new(),
             loss_rate: 0.0,
             mtu_bytes: 512,
+            options: MeshOptions::default(),
             events: Vec::new(),
             kinds: kinds.chars().map(get_kind).collect(),
             schedule: BTreeMap::new(),
@@ -85,7 +88,8 @@ impl Network {
     }
 
     pub fn create_mesh(&mut self, node: usize) -> Mesh {
-        Mesh::new(MeshConfig::new(get_address(node), self.kinds[node]), self.rng.random(), self.now)
+        let (address, kind, options) = (get_address(node), self.kinds[node], self.options.clone());
+        Mesh::new(MeshConfig { address, kind, options }, self.rng.random(), self.now)
     }
 
     /// Opens a radio link, and returns its index, which is also its id at both ends.

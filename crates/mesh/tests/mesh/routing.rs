@@ -46,7 +46,7 @@ fn a_packet_for_a_kiosk_that_is_cut_off_stops_and_is_reported() {
     network.disconnect(5);
     network.send(0, create_message(5, b"waits"));
     network.run_for_ms(2000);
-    let expected = Event::Undeliverable { destination: get_address(5), topic: None };
+    let expected = Event::Undeliverable { destination: get_address(5) };
     assert!(network.events.iter().any(|event| event.1 == 0 && event.2 == expected));
     assert!(network.meshes.iter().all(|mesh| mesh.get_statistics().hop_limit_drop_count == 0));
     network.connect_path(&[4, 5, 6]);

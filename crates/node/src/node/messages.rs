@@ -2,7 +2,7 @@
 
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::PathEstimate;
-use meshpay_protocol::{Outgoing, Store, StoreError, Topic};
+use meshpay_protocol::{NodeKey, Outgoing, Store, StoreError, Topic};
 
 use super::Node;
 use crate::pathfinding::MeshRadio;
@@ -18,8 +18,18 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         match event {
-            meshpay_mesh::Event::Delivered { source, payload, is_detoured } => {
-                self.handle_payload(now, store, source, &payload, is_detoured)?;
+            meshpay_mesh::Event::Delivered { source, payload, is_detoured, is_replicated } => {
+                let sender = self.handle_payload(now, store, source, &payload, is_detoured)?;
+                if !is_replicated && sender.is_some() {
+                    self.retransmitter.handle_live_message(instant, source);
+                }
+                // A channel peer's message has arrived even if it belongs to another session.
+                if is_replicated
+                    && let Some(key) = sender.or_else(|| self.engine.get_peer_key(source))
+                    && let Some(token) = self.transport.derive_purge_token(&key, &payload)
+                {
+                    self.mesh.purge(instant, token);
+                }
             }
             meshpay_mesh::Event::Reachable(address) => {
                 let is_neighbor = matches!(
@@ -29,14 +39,15 @@ impl Node {
                 self.pathfinder.router.handle_reachability_changed(instant);
                 self.retransmitter.handle_reachable(instant, address, is_neighbor)
             }
-            meshpay_mesh::Event::Undeliverable { destination, .. } => {
-                let path = Path::estimate(&self.mesh, instant, destination, None);
+            meshpay_mesh::Event::Undeliverable { destination } => {
+                let path = Path::estimate_carried(&self.mesh, instant, destination, None);
                 self.retransmitter.handle_undeliverable(destination, path)
             }
         }
         Ok(())
     }
 
+    /// Returns the sender of a protocol message.
     fn handle_payload(
         &mut self,
         now: Now,
@@ -44,12 +55,17 @@ impl Node {
         source: Address,
         payload: &[u8],
         is_detoured: bool,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Option<NodeKey>, StoreError> {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
-        let is_valid = match self.transport.unpack(instant, source, known_key, session, payload) {
+        let received = self.transport.unpack(instant, source, known_key, session, payload);
+        let sender = match &received {
+            Some(Received::Protocol { sender, .. }) => Some(*sender),
+            _ => None,
+        };
+        let is_valid = match received {
             Some(Received::Protocol { message, .. })
                 if is_detoured
                     && !self.challenge_limit.admit_detoured(instant, &message, session) =>
@@ -73,7 +89,7 @@ impl Node {
             None => false,
         };
         self.counters.rejected_message_count += u64::from(!is_valid);
-        Ok(())
+        Ok(sender)
     }
 
     pub(super) fn send(&mut self, now: Instant, outgoing: &Outgoing) {
@@ -81,7 +97,7 @@ impl Node {
             return;
         }
         let receiver = outgoing.receiver;
-        let retry_count = outgoing.topic.map_or(0, |topic| {
+        let (retry_count, spread) = outgoing.topic.map_or_else(Default::default, |topic| {
             let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
             self.retransmitter.handle_send(now, topic, receiver, path)
         });
@@ -90,7 +106,7 @@ impl Node {
         {
             self.transport.remember_key(receiver, key);
         }
-        if let Some(message) = self.transport.pack(outgoing, retry_count) {
+        if let Some(message) = self.transport.pack(outgoing, retry_count, spread) {
             self.counters.payment_message_count += 1;
             self.counters.payment_message_bytes += message.payload.len() as u64;
             self.mesh.send(now, message);

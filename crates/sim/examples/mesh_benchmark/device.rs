@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_emulator::model::LinkEventKind;
-use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, Message, Priority};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_scenario::NodeId;
 use meshpay_sim::engine::{Context, Device, Input};
@@ -82,7 +82,7 @@ fn build_message(
         locator: decode(payer_locator).ok().filter(|_| is_first_reply),
         priority: Priority::Lock,
         lifetime: Duration::from_micros(u64::try_from(chain.deadline_us - time_us).ok()?),
-        carry: true,
+        carry: Some(Carry::default()),
         topic: None,
         payload,
     })

@@ -237,7 +237,7 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
         println!(
             "{kind:?}: sends {} kB/h (p99 {}), state {} B; forwarded {}, held {}, stalls {}, rate-limited {}, \
              invalid {}; dropped: no route {}, queue {}, hop limit {}; \
-             custody {}, transfers {}, evictions {}",
+             replicas {}, transfers {}, evictions {}",
             get_quantile(ids.iter().map(hourly).collect(), 0.5),
             get_quantile(ids.iter().map(hourly).collect(), 0.99),
             get_quantile(states.iter().map(|state| state.0 as i64).collect(), 0.5),
@@ -249,9 +249,9 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
             sum(|s| s.no_route_drop_count),
             sum(|s| s.queue_drop_count),
             sum(|s| s.hop_limit_drop_count),
-            sum(|s| s.custody_count),
-            sum(|s| s.custody_transfer_count),
-            sum(|s| s.custody_eviction_count),
+            sum(|s| s.replica_count),
+            sum(|s| s.replica_transfer_count),
+            sum(|s| s.replica_eviction_count),
         );
     }
 }

@@ -121,7 +121,7 @@ mod tests {
                 locator: None,
                 priority: Priority::Resolve,
                 lifetime: Duration::from_secs(60),
-                carry: false,
+                carry: None,
                 topic: None,
                 payload: vec![index; 150],
             };

@@ -1,0 +1,375 @@
+//! The exchange between two neighbors: news, inventory, request, replicas, purges.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use super::news::LINK_AGE_S;
+use super::replica::{Holder, Replica, Sighting};
+use super::session::{MAX_SESSION_COUNT, Session, select_ids, set_bit};
+use super::{Record, Replicator};
+use crate::Priority;
+use crate::link::{Flow, LinkTable};
+use crate::timer::schedule_earliest;
+use crate::wire::control::LinkMessage;
+use crate::wire::replication::{DeltaList, LandmarkId, News, ReplicationMessage};
+
+/// Lets the inputs of one instant share a flush.
+pub(super) const URGENT_DELAY: Duration = Duration::from_millis(1);
+/// How long after a new link or route the store is scanned. The neighbor's news arrives meanwhile.
+pub(super) const SCAN_DELAY: Duration = Duration::from_millis(150);
+/// The interval of news updates on the links that stay up.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
+/// In a crowd they are this many batch delays apart, and purges without an inventory that many.
+const BATCHES_PER_UPDATE: u32 = 6;
+const BATCHES_PER_PURGE: u32 = 3;
+/// Updates continue for this long after the last replica that needed them.
+const DEMAND_TIME: Duration = Duration::from_secs(120);
+/// How long a request to one neighbor defers those to others. After that it defers none.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_MEMORY: Duration = Duration::from_secs(10);
+/// A node whose news of all kiosks is older than this is in a town that has none.
+const MAX_KIOSK_NEWS_AGE_S: Seconds = 900;
+const MAX_REQUESTED_COUNT: usize = 4096;
+/// Replicas wait in the session while a link has this many bytes queued, so that they delay live
+/// packets little, and a purge can still withdraw them.
+const MAX_QUEUED_BYTES: usize = 1024;
+/// What a frame and its acknowledgement cost besides their content.
+const FRAME_COST_BYTES: usize = 50;
+/// A larger packet is offered only to its destination.
+const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
+
+impl Replicator {
+    /// Starts the exchange with `neighbor`, whose radio link has become usable.
+    pub fn open_session(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable,
+        link: LinkId,
+        neighbor: Address,
+    ) {
+        self.close_session(now, link);
+        self.observe_neighbor(now, neighbor);
+        let used_bits = self.sessions.iter().fold(0, |bits, session| bits | session.bit);
+        let index = used_bits.trailing_ones();
+        if index >= MAX_SESSION_COUNT {
+            return;
+        }
+        let bit = 1u64 << index;
+        self.store.iter_mut().for_each(|replica| replica.offered_bits &= !bit);
+        self.sessions.push(Session::new(link, neighbor, bit));
+        // One end sends its table and the other the differences. The other begins at its next update.
+        if self.address < neighbor {
+            self.send_tables(now, links, Some(link));
+        }
+        self.schedule_scan(now + SCAN_DELAY);
+    }
+
+    pub fn close_session(&mut self, now: Instant, link: LinkId) {
+        if let Some(index) = self.sessions.iter().position(|session| session.link == link) {
+            let session = self.sessions.swap_remove(index);
+            self.observe_neighbor(now, session.neighbor);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable,
+        link: LinkId,
+        message: ReplicationMessage,
+    ) {
+        match message {
+            ReplicationMessage::News(news) => self.handle_news(now, links, link, &news),
+            ReplicationMessage::Inventory { sequence, digests } => {
+                self.answer_inventory(now, links, link, sequence, &digests)
+            }
+            ReplicationMessage::Request { sequence, requested_bits, deferred_bits } => {
+                self.handle_request(now, link, sequence, &requested_bits, &deferred_bits)
+            }
+            ReplicationMessage::Purge(tokens) => {
+                tokens.into_iter().for_each(|token| self.purge(now, token, Some(link)))
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, links: &mut LinkTable) {
+        if self.update_at.take_if(|at| *at <= now).is_some() {
+            self.send_tables(now, links, None);
+            self.send_update(now, links);
+            let has_demand = self.demanded_at.is_some_and(|at| now - at < DEMAND_TIME);
+            self.update_at = has_demand
+                .then(|| now + UPDATE_INTERVAL.max(BATCHES_PER_UPDATE * self.get_batch_delay()));
+        }
+        if self.flush_at.take_if(|at| *at <= now).is_some() {
+            self.select_offers(now);
+            self.flush_sessions(now, links);
+        }
+    }
+
+    /// Queues requested replicas on `link` while it has room.
+    pub fn send_requested(&mut self, now: Instant, links: &mut LinkTable, link: LinkId) {
+        let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
+            return;
+        };
+        while !session.requested_ids.is_empty()
+            && links.count_bytes_ahead(link, Priority::Lock) < MAX_QUEUED_BYTES
+        {
+            if let Some(replica) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
+            {
+                let is_exempt = replica.is_origin || replica.destination == session.neighbor;
+                if !is_exempt && self.budget.get_replica_share(now) == 0.0 {
+                    replica.offered_bits &= !session.bit;
+                    continue;
+                }
+                let packet = replica.copy_packet(to_seconds(now), false);
+                self.budget.spend_on_replica(packet.get_size_bytes());
+                self.transfer_count += 1;
+                links.send_packet(link, Flow::Stored, packet);
+            }
+        }
+    }
+
+    /// Records that `neighbor` is one link away.
+    fn observe_neighbor(&mut self, now: Instant, neighbor: Address) {
+        let (hub, now_s) = (LandmarkId::from_phone(neighbor), to_seconds(now));
+        if self.news.get_age_s(now_s, hub) < UNKNOWN_AGE_S {
+            self.news.observe(now_s, hub, LINK_AGE_S);
+        }
+        if let Some(kiosk) = self.news.get_nearest_kiosk() {
+            self.record_sighting(now, neighbor, Sighting { kiosk, seen_at: now_s });
+        }
+    }
+
+    fn observe_self(&mut self, now: Seconds) {
+        if let Some(landmark) = self.landmark {
+            self.news.observe(now, landmark, 0);
+        }
+    }
+
+    /// Sends the whole news table on `link`, or on all links, unless it has been exchanged there.
+    fn send_tables(&mut self, now: Instant, links: &mut LinkTable, link: Option<LinkId>) {
+        for index in 0..self.sessions.len() {
+            let session = &mut self.sessions[index];
+            if self.may_relay
+                && !session.has_news
+                && link.is_none_or(|link| link == session.link)
+                && self.budget.has_news_credit(now, self.attachment.kiosk_count)
+            {
+                session.has_news = true;
+                let link = session.link;
+                self.observe_self(to_seconds(now));
+                self.send_news(links, link, self.news.build_complete(to_seconds(now)));
+            }
+        }
+    }
+
+    fn send_update(&mut self, now: Instant, links: &mut LinkTable) {
+        if self.sessions.is_empty()
+            || !self.budget.has_news_credit(now, self.attachment.kiosk_count)
+        {
+            return;
+        }
+        self.observe_self(to_seconds(now));
+        let Some(news) = self.news.build_update(to_seconds(now)) else { return };
+        for index in 0..self.sessions.len() {
+            self.send_news(links, self.sessions[index].link, news.clone());
+        }
+    }
+
+    fn send_news(&mut self, links: &mut LinkTable, link: LinkId, news: News) {
+        self.budget.spend_on_news(FRAME_COST_BYTES + 3 * news.ages.len());
+        send_message(links, link, ReplicationMessage::News(news));
+    }
+
+    fn handle_news(&mut self, now: Instant, links: &mut LinkTable, link: LinkId, news: &News) {
+        let now_s = to_seconds(now);
+        let session = self.sessions.iter_mut().find(|session| session.link == link);
+        if news.is_complete
+            && session.is_some_and(|session| !std::mem::replace(&mut session.has_news, true))
+        {
+            self.observe_self(now_s);
+            let answer = self.news.build_answer(now_s, news);
+            if answer.ages.len() > 0 {
+                self.send_news(links, link, answer);
+            }
+        }
+        if self.news.merge(now_s, news) {
+            self.schedule_scan(now + self.get_batch_delay());
+        }
+    }
+
+    fn answer_inventory(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable,
+        link: LinkId,
+        sequence: u16,
+        digests: &DeltaList,
+    ) {
+        let (mut requested_bits, mut deferred_bits, mut tokens) = Default::default();
+        self.requested_at.retain(|_, at| now - *at < REQUEST_MEMORY);
+        for (index, (prefix, checksum)) in digests.iter().enumerate() {
+            let Ok(prefix) = u16::try_from(prefix) else { break };
+            match self.store.find_listed(prefix, checksum, sequence) {
+                Some(Record::Purged(token)) => Vec::push(&mut tokens, token),
+                Some(Record::Held(index)) => {
+                    let session = self.sessions.iter().find(|session| session.link == link);
+                    self.store.mark_offered(index, session.map_or(0, |session| session.bit));
+                }
+                Some(Record::Delivered(_)) => {}
+                None => match self.requested_at.get(&prefix) {
+                    Some(&at) if now - at < REQUEST_TIMEOUT => set_bit(&mut deferred_bits, index),
+                    earlier => {
+                        if earlier.is_none() && self.requested_at.len() < MAX_REQUESTED_COUNT {
+                            self.requested_at.insert(prefix, now);
+                        }
+                        set_bit(&mut requested_bits, index);
+                    }
+                },
+            }
+        }
+        if !requested_bits.is_empty() || !deferred_bits.is_empty() {
+            let request = ReplicationMessage::Request { sequence, requested_bits, deferred_bits };
+            send_message(links, link, request);
+        }
+        if !tokens.is_empty() {
+            send_message(links, link, ReplicationMessage::Purge(tokens));
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        sequence: u16,
+        requested_bits: &[u8],
+        deferred_bits: &[u8],
+    ) {
+        let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
+            return;
+        };
+        let Some(ids) = session.take_inventory(sequence) else { return };
+        session.requested_ids.extend(select_ids(&ids, requested_bits));
+        // A contact may end at any time: first what it delivers, then what ends a lock, the newest first.
+        session.requested_ids.sort_by_cached_key(|id| {
+            self.store.get_mut(*id).map(|replica| {
+                let is_delivery = replica.destination == session.neighbor;
+                (is_delivery, Reverse(replica.priority), replica.created_at)
+            })
+        });
+        for id in select_ids(&ids, deferred_bits) {
+            if let Some(replica) = self.store.get_mut(id) {
+                replica.offered_bits &= !session.bit;
+                self.new_ids.push(id);
+                schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
+            }
+        }
+    }
+
+    /// Applies the rule to the new replicas, or to all, and fills the sessions' next inventories.
+    fn select_offers(&mut self, now: Instant) {
+        let now_s = to_seconds(now);
+        let budget_share = self.budget.get_replica_share(now);
+        let max_live_age_s = self.find_max_live_age_s(now_s);
+        let (kiosk_count, uplink) = (self.attachment.kiosk_count, self.attachment.uplink);
+        let is_kiosk = self.landmark.is_some_and(LandmarkId::is_kiosk);
+        let has_kiosk_news = self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_NEWS_AGE_S;
+        let mut all_bits = 0;
+        let mut uplink_bit = 0;
+        for session in &self.sessions {
+            all_bits |= session.bit;
+            uplink_bit |= if Some(session.link) == uplink { session.bit } else { 0 };
+        }
+        let (news, sessions) = (&self.news, &mut self.sessions);
+        let mut select = |replica: &mut Replica| {
+            let age_s =
+                replica.target.map_or(UNKNOWN_AGE_S, |target| news.get_age_s(now_s, target));
+            let share = get_usable_share(replica, budget_share);
+            let slack_s = (self.slack_s as f32 * share) as Seconds;
+            let is_live = age_s <= max_live_age_s;
+            let holder = Holder { now: now_s, slack_s, kiosk_count, is_kiosk, has_kiosk_news };
+            let is_spreading = replica.apply_gradient(holder, age_s);
+            let mut bits = 0;
+            if self.may_relay && share > 0.0 && !replica.is_routed {
+                // Without news, a phone with a route to all kiosks leaves the packet to them.
+                if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
+                    (bits, replica.active_at) = (all_bits, now_s);
+                } else if (is_live || replica.is_urgent(now_s))
+                    && uplink_bit != 0
+                    && !std::mem::replace(&mut replica.is_at_kiosk, true)
+                {
+                    bits = uplink_bit;
+                }
+            }
+            bits &= !replica.offered_bits;
+            if bits != 0 && replica.packet.payload.len() > MAX_SPREAD_PAYLOAD_BYTES {
+                bits = 0;
+            }
+            for session in sessions.iter_mut() {
+                let is_delivery = session.neighbor == replica.destination
+                    && session.bit & replica.offered_bits == 0;
+                if is_delivery || session.bit & bits != 0 {
+                    replica.offered_bits |= session.bit;
+                    session.is_urgent |= is_delivery || replica.is_urgent(now_s);
+                    session.unlisted_ids.push(replica.id);
+                }
+            }
+        };
+        let new_ids = std::mem::take(&mut self.new_ids);
+        if std::mem::take(&mut self.needs_scan) {
+            self.store.remove_expired(now);
+            self.store.iter_mut().for_each(select);
+        } else {
+            new_ids.into_iter().for_each(|id| self.store.get_mut(id).map_or((), &mut select));
+        }
+    }
+
+    /// Sends the inventories and purges that are due.
+    fn flush_sessions(&mut self, now: Instant, links: &mut LinkTable) {
+        let batch_delay = self.get_batch_delay();
+        for session in &mut self.sessions {
+            let has_inventory = !session.unlisted_ids.is_empty();
+            if !has_inventory && session.unsent_tokens.is_empty() {
+                continue;
+            }
+            let interval =
+                if has_inventory { batch_delay } else { BATCHES_PER_PURGE * batch_delay };
+            let due_at = session.flushed_at.map_or(now, |at| at + interval);
+            if due_at > now && !std::mem::take(&mut session.is_urgent) {
+                schedule_earliest(&mut self.flush_at, due_at);
+                continue;
+            }
+            (session.flushed_at, session.is_urgent) = (Some(now), false);
+            if !session.unsent_tokens.is_empty() {
+                let tokens = std::mem::take(&mut session.unsent_tokens);
+                send_message(links, session.link, ReplicationMessage::Purge(tokens));
+            }
+            session
+                .unlisted_ids
+                .retain(|id| matches!(self.store.get_record(*id), Some(Record::Held(_))));
+            if !session.unlisted_ids.is_empty() {
+                self.inventory_sequence = self.inventory_sequence.wrapping_add(1);
+                send_message(links, session.link, session.build_inventory(self.inventory_sequence));
+            }
+        }
+    }
+}
+
+/// The share of the slack that `replica` gets while `budget_share` of the budget is unspent. As the
+/// budget runs out, the slack shrinks, and then the replica stops: last of all one that ends a lock.
+fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
+    let reserve = match replica.priority {
+        _ if replica.is_origin => return 1.0,
+        Priority::Resolve => 0.0,
+        Priority::Lock => 0.1,
+        Priority::Discovery | Priority::Upkeep => 0.25,
+    };
+    (2.0 * (budget_share - reserve)).min(1.0)
+}
+
+fn send_message(links: &mut LinkTable, link: LinkId, message: ReplicationMessage) {
+    links.send_message(link, &LinkMessage::Replication(message));
+}

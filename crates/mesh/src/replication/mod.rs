@@ -1,0 +1,382 @@
+//! Replication: delivery of the packets that have no live route. docs/custody.md describes it.
+//!
+//! Every node knows how old its freshest news of each landmark is. A replica records the lowest such
+//! age that it has passed, and its holder offers it to all neighbors while its own age is not much
+//! higher. The destination ends the replicas with a token that only it and the source can compute.
+
+mod budget;
+mod clock;
+mod exchange;
+mod news;
+mod replica;
+mod session;
+mod store;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId, NodeKind};
+
+use self::budget::Budget;
+use self::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use self::news::{LINK_AGE_S, NewsTable};
+pub(crate) use self::replica::ReplicaId;
+use self::replica::{Replica, Sighting, compute_radius_s};
+use self::session::Session;
+use self::store::{Record, Store};
+use crate::expiring_map::ExpiringMap;
+use crate::id::KioskId;
+use crate::timer::{find_earliest, schedule_earliest};
+use crate::wire::packet::{Endpoint, Packet};
+use crate::wire::replication::{LandmarkId, ReplicaTag};
+use crate::{MeshConfig, PurgeToken};
+
+const PHONE_STORE_BYTES: usize = 384 * 1024;
+const KIOSK_STORE_BYTES: usize = 1024 * 1024;
+/// A kiosk has mains power, and more neighbors.
+const KIOSK_BUDGET_FACTOR: u64 = 4;
+const MAX_SIGHTING_COUNT: usize = 1024;
+const SIGHTING_LIFETIME: Duration = Duration::from_secs(3600);
+/// A phone with this many channel peers is a landmark.
+const MIN_HUB_PEER_COUNT: usize = 6;
+/// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
+/// from others too.
+const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(500);
+const MAX_BATCH_DELAY: Duration = Duration::from_secs(4);
+
+/// The kiosks that a node reaches live.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Attachment {
+    pub kiosk_count: usize,
+    /// A phone's first link toward its home kiosk.
+    pub uplink: Option<LinkId>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Replicator {
+    address: Address,
+    /// Present if this node is a landmark.
+    landmark: Option<LandmarkId>,
+    slack_s: Seconds,
+    /// Whether replicas go to other nodes than their destination.
+    may_relay: bool,
+    attachment: Attachment,
+    news: NewsTable,
+    sightings: ExpiringMap<Address, Sighting, MAX_SIGHTING_COUNT>,
+    store: Store,
+    sessions: Vec<Session>,
+    budget: Budget,
+    /// The id and the token of this node's latest replicated packet of each destination and topic.
+    own_topics: ExpiringMap<(Address, u32), PurgeToken, 4096>,
+    /// When each prefix was first requested, so that two neighbors are not asked for one replica.
+    requested_at: BTreeMap<u16, Instant>,
+    inventory_sequence: u16,
+    /// The replicas that arrived since the last flush.
+    new_ids: Vec<ReplicaId>,
+    /// Whether the next flush applies the rule to all replicas.
+    needs_scan: bool,
+    flush_at: Option<Instant>,
+    update_at: Option<Instant>,
+    /// When a replica last arrived that no live route could deliver.
+    demanded_at: Option<Instant>,
+    pub stored_count: u64,
+    pub transfer_count: u64,
+}
+
+impl Replicator {
+    pub fn new(now: Instant, config: &MeshConfig, inventory_sequence: u16) -> Self {
+        let is_kiosk = config.kind == NodeKind::Kiosk;
+        let budget_factor = if is_kiosk { KIOSK_BUDGET_FACTOR } else { 1 };
+        let bytes_per_hour = config.options.replica_bytes_per_hour.saturating_mul(budget_factor);
+        Self {
+            address: config.address,
+            landmark: is_kiosk.then(|| LandmarkId::from_kiosk(config.address.into())),
+            slack_s: config.options.replica_slack_s.into(),
+            may_relay: config.options.relay,
+            attachment: Attachment::default(),
+            news: NewsTable::default(),
+            sightings: ExpiringMap::default(),
+            store: Store::new(if is_kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES }),
+            sessions: Vec::new(),
+            budget: Budget::new(now, bytes_per_hour),
+            own_topics: ExpiringMap::default(),
+            requested_at: BTreeMap::new(),
+            inventory_sequence,
+            new_ids: Vec::new(),
+            needs_scan: false,
+            flush_at: None,
+            update_at: None,
+            demanded_at: None,
+            stored_count: 0,
+            transfer_count: 0,
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        find_earliest([self.flush_at, self.update_at])
+    }
+
+    /// Makes a phone a landmark once it has `peer_count` channel peers.
+    pub fn set_peer_count(&mut self, peer_count: usize) {
+        if peer_count >= MIN_HUB_PEER_COUNT {
+            self.landmark.get_or_insert(LandmarkId::from_phone(self.address));
+        }
+    }
+
+    /// Records this node's live routes. `kiosks` are those of which it knows the distance in links,
+    /// the nearest first.
+    pub fn set_attachment(
+        &mut self,
+        now: Instant,
+        attachment: Attachment,
+        kiosks: impl Iterator<Item = (KioskId, u16)>,
+    ) {
+        let ages =
+            kiosks.map(|(kiosk, link_count)| (kiosk, LINK_AGE_S * Seconds::from(link_count)));
+        self.news.set_live_kiosks(to_seconds(now), ages);
+        self.attachment = attachment;
+        self.schedule_scan(now + exchange::SCAN_DELAY);
+    }
+
+    /// The kiosk of which this node has the freshest news.
+    pub fn get_nearest_kiosk(&self) -> Option<KioskId> {
+        self.news.get_nearest_kiosk()
+    }
+
+    pub fn count_known_kiosks(&self) -> usize {
+        self.news.count_kiosks()
+    }
+
+    pub fn has_demand(&self) -> bool {
+        self.update_at.is_some() || self.attachment.kiosk_count > 0
+    }
+
+    pub fn is_known_kiosk(&self, now: Instant, kiosk: KioskId) -> bool {
+        self.news.get_age_s(to_seconds(now), LandmarkId::from_kiosk(kiosk)) < UNKNOWN_AGE_S
+    }
+
+    /// The age of the freshest news of `address`, if that is a landmark.
+    pub fn get_news_age(&self, now: Instant, address: Address) -> Option<Duration> {
+        let landmarks = [LandmarkId::from_kiosk(address.into()), LandmarkId::from_phone(address)];
+        let ages_s = landmarks.map(|landmark| self.news.get_age_s(to_seconds(now), landmark));
+        to_duration(ages_s[0].min(ages_s[1]))
+    }
+
+    /// How old the news of `destination` would be if it were a landmark.
+    pub fn estimate_news_age(&self, now: Instant, destination: Endpoint) -> Option<Duration> {
+        let address = destination.address?;
+        self.get_news_age(now, address).or_else(|| {
+            let (sighting, now) = (self.sightings.get(now, &address), to_seconds(now));
+            let kiosk = sighting.map(|sighting| sighting.kiosk).or(destination.kiosk)?;
+            let radius_s = sighting.map_or(0, |sighting| compute_radius_s(now - sighting.seen_at));
+            let age_s = self.news.get_age_s(now, LandmarkId::from_kiosk(kiosk)) + radius_s / 2;
+            to_duration(sighting.map_or(age_s, |sighting| age_s.min(now - sighting.seen_at)))
+        })
+    }
+
+    /// Whether a live route probably leads from a phone to `kiosk`, or without one to any kiosk. The
+    /// phone knows how many kiosks its home reaches, and takes them to be those with the freshest news.
+    pub fn is_probably_live(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
+        let now = to_seconds(now);
+        let target = kiosk.map(LandmarkId::from_kiosk);
+        let age_s = target.map_or(UNKNOWN_AGE_S, |target| self.news.get_age_s(now, target));
+        age_s <= self.find_max_live_age_s(now)
+    }
+
+    /// The kiosk near which `phone` was last seen, and how long ago.
+    pub fn find_sighting(&self, now: Instant, phone: Address) -> Option<(KioskId, Duration)> {
+        let sighting = self.sightings.get(now, &phone)?;
+        Some((sighting.kiosk, to_duration(to_seconds(now) - sighting.seen_at)?))
+    }
+
+    /// Records that the source of `packet` was near its kiosk when it sent the packet.
+    pub fn record_source(&mut self, now: Instant, packet: &Packet) {
+        if let Some((phone, kiosk)) = packet.source.get_phone().zip(packet.source.kiosk) {
+            let age_s = packet.replica.map_or(0, |tag| tag.age_s.into());
+            self.record_sighting(now, phone, Sighting { kiosk, seen_at: to_seconds(now) - age_s });
+        }
+    }
+
+    /// Starts replicating `packet`, for which this node has no live route, and tags it. A packet
+    /// with a tag continues its replication here.
+    pub fn replicate(&mut self, now: Instant, packet: &mut Packet) {
+        let Some(id) = ReplicaId::from_packet(packet) else { return };
+        if let Some(replica) = self.store.get_mut(id) {
+            replica.is_routed = false;
+            self.new_ids.push(id);
+        } else if self.store.get_record(id).is_none() {
+            let superseded = self.replace_own_topic(now, packet);
+            let mut copy = packet.clone();
+            copy.replica.get_or_insert(ReplicaTag { superseded, ..ReplicaTag::INITIAL });
+            self.insert(now, id, copy, true);
+        }
+        let tag = self.store.get_mut(id).map(|replica| replica.build_tag(to_seconds(now), true));
+        packet.replica = tag.or(packet.replica);
+        schedule_earliest(&mut self.flush_at, now + exchange::URGENT_DELAY);
+    }
+
+    /// Stores `packet`, which a neighbor has passed on. Returns its id if it is new.
+    pub fn accept(&mut self, now: Instant, link: LinkId, packet: Packet) -> Option<ReplicaId> {
+        let id = ReplicaId::from_packet(&packet)?;
+        let tag = packet.replica?;
+        self.requested_at.remove(&id.get_prefix());
+        if self.store.get_record(id).is_some() {
+            return None;
+        }
+        if let Some(token) = tag.superseded {
+            self.purge(now, token, Some(link));
+        }
+        self.record_source(now, &packet);
+        self.insert(now, id, packet, false);
+        let sender = self.sessions.iter().find(|session| session.link == link);
+        let sender_bit = sender.map_or(0, |session| session.bit);
+        let batch_delay = self.get_batch_delay();
+        let replica = self.store.get_mut(id)?;
+        replica.offered_bits = sender_bit;
+        let is_urgent = replica.is_urgent(to_seconds(now))
+            || self.sessions.iter().any(|session| session.neighbor == replica.destination);
+        let delay = if is_urgent { exchange::URGENT_DELAY } else { batch_delay / 4 };
+        schedule_earliest(&mut self.flush_at, now + delay);
+        Some(id)
+    }
+
+    /// Records the delivery of the tagged `packet` to this node. Returns false for a duplicate.
+    pub fn record_delivery(&mut self, packet: &Packet) -> bool {
+        let Some((id, commitment)) = ReplicaId::from_packet(packet).zip(packet.commitment) else {
+            return true;
+        };
+        let is_new = self.store.get_record(id).is_none();
+        if is_new {
+            self.store.record_delivery(id, commitment);
+        }
+        is_new
+    }
+
+    /// Ends the replicas that `token` opens, here and at the neighbors that hold them, apart from the
+    /// one on `ingress`.
+    pub fn purge(&mut self, now: Instant, token: PurgeToken, ingress: Option<LinkId>) {
+        let Some(offered_bits) = self.store.purge(token) else { return };
+        let delay = self.get_batch_delay();
+        for session in &mut self.sessions {
+            if session.bit & offered_bits != 0 && Some(session.link) != ingress {
+                session.unsent_tokens.push(token);
+                schedule_earliest(&mut self.flush_at, now + delay);
+            }
+        }
+    }
+
+    /// Ends this node's replicated packet that `packet` supersedes.
+    pub fn purge_superseded(&mut self, now: Instant, packet: &Packet) {
+        if let Some(key) = packet.destination.address.zip(packet.topic)
+            && let Some(&token) = self.own_topics.get(now, &key)
+        {
+            self.purge(now, token, None);
+        }
+    }
+
+    /// Stops spreading the replica of `packet`, which has found a live route.
+    pub fn mark_routed(&mut self, packet: &Packet) {
+        if let Some(replica) = ReplicaId::from_packet(packet).and_then(|id| self.store.get_mut(id))
+        {
+            replica.is_routed = true;
+        }
+    }
+
+    /// Copies for a live route of the replicas for which `has_route`: of the one with `id`, or of
+    /// all. Each is copied once, unless the route fails at this node.
+    pub fn take_routable(
+        &mut self,
+        now: Instant,
+        id: Option<ReplicaId>,
+        has_route: impl Fn(Address, &Packet) -> bool,
+    ) -> Vec<Packet> {
+        let take = |replica: &mut Replica| {
+            let is_due = !replica.is_routed
+                && replica.expires_at > now
+                && has_route(replica.destination, &replica.packet);
+            replica.is_routed |= is_due;
+            is_due.then(|| replica.copy_packet(to_seconds(now), true))
+        };
+        match id {
+            Some(id) => self.store.get_mut(id).and_then(take).into_iter().collect(),
+            None => self.store.iter_mut().filter_map(take).collect(),
+        }
+    }
+
+    pub fn get_eviction_count(&self) -> u64 {
+        self.store.eviction_count
+    }
+
+    /// The size of the news and the sightings.
+    pub fn get_size_bytes(&self) -> usize {
+        self.news.get_size_bytes() + self.sightings.get_size_bytes()
+    }
+
+    /// The highest news age of a kiosk that a phone takes to be live. It is negative at a kiosk,
+    /// which knows its routes.
+    fn find_max_live_age_s(&self, now: Seconds) -> Seconds {
+        let kiosk_count = self.attachment.uplink.map_or(0, |_| self.attachment.kiosk_count);
+        self.news.find_kiosk_age_s(now, kiosk_count)
+    }
+
+    /// If `packet` is this node's and has a topic, returns the token of its predecessor.
+    fn replace_own_topic(&mut self, now: Instant, packet: &Packet) -> Option<PurgeToken> {
+        let (key, token) = (packet.destination.address.zip(packet.topic)?, packet.purge_token?);
+        let previous = self.own_topics.remove(now, &key);
+        self.own_topics.insert(now, key, token, packet.expires_at);
+        previous.filter(|previous| *previous != token)
+    }
+
+    fn insert(&mut self, now: Instant, id: ReplicaId, packet: Packet, is_origin: bool) {
+        let Some(destination) = packet.destination.address else { return };
+        let size_bytes = packet.get_size_bytes();
+        let mut replica = Replica::new(now, id, destination, packet);
+        replica.is_origin = is_origin;
+        if replica.needs_sighting() {
+            self.locate_destination(now, &mut replica);
+        }
+        if !self.is_probably_live(now, replica.packet.destination.kiosk) {
+            self.budget.earn_news_credit(size_bytes);
+            self.demanded_at = Some(now);
+            self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
+        }
+        self.stored_count += 1;
+        self.store.insert(now, replica);
+        self.new_ids.push(id);
+    }
+
+    /// Points `replica`, which is for a phone, at the best target that this node knows.
+    fn locate_destination(&mut self, now: Instant, replica: &mut Replica) {
+        let (phone, now_s) = (replica.destination, to_seconds(now));
+        if self.is_known_kiosk(now, phone.into()) {
+            return replica.follow_kiosk(now_s);
+        }
+        if self.news.get_age_s(now_s, LandmarkId::from_phone(phone)) < UNKNOWN_AGE_S {
+            return replica.follow_hub(now_s);
+        }
+        if let Some(&sighting) = self.sightings.get(now, &phone) {
+            replica.follow_sighting(now_s, sighting);
+        }
+    }
+
+    fn record_sighting(&mut self, now: Instant, phone: Address, sighting: Sighting) {
+        if self.sightings.get(now, &phone).is_none_or(|old| old.seen_at < sighting.seen_at) {
+            self.sightings.insert(now, phone, sighting, now + SIGHTING_LIFETIME);
+        }
+    }
+
+    fn get_batch_delay(&self) -> Duration {
+        (BATCH_DELAY_PER_NEIGHBOR * self.sessions.len().max(1) as u32).min(MAX_BATCH_DELAY)
+    }
+
+    fn schedule_scan(&mut self, at: Instant) {
+        if !self.store.is_empty() {
+            self.needs_scan = true;
+            schedule_earliest(&mut self.flush_at, at);
+        }
+    }
+}
+
+fn to_duration(age_s: Seconds) -> Option<Duration> {
+    (age_s < UNKNOWN_AGE_S).then(|| Duration::from_secs(age_s.max(0).cast_unsigned().into()))
+}

@@ -1,0 +1,270 @@
+//! One stored copy of a packet, and the rule by which it spreads.
+
+use meshpay_base::{Address, Instant};
+
+use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use crate::id::{KioskId, hash_bytes};
+use crate::wire::packet::Packet;
+use crate::wire::replication::{AgeCode, Commitment, LandmarkId, ReplicaTag, hash_parts};
+use crate::{Priority, PurgeToken, Spread};
+
+/// A phone may have walked from its last known kiosk: the area that gets replicas grows by one second
+/// of news age per this many seconds of the location's age.
+const LOCATION_AGE_PER_RADIUS: Seconds = 5;
+const MAX_RADIUS_S: Seconds = 100;
+/// The most links that a replica crosses without progress, times the kiosks that its holder reaches
+/// live. In a large component a flood would cost much and find nothing that the routes do not.
+const MAX_IDLE_LINK_WEIGHT: i32 = 40;
+/// That limit applies above this many kiosks, and counts this much time without progress as a link.
+const MAX_SMALL_KIOSK_COUNT: i32 = 8;
+const IDLE_TIME_PER_LINK_S: Seconds = 30;
+/// The slack grows by one second per this many of the best age, and by this share of the time
+/// without progress: the best age may have been a lucky one.
+const BEST_AGE_PER_SLACK: Seconds = 8;
+const IDLE_SLACK_PERCENT: i32 = 25;
+/// A replica stops spreading after this long without progress, plus its best age and radius up to the bonus.
+const BASE_IDLE_TIME_S: Seconds = 120;
+const MAX_IDLE_BONUS_S: Seconds = 180;
+const MAX_EPIDEMIC_IDLE_TIME_S: Seconds = 1800;
+
+const MAX_URGENT_AGE_S: Seconds = 4;
+const MAX_URGENT_NEWS_AGE_S: Seconds = 40;
+
+/// Names a packet in all stores: 16 bits of its commitment, then 48 bits of a hash of its content.
+/// So a purge finds it, and an altered copy cannot pass for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReplicaId(pub u64);
+
+impl ReplicaId {
+    /// `None` if `packet` may not be carried.
+    pub fn from_packet(packet: &Packet) -> Option<Self> {
+        let commitment = packet.commitment?;
+        let (source, destination) = (packet.source.address?, packet.destination.address?);
+        let hash = hash_parts(&[
+            &commitment.0.to_be_bytes(),
+            &source.0,
+            &destination.0,
+            &[packet.spread as u8],
+            &packet.payload,
+        ]);
+        Some(Self(u64::from(get_prefix(commitment)) << 48 | u64::from_be_bytes(hash) >> 16))
+    }
+
+    pub fn get_prefix(self) -> u16 {
+        (self.0 >> 48) as u16
+    }
+
+    /// Tells apart the ids of one prefix. The salt makes collisions differ between inventories.
+    pub fn compute_checksum(self, salt: u16) -> u8 {
+        hash_bytes(u64::from(salt) << 48, &self.0.to_le_bytes()) as u8
+    }
+}
+
+pub(crate) fn get_prefix(commitment: Commitment) -> u16 {
+    (commitment.0 >> 48) as u16
+}
+
+/// Where a phone was seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sighting {
+    /// The nearest kiosk at the time.
+    pub kiosk: KioskId,
+    pub seen_at: Seconds,
+}
+
+/// How far from its kiosk, in seconds of news age, a phone may be `location_age_s` after a sighting.
+pub(crate) fn compute_radius_s(location_age_s: Seconds) -> Seconds {
+    (location_age_s / LOCATION_AGE_PER_RADIUS).min(MAX_RADIUS_S)
+}
+
+/// What the rule needs to know of the node that holds a replica.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Holder {
+    pub now: Seconds,
+    /// How much older than a replica's best news the holder's may be.
+    pub slack_s: Seconds,
+    /// The kiosks that the holder reaches live.
+    pub kiosk_count: usize,
+    pub is_kiosk: bool,
+    /// Without news of any kiosk, nothing shows progress, and a replica spreads until it expires.
+    pub has_kiosk_news: bool,
+}
+
+/// The fields that every scan of the store reads come first, and the packet is boxed.
+#[derive(Debug)]
+pub(crate) struct Replica {
+    pub id: ReplicaId,
+    /// Bit `i` is set once the neighbor of session `i` was offered this replica.
+    pub offered_bits: u64,
+    pub expires_at: Instant,
+    /// The landmark that the replica moves toward.
+    pub target: Option<LandmarkId>,
+    best_age_s: Seconds,
+    improved_at: Seconds,
+    /// Present if `target` is a kiosk that the destination was near at that time.
+    located_at: Option<Seconds>,
+    /// When the replica last could spread.
+    pub active_at: Seconds,
+    pub created_at: Seconds,
+    pub destination: Address,
+    idle_link_count: u8,
+    pub priority: Priority,
+    spread: Spread,
+    /// Whether the replication began at this node, which keeps the replica longest.
+    pub is_origin: bool,
+    /// Whether a copy has left on a live route, and is stored wherever that route ends.
+    pub is_routed: bool,
+    /// Whether a phone has passed the replica toward a kiosk, or got it from there.
+    pub is_at_kiosk: bool,
+    pub packet: Box<Packet>,
+}
+
+impl Replica {
+    /// A replica of `packet`, which continues the packet's tag if it has one.
+    pub fn new(now: Instant, id: ReplicaId, destination: Address, packet: Packet) -> Self {
+        let now = to_seconds(now);
+        let decode_age = |code: AgeCode| code.to_seconds().unwrap_or(UNKNOWN_AGE_S);
+        let tag = packet.replica.unwrap_or(ReplicaTag::INITIAL);
+        let is_for_phone = packet.destination.get_phone().is_some() && !tag.is_for_hub;
+        Self {
+            id,
+            offered_bits: 0,
+            expires_at: packet.expires_at,
+            target: match packet.destination.kiosk {
+                _ if tag.is_for_hub => Some(LandmarkId::from_phone(destination)),
+                kiosk => kiosk.map(LandmarkId::from_kiosk),
+            },
+            best_age_s: decode_age(tag.best_age),
+            improved_at: now - decode_age(tag.idle_time),
+            located_at: is_for_phone.then(|| now - decode_age(tag.location_age)),
+            active_at: now,
+            created_at: now - Seconds::from(tag.age_s),
+            destination,
+            idle_link_count: tag.idle_link_count,
+            priority: packet.priority,
+            spread: packet.spread,
+            is_origin: false,
+            is_routed: false,
+            is_at_kiosk: false,
+            packet: Box::new(packet),
+        }
+    }
+
+    /// Whether the destination is a phone that is not known to be a landmark.
+    pub fn needs_sighting(&self) -> bool {
+        self.located_at.is_some()
+    }
+
+    /// Follows `sighting` of the destination if it is the latest.
+    pub fn follow_sighting(&mut self, now: Seconds, sighting: Sighting) {
+        if self.located_at.is_some_and(|at| at < sighting.seen_at || self.target.is_none()) {
+            self.located_at = Some(sighting.seen_at);
+            self.packet.destination.kiosk = Some(sighting.kiosk);
+            self.set_target(now, LandmarkId::from_kiosk(sighting.kiosk));
+        }
+    }
+
+    /// Follows the news of the destination itself.
+    pub fn follow_hub(&mut self, now: Seconds) {
+        self.located_at = None;
+        self.set_target(now, LandmarkId::from_phone(self.destination));
+    }
+
+    /// Follows the news of the destination, which has turned out to be a kiosk.
+    pub fn follow_kiosk(&mut self, now: Seconds) {
+        let kiosk = self.destination.into();
+        (self.located_at, self.packet.destination.kiosk) = (None, Some(kiosk));
+        self.set_target(now, LandmarkId::from_kiosk(kiosk));
+    }
+
+    fn set_target(&mut self, now: Seconds, target: LandmarkId) {
+        if self.target.replace(target) != Some(target) {
+            (self.best_age_s, self.improved_at, self.idle_link_count) = (UNKNOWN_AGE_S, now, 0);
+        }
+    }
+
+    /// The age gradient. Given the age of the holder's news of the target, returns whether every
+    /// neighbor is to be offered the replica.
+    pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
+        let Holder { now, slack_s, kiosk_count, is_kiosk, has_kiosk_news } = holder;
+        let is_component_large = kiosk_count as i32 > MAX_SMALL_KIOSK_COUNT;
+        if age_s < self.best_age_s {
+            // The phones of a large component hold stale news, whose small steps lead nowhere.
+            let is_large_step = age_s < self.best_age_s / 2 && self.best_age_s != UNKNOWN_AGE_S;
+            self.best_age_s = age_s;
+            if is_kiosk || !is_component_large || is_large_step {
+                (self.improved_at, self.idle_link_count) = (now, 0);
+            }
+        }
+        let idle_time_s = now - self.improved_at;
+        let idle_link_count = i32::from(self.idle_link_count) + idle_time_s / IDLE_TIME_PER_LINK_S;
+        if is_component_large && idle_link_count > MAX_IDLE_LINK_WEIGHT / kiosk_count as i32 {
+            self.improved_at = now - UNKNOWN_AGE_S;
+            return false;
+        }
+        let factor = match self.spread {
+            Spread::Narrow => 1,
+            Spread::Wide => 3,
+            Spread::Epidemic => return idle_time_s < MAX_EPIDEMIC_IDLE_TIME_S || !has_kiosk_news,
+        };
+        let radius_s = self.located_at.map_or(0, |at| compute_radius_s(now - at));
+        let max_idle_time_s =
+            factor * (BASE_IDLE_TIME_S + (self.best_age_s + radius_s).min(MAX_IDLE_BONUS_S));
+        if idle_time_s > max_idle_time_s && has_kiosk_news {
+            return false;
+        }
+        let margin_s = slack_s
+            + self.best_age_s / BEST_AGE_PER_SLACK
+            + idle_time_s.min(max_idle_time_s) * IDLE_SLACK_PERCENT / 100;
+        self.is_origin || age_s <= (self.best_age_s + factor * margin_s).max(factor * radius_s)
+    }
+
+    /// Whether the replica may still arrive within the seconds that a customer waits.
+    pub fn is_urgent(&self, now: Seconds) -> bool {
+        now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_URGENT_NEWS_AGE_S
+    }
+
+    /// The copy for a neighbor, or with `is_routed` for a live route.
+    pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
+        let mut packet = (*self.packet).clone();
+        packet.restart();
+        packet.replica = Some(self.build_tag(now, is_routed));
+        packet
+    }
+
+    pub fn build_tag(&self, now: Seconds, is_routed: bool) -> ReplicaTag {
+        ReplicaTag {
+            is_routed,
+            is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
+            age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),
+            best_age: AgeCode::from_seconds(self.best_age_s),
+            idle_time: AgeCode::from_seconds(now - self.improved_at),
+            idle_link_count: if is_routed { 0 } else { self.idle_link_count.saturating_add(1) },
+            location_age: AgeCode::from_seconds(self.located_at.map_or(0, |at| now - at)),
+            superseded: self.packet.replica.and_then(|tag| tag.superseded),
+        }
+    }
+
+    /// Whether `token` opens this replica's commitment.
+    pub fn is_purged_by(&self, commitment: Commitment) -> bool {
+        self.packet.commitment == Some(commitment)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Packet>() + self.packet.payload.len()
+    }
+}
+
+impl ReplicaTag {
+    /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
+    pub const INITIAL: Self = Self {
+        is_routed: false,
+        is_for_hub: false,
+        age_s: 0,
+        best_age: AgeCode::UNKNOWN,
+        idle_time: AgeCode(0),
+        idle_link_count: 0,
+        location_age: AgeCode(128),
+        superseded: None::<PurgeToken>,
+    };
+}

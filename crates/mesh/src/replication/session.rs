@@ -1,0 +1,84 @@
+//! What a node has offered to one neighbor, and what that neighbor has asked for.
+
+use std::collections::VecDeque;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::replica::ReplicaId;
+use crate::PurgeToken;
+use crate::wire::replication::ReplicationMessage;
+
+/// An inventory from which the neighbor needs nothing gets no answer, so old ones are dropped.
+const MAX_OPEN_INVENTORY_COUNT: usize = 8;
+/// A replica has one bit per session.
+pub(crate) const MAX_SESSION_COUNT: u32 = u64::BITS;
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub link: LinkId,
+    pub neighbor: Address,
+    /// This session's bit in [`Replica::offered_bits`](super::replica::Replica::offered_bits).
+    pub bit: u64,
+    /// Whether either end has sent its whole news table.
+    pub has_news: bool,
+    /// The replicas for the next inventory.
+    pub unlisted_ids: Vec<ReplicaId>,
+    /// Whether one of them must not wait for the batch.
+    pub is_urgent: bool,
+    /// When the last inventory or purge was sent.
+    pub flushed_at: Option<Instant>,
+    /// The tokens for the next purge.
+    pub unsent_tokens: Vec<PurgeToken>,
+    /// The replicas that the neighbor has asked for, the most urgent last.
+    pub requested_ids: Vec<ReplicaId>,
+    open_inventories: VecDeque<(u16, Vec<ReplicaId>)>,
+}
+
+impl Session {
+    pub fn new(link: LinkId, neighbor: Address, bit: u64) -> Self {
+        let (unlisted_ids, unsent_tokens, requested_ids, open_inventories) = Default::default();
+        Self {
+            link,
+            neighbor,
+            bit,
+            has_news: false,
+            is_urgent: false,
+            flushed_at: None,
+            unlisted_ids,
+            unsent_tokens,
+            requested_ids,
+            open_inventories,
+        }
+    }
+
+    /// Lists `unlisted_ids` in the inventory `sequence`.
+    pub fn build_inventory(&mut self, sequence: u16) -> ReplicationMessage {
+        let mut ids = std::mem::take(&mut self.unlisted_ids);
+        ids.sort_unstable();
+        let digests = ids.iter().map(|id| (id.get_prefix().into(), id.compute_checksum(sequence)));
+        let digests = digests.collect();
+        if self.open_inventories.len() >= MAX_OPEN_INVENTORY_COUNT {
+            self.open_inventories.pop_front();
+        }
+        self.open_inventories.push_back((sequence, ids));
+        ReplicationMessage::Inventory { sequence, digests }
+    }
+
+    /// The ids of the inventory `sequence`, which has been answered. No earlier one will be.
+    pub fn take_inventory(&mut self, sequence: u16) -> Option<Vec<ReplicaId>> {
+        let index = self.open_inventories.iter().position(|open| open.0 == sequence)?;
+        self.open_inventories.drain(..=index).next_back().map(|open| open.1)
+    }
+}
+
+pub(crate) fn set_bit(bits: &mut Vec<u8>, index: usize) {
+    bits.resize(bits.len().max(index / 8 + 1), 0);
+    bits[index / 8] |= 1 << (index % 8);
+}
+
+/// The `ids` whose bits are set.
+pub(crate) fn select_ids(ids: &[ReplicaId], bits: &[u8]) -> impl Iterator<Item = ReplicaId> {
+    let is_set =
+        |index: usize| bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 != 0);
+    ids.iter().enumerate().filter(move |(index, _)| is_set(*index)).map(|(_, id)| *id)
+}

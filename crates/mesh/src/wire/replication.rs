@@ -1,0 +1,149 @@
+//! What neighbors exchange to replicate packets.
+
+use meshpay_base::Address;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::PurgeToken;
+use crate::id::KioskId;
+
+/// A link message of the replication.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ReplicationMessage {
+    News(News),
+    /// Replicas that the sender would pass on. `sequence` also salts their checksums.
+    Inventory {
+        sequence: u16,
+        digests: DeltaList,
+    },
+    /// Answers an `Inventory`, with one bit per digest. The deferred ones are on their way from
+    /// another neighbor, and are to be listed again.
+    Request {
+        sequence: u16,
+        requested_bits: Vec<u8>,
+        deferred_bits: Vec<u8>,
+    },
+    /// Ends the replicas whose commitments these tokens open.
+    Purge(Vec<PurgeToken>),
+}
+
+/// How old the sender's freshest news of some landmarks is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// Whether `ages` is the whole table. The receiver then answers with what it knows better.
+    pub is_complete: bool,
+    /// The kiosk of which the sender has the freshest news.
+    pub nearest_kiosk: Option<KioskId>,
+    /// The [`AgeCode`] of each [`LandmarkId`].
+    pub ages: DeltaList,
+}
+
+/// Pairs of a key and a byte, sorted by key. Each key is stored as its distance from the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeltaList(Vec<(u32, u8)>);
+
+impl DeltaList {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Ends early at a key that overflows.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, u8)> {
+        self.0.iter().scan(0u32, |key, &(delta, value)| {
+            *key = key.checked_add(delta)?;
+            Some((*key, value))
+        })
+    }
+}
+
+impl FromIterator<(u32, u8)> for DeltaList {
+    /// The keys of `pairs` must not fall.
+    fn from_iter<I: IntoIterator<Item = (u32, u8)>>(pairs: I) -> Self {
+        let mut last_key = 0;
+        let encode = |(key, value)| (key - std::mem::replace(&mut last_key, key), value);
+        Self(pairs.into_iter().map(encode).collect())
+    }
+}
+
+/// Names a node whose news spreads through the town: 19 bits of its address's hash, and a last bit
+/// that is set for a phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LandmarkId(pub u32);
+
+impl LandmarkId {
+    pub fn from_kiosk(kiosk: KioskId) -> Self {
+        Self(kiosk.0 >> 13 << 1)
+    }
+
+    pub fn from_phone(address: Address) -> Self {
+        Self(Self::from_kiosk(address.into()).0 | 1)
+    }
+
+    pub fn is_kiosk(self) -> bool {
+        self.0 & 1 == 0
+    }
+}
+
+/// An age, in steps of 2 s up to 256 s, of 8 s up to 768 s, and then of 64 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AgeCode(pub u8);
+
+impl AgeCode {
+    pub const UNKNOWN: Self = Self(u8::MAX);
+
+    /// Rounds up, so that news that circles can only get older. Over 80 minutes is `UNKNOWN`.
+    pub fn from_seconds(age_s: i32) -> Self {
+        let code = match age_s.max(0).cast_unsigned() {
+            age_s @ ..=256 => age_s.div_ceil(2),
+            age_s @ ..=768 => 128 + (age_s - 256).div_ceil(8),
+            age_s => 192 + (age_s - 768).div_ceil(64),
+        };
+        Self(u8::try_from(code).unwrap_or(u8::MAX))
+    }
+
+    pub fn to_seconds(self) -> Option<i32> {
+        match i32::from(self.0) {
+            code @ ..=128 => Some(2 * code),
+            code @ ..=192 => Some(256 + 8 * (code - 128)),
+            code @ ..255 => Some(768 + 64 * (code - 192)),
+            _ => None,
+        }
+    }
+}
+
+/// The hash of a [`PurgeToken`]. Every packet that may be carried holds one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Commitment(pub u64);
+
+impl From<PurgeToken> for Commitment {
+    fn from(token: PurgeToken) -> Self {
+        Self(u64::from_be_bytes(hash_parts(&[b"purge commitment", &token.0])))
+    }
+}
+
+/// The first 8 bytes of the SHA-256 of the concatenated `parts`.
+pub(crate) fn hash_parts(parts: &[&[u8]]) -> [u8; 8] {
+    let digest = parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize();
+    std::array::from_fn(|index| digest[index])
+}
+
+/// The state of a packet of which replicas exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaTag {
+    /// Whether this copy follows a live route. Otherwise its receiver stores it.
+    pub is_routed: bool,
+    /// Whether the destination is a phone that is a landmark itself.
+    pub is_for_hub: bool,
+    /// The seconds since the replication began.
+    pub age_s: u16,
+    /// The freshest news of the target that this copy has passed.
+    pub best_age: AgeCode,
+    /// The time since `best_age` last fell.
+    pub idle_time: AgeCode,
+    /// The links crossed since `best_age` last fell.
+    pub idle_link_count: u8,
+    /// How long ago the destination was near the kiosk that the packet names.
+    pub location_age: AgeCode,
+    /// Purges the packet that this one replaces.
+    pub superseded: Option<PurgeToken>,
+}
