@@ -64,7 +64,8 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
         format!("{} left the channel without a resolution", lock.describe())
     });
     if has_gaps == [true; 2] || lock.was_committed() {
-        return None;
+        // Without two final views, only the node balance rule can judge what the lock paid.
+        return (!run.is_channel_cooperative(channel)).then_some(Outcome::Open);
     }
     let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some() || run.drain_time.is_none();
     findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
