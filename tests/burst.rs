@@ -1,7 +1,9 @@
-//! A channel with every lock slot in use must still resume over short contacts.
+//! Bursts that fill every lock slot, on short contacts and on slow links.
 
 use std::fmt::Write;
 use std::process::Command;
+
+use tempfile::TempDir;
 
 const DURATION_S: usize = 300;
 const BURST_PAYMENT_COUNT: usize = 1200;
@@ -34,17 +36,32 @@ fn build_scenario() -> [(&'static str, String); 6] {
     ]
 }
 
-/// It fails with `--set slot_count=256`, where the state takes longer to send than a contact lasts.
-#[test]
-fn full_channels_resume_over_short_contacts() {
+/// Simulates the scenario of `files`, expects no violation, and returns its directory.
+fn simulate_scenario(files: impl IntoIterator<Item = (&'static str, String)>) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
-    for (name, content) in build_scenario() {
+    for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
     }
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
     command.current_dir(&directory).env("XDG_CACHE_HOME", directory.path());
     let output = command.args(["sim", ".", "--out", "out"]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+    directory
+}
+
+/// The link needs minutes for the burst's messages, which the checker must not call a violation.
+#[test]
+fn burst_on_a_slow_link_keeps_every_promise() {
+    let [(name, settings), nodes, channels, _, payments, faults] = build_scenario();
+    let settings = (name, settings + "[link]\nrate_bps = 5000\n");
+    let contacts = format!("start_s,end_s,node_a,node_b\n0,{DURATION_S},0,4\n0,{DURATION_S},4,8\n");
+    simulate_scenario([settings, nodes, channels, ("contacts.csv", contacts), payments, faults]);
+}
+
+/// It fails with `--set slot_count=256`, where the state takes longer to send than a contact lasts.
+#[test]
+fn full_channels_resume_over_short_contacts() {
+    let directory = simulate_scenario(build_scenario());
     let results = csv::Reader::from_path(directory.path().join("out/results.csv"));
     let rows = results.unwrap().into_records();
     let statuses = rows.skip(BURST_PAYMENT_COUNT).map(|row| row.unwrap()[1].to_owned());
