@@ -118,6 +118,12 @@ impl Checker {
             Entry::Paid { index, amount } => {
                 self.run.payments.entry(index).or_default().paid.get_or_insert((time, amount));
             }
+            Entry::Invoice { index, status } => {
+                self.run.payments.entry(index).or_default().invoice_statuses.push((time, status));
+            }
+            Entry::CancelInvoice { index } => {
+                self.run.payments.entry(index).or_default().cancel_time.get_or_insert(time);
+            }
             Entry::Node { node, ref event } => self.handle_node_event(node, event)?,
             Entry::Contact { node_a, node_b, end } => {
                 self.get_node_mut(node_a.max(node_b))?;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use meshpay_history::{
-    ChannelName, Fingerprint, Header, NodeId, PaymentName, PaymentStatus, PublicKey, Time,
+    ChannelName, Fingerprint, Header, InvoiceStatus, NodeId, PaymentName, PaymentStatus, PublicKey,
+    Time,
 };
 
 use crate::funding::{FundingLock, Reservation, Voucher};
@@ -263,6 +264,10 @@ pub struct Payment {
     pub answers: Vec<Answer>,
     /// When the payee's client first saw it paid, and the amount.
     pub paid: Option<(Time, u64)>,
+    /// The statuses of its invoice that the payee's client saw, in time order.
+    pub(crate) invoice_statuses: Vec<(Time, InvoiceStatus)>,
+    /// When the payee's client first asked to cancel that invoice.
+    pub(crate) cancel_time: Option<Time>,
     /// Indices into [`Run::attempts`].
     pub attempts: Vec<usize>,
     /// The attempt that the first receipt names.

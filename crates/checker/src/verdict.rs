@@ -25,6 +25,8 @@ pub enum Rule {
     ValidReceipt,
     /// `saved` and `failed` are final, and `committed` leads to `saved`.
     FinalStatus,
+    /// An invoice that was shown as paid, expired or cancelled stays so, and is paid only if shown so.
+    FinalInvoice,
     /// A payment that a client saw saved or paid is settled from payer to payee, in full.
     SavedIsSettled,
     /// The claim of a funding lock never falls or exceeds the capacity, and an ended lock is final.
@@ -61,7 +63,11 @@ impl Rule {
     /// Returns the number of the promise that the rule belongs to.
     pub fn get_promise(self) -> u8 {
         match self {
-            Self::ValidReceipt | Self::FinalStatus | Self::SavedIsSettled | Self::RisingClaim => 1,
+            Self::ValidReceipt
+            | Self::FinalStatus
+            | Self::FinalInvoice
+            | Self::SavedIsSettled
+            | Self::RisingClaim => 1,
             Self::PaidAtMostOnce
             | Self::AtomicOutcome
             | Self::RelayCovered

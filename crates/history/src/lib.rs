@@ -15,7 +15,8 @@ pub use node_event::{
     StateCause,
 };
 pub use record::{
-    Entry, FORMAT_VERSION, FaultKind, Header, NodeId, PaymentStatus, PublicKey, Record,
+    Entry, FORMAT_VERSION, FaultKind, Header, InvoiceStatus, NodeId, PaymentStatus, PublicKey,
+    Record,
 };
 pub use time::Time;
 pub use traffic::{NodeTraffic, TRAFFIC_WINDOW_US, Traffic, TrafficWindow};

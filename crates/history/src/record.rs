@@ -74,6 +74,10 @@ pub enum Entry {
     },
     /// The payee's client saw payment `index` paid with `amount`.
     Paid { index: u32, amount: u64 },
+    /// The payee's client saw a new status of the invoice of payment `index`.
+    Invoice { index: u32, status: InvoiceStatus },
+    /// The payee's client asked to cancel the invoice of payment `index`.
+    CancelInvoice { index: u32 },
     /// A node reported an event.
     Node {
         node: NodeId,
@@ -182,6 +186,24 @@ pub enum PaymentStatus {
     /// No money moves. Final.
     Failed,
     /// Payer and payee have both lost history, so neither can tell.
+    Unknown,
+}
+
+/// What the payee's client can see of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InvoiceStatus {
+    /// It can be paid.
+    Open,
+    /// It takes no new payment, but one may be under way.
+    Checking,
+    /// Final.
+    Paid,
+    /// Final, and not paid.
+    Expired,
+    /// Final, and not paid.
+    Cancelled,
+    /// The payee has lost history, so it cannot tell.
     Unknown,
 }
 

@@ -112,6 +112,7 @@ impl Observer for CaseObserver {
         use meshpay_history::NodeEvent::{Attempt, Lock};
         let name = match &record.entry {
             Entry::Identity { is_dishonest: true, .. } => Some("dishonest node".into()),
+            Entry::Invoice { status, .. } => Some(format!("invoice {status:?}")),
             Entry::ForcedClose { .. } => Some("forced close in the storm".into()),
             Entry::Fault { kind, .. } => Some(format!("fault {kind:?}")),
             Entry::Reply { index, status, .. } => {
@@ -182,7 +183,7 @@ pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Optio
     let is_excused = verdict.outside_guarantee_count > 0;
     if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
-    } else if !result.busy_nodes.is_empty() && case.options.disruptions.is_empty() {
+    } else if !result.busy_nodes.is_empty() && case.options.disruptions.allows_full_drain() {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",
             result.busy_nodes

@@ -11,6 +11,7 @@ mod disruptions;
 mod faulty_backend;
 mod machine;
 mod replay;
+mod till;
 
 use std::collections::{HashMap, HashSet};
 
@@ -32,8 +33,9 @@ use self::clients::{Clients, Task};
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
-pub use self::disruptions::{Disruptions, ForcedClose, Misbehavior};
+pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 use self::machine::{Command, Machine, MachineSetup, Report};
+use self::till::Invoices;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
 use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, SAMPLE_INTERVAL_US};
 
@@ -149,6 +151,7 @@ pub fn run_town(
         if options.repeats_finished_payments {
             town.repeat_finished_payments()?;
         }
+        town.read_last_invoice_statuses(options.repeats_finished_payments);
         forced_indices = town.close_channels(options.forces_closes)?;
     }
     let mut crash_counts = CrashCounts::default();
@@ -183,6 +186,7 @@ struct Town<'a> {
     openings: Vec<Opening>,
     ledger: Ledger,
     clients: Clients,
+    invoices: Invoices,
     tasks: TimeQueue<i64, Task>,
     /// When a node last reported an event or a client last saw a new status.
     last_change_us: i64,
@@ -247,6 +251,7 @@ impl<'a> Town<'a> {
             openings,
             ledger,
             clients: Clients::new(scenario),
+            invoices: Invoices::default(),
             tasks: TimeQueue::default(),
             last_change_us: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
@@ -382,6 +387,7 @@ impl<'a> Town<'a> {
                 self.handle_reply(time_us, node, id, *result)
             }
             EventKind::Report(Report::Received(receipt)) => self.handle_receipt(time_us, &receipt),
+            EventKind::Report(Report::InvoiceChanged(id)) => self.read_invoice(node, id),
             EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, &visit),
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)

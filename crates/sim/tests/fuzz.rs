@@ -28,6 +28,9 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
         "crash aimed BeforeReply",
         "dishonest node",
         "node that never returns",
+        "invoice Checking",
+        "invoice Cancelled",
+        "invoice Expired",
         "partition",
         "replay",
         "seed on redb",
@@ -133,7 +136,8 @@ mod defects {
         let defects = defects.into_iter().chain(["no_fsync", "no_countersignature"]).cycle();
         let cases = (0..).map(|seed| generate_case(seed, &[]).unwrap()).filter(|case| {
             let mut plans = case.options.crash_plans.iter();
-            case.options.disruptions.is_empty() && plans.all(|plan| plan.disk_loss_share == 0.0)
+            case.options.disruptions.allows_full_drain()
+                && plans.all(|plan| plan.disk_loss_share == 0.0)
         });
         for (defect, mut case) in defects.zip(cases).take(12) {
             let seed = case.options.engine.seed;

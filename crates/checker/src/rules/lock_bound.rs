@@ -77,7 +77,11 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
         figures.judged_count += 1;
         let is_overdue = close_time > request.deadline;
         let hop = Hop { run, request, attempt, lock };
-        let due_time = if is_overdue { hop.find_due_time() } else { request.deadline };
+        let due_time = if is_overdue {
+            hop.find_due_time().min(hop.find_timeout_due_time())
+        } else {
+            request.deadline
+        };
         let is_late = close_time > due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
         // A node that never returns freezes only the locks that it keeps from falling due.
         let is_left_open =
@@ -132,8 +136,7 @@ impl Hop<'_> {
         let mut start = request.deadline.max(arrival_time);
         loop {
             let ready_time = self.find_ready_time(counterpart, start);
-            let due_time = (run.find_channel_exchange(lock.get_nodes(), ready_time))
-                .min(self.find_missed_signing(ready_time));
+            let due_time = self.find_resolution_time(ready_time);
             // A power loss voids the exchanges in progress, so the count starts again after it.
             let restart_time = [lock.offerer, lock.receiver, counterpart]
                 .into_iter()
@@ -148,15 +151,30 @@ impl Hop<'_> {
         }
     }
 
-    /// Returns when the receiver, ready from `ready_time` on, had left the lock open in an idle
-    /// channel for too long; or [`Time::MAX`].
-    fn find_missed_signing(&self, ready_time: Time) -> Time {
+    /// Returns when a payee's lock must have closed whatever the payer does (P11), or [`Time::MAX`].
+    fn find_timeout_due_time(&self) -> Time {
+        let Self { run, request, attempt, lock } = *self;
+        let is_payee = lock.receiver == request.payee;
+        let Some(arrival_time) = lock.ends[1].open_time.filter(|_| is_payee) else {
+            return Time::MAX;
+        };
+        let [_, grace_us] = request.compute_grace_periods_us(attempt.start_time);
+        let timeout_us = request.deadline.get_elapsed_us(request.time) + WALL_CLOCK_ROUNDING_US;
+        let due_time = self.find_resolution_time(arrival_time.add_us(timeout_us).add_us(grace_us));
+        // A recovered lock never times out.
+        let outage_time = run.get_node(lock.receiver).find_outage(lock.sign_time).map(|it| it.0);
+        let mut recovery_times = outage_time.into_iter().chain(lock.ends[1].recover_time);
+        if recovery_times.any(|time| time <= due_time) { Time::MAX } else { due_time }
+    }
+
+    /// Returns the end of the first exchange from `ready_time` on or, if that is earlier, when the
+    /// receiver had left the lock open in an idle channel for too long.
+    fn find_resolution_time(&self, ready_time: Time) -> Time {
         let Self { run, lock, .. } = *self;
-        let time = run.find_missed_signing(lock.receiver, lock.offerer, ready_time);
-        if lock.ends[1].close_time.is_none_or(|close_time| time < close_time) {
-            return time;
-        }
-        Time::MAX
+        let exchange_time = run.find_channel_exchange(lock.get_nodes(), ready_time);
+        let signing_time = run.find_missed_signing(lock.receiver, lock.offerer, ready_time);
+        let is_missed = lock.ends[1].close_time.is_none_or(|time| signing_time < time);
+        if is_missed { exchange_time.min(signing_time) } else { exchange_time }
     }
 
     /// Returns when, from `start` on, the receiver has what it needs to resolve the lock.

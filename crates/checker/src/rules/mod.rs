@@ -2,6 +2,7 @@
 
 mod channels;
 mod funding;
+mod invoices;
 pub(crate) mod lock_bound;
 mod locks;
 mod money;
@@ -31,6 +32,7 @@ pub(crate) fn judge_run(
     locks::check_relays(run, channel_names, &mut findings);
     channels::check_channels(run, &mut findings, end_time);
     payments::check_payments(run, &mut findings, end_time);
+    invoices::check_invoices(run, &mut findings);
     money::check_node_balances(run, &mut findings, end_time);
     let locks = lock_bound::check_lock_bound(run, &mut findings);
     guarantee::attribute_findings(run, &mut findings.list);

@@ -195,7 +195,7 @@ impl Case<'_> {
         let start_time = start_times.fold(self.request.time, Time::min);
         let loss_time = self.run.get_node(self.request.payer).find_disk_loss(start_time);
         !self.is_honest()
-            || loss_time.is_some_and(|loss_time| loss_time <= time)
+            || loss_time.into_iter().chain(self.payment.cancel_time).any(|it| it <= time)
             || self.iter_attempts().any(|attempt| self.has_missed_grace_period(attempt))
     }
 

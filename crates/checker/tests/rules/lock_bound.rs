@@ -197,3 +197,16 @@ fn forced_close_leaves_only_its_own_lock_to_the_ledger() {
         history.close_channels().assert_violations(expected);
     }
 }
+
+#[test]
+fn payer_that_never_returns_may_freeze_only_its_own_hop_after_the_grace_period() {
+    for (release_s, expected) in [(632.0, &[][..]), (650.0, &[LockBound])] {
+        let mut history = History::new_locked(&[]);
+        history.push_fault(PAYER, FaultKind::Reboot, 1e9).push_contact(RELAY, PAYEE, DRAIN_S);
+        history.set_time(release_s).resolve_lock(1, Released).close_channels();
+        history.assert_violations(expected);
+    }
+    let mut history = History::new_locked(&[]);
+    history.push_fault(PAYER, FaultKind::Reboot, 1e9).push_contact(RELAY, PAYEE, DRAIN_S);
+    history.close_channels().assert_violations(&[LockBound]);
+}

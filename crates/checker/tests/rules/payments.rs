@@ -277,3 +277,42 @@ fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
         history.push_reply(Failed, None).close_channels().assert_violations(expected);
     }
 }
+
+#[test]
+fn invoice_status_is_final_and_agrees_with_the_payment() {
+    use meshpay_history::InvoiceStatus::*;
+    let cases = [
+        (&[Open, Checking, Paid][..], false, &[][..]),
+        (&[Open, Expired, Paid], false, &[FinalInvoice]),
+        (&[Open, Cancelled], false, &[FinalInvoice]),
+        (&[Open, Checking], false, &[FinalInvoice]),
+        (&[Open], false, &[FinalInvoice]),
+        (&[Open, Unknown, Paid], false, &[FinalInvoice]),
+        (&[Paid, Checking, Paid], false, &[FinalInvoice]),
+        (&[Paid, Checking, Unknown], true, &[]),
+        (&[Paid, Checking, Expired], true, &[FinalInvoice]),
+    ];
+    for (statuses, is_disk_lost, expected) in cases {
+        let mut history = History::new_saved();
+        for (position, &status) in statuses.iter().enumerate() {
+            if position == 1 && is_disk_lost {
+                history.restart_node(PAYEE, FaultKind::EmptyDisk);
+                history.report_state(1, 1, StateCause::Resumed);
+            }
+            history.push(Entry::Invoice { index: 0, status });
+        }
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn unknown_payment_needs_the_disk_loss_of_both_parties() {
+    for (nodes, expected) in [(&[PAYER][..], &[AnswerByDeadline][..]), (&[PAYER, PAYEE], &[])] {
+        let mut history = History::new_saved();
+        for &node in nodes {
+            history.restart_node(node, FaultKind::EmptyDisk);
+        }
+        history.push_reply(meshpay_history::PaymentStatus::Unknown, None).close_channels();
+        history.assert_violations(expected);
+    }
+}

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::case::{Generator, YEAR_US};
-use crate::town::{Disruptions, ForcedClose, Misbehavior};
+use crate::town::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 
 const WEEK_US: i64 = 7 * 24 * 3600 * SECOND_US.cast_signed();
 
@@ -76,7 +76,22 @@ impl Generator {
             }
             _ => {}
         }
+        disruptions.cancellations = self.draw_cancellations(&scenario.payments);
         disruptions
+    }
+
+    /// Cancels some invoices and payments, at any stage.
+    fn draw_cancellations(&mut self, payments: &[Payment]) -> Vec<(u64, Cancellation)> {
+        let share = self.choose_value(&[0.0, 0.1, 0.3]);
+        let mut cancellations = Vec::new();
+        for (index, payment) in (0..).zip(payments) {
+            if self.random.random_bool(share) {
+                let time_us = payment.time_us + self.draw_scale(5000..payment.timeout_us);
+                let choices = [Cancellation::Invoice { index }, Cancellation::Payment { index }];
+                cancellations.push((time_us.min(self.duration_us), self.choose_value(&choices)));
+            }
+        }
+        cancellations
     }
 
     /// Closes up to two channels, each just before or just after the start of a payment that is

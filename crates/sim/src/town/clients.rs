@@ -7,11 +7,13 @@ use meshpay_history::{Entry, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
 use meshpay_node::{Input, RequestId};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{Activity, Amount, IdUse, Payment, PaymentStatus, Receipt, SecretHash};
+use meshpay_protocol::{
+    Activity, Amount, IdUse, InvoiceId, InvoiceStatus, Payment, PaymentStatus, Receipt, SecretHash,
+};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
-use super::{ForcedClose, Town, TownError};
+use super::{Cancellation, ForcedClose, Town, TownError};
 use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
@@ -23,7 +25,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long one request waits for an open payment to become final.
 const POLL_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// How many history entries a payee's client reads after a restart, to see the payments that became
+/// How many history entries and invoices a payee's client reads after a restart, to see the payments that became
 /// durable just before the power loss.
 const RECONNECT_ENTRY_COUNT: usize = 256;
 
@@ -52,6 +54,7 @@ pub(super) enum Task {
         node: NodeId,
     },
     ForceClose(ForcedClose),
+    Cancel(Cancellation),
     RecordContact {
         node_a: NodeId,
         node_b: NodeId,
@@ -63,6 +66,8 @@ pub(super) enum Task {
 pub(super) enum Purpose {
     Address,
     Invoice { index: u32 },
+    InvoiceStatus { id: InvoiceId },
+    Invoices,
     Pay { index: u32 },
     Repeat { index: u32 },
     Poll { index: u32 },
@@ -172,6 +177,11 @@ impl Town<'_> {
             }
             Task::Repeat { index } => self.send_payment(index, true),
             Task::Reconnect { node } => self.reconnect_client(node),
+            Task::Cancel(Cancellation::Invoice { index }) => self.cancel_invoice(index),
+            Task::Cancel(Cancellation::Payment { index }) => {
+                let request = Request::CancelPayment { id: build_payment_id(index) };
+                self.send_request(self.get_payment(index).payer, request, Purpose::Ignored);
+            }
             Task::ForceClose(close) => self.start_forced_close(close),
             Task::RecordContact { node_a, node_b } => {
                 self.push_record(Entry::Contact { node_a, node_b, end: None });
@@ -290,6 +300,8 @@ impl Town<'_> {
         }
         let request = Request::ListHistory { before: None, limit: RECONNECT_ENTRY_COUNT };
         self.send_request(node, request, Purpose::History);
+        let request = Request::ListInvoices { before: None, limit: RECONNECT_ENTRY_COUNT };
+        self.send_request(node, request, Purpose::Invoices);
     }
 
     pub(super) fn handle_reply(
@@ -305,11 +317,28 @@ impl Town<'_> {
                 self.clients.addresses.insert(node, info.contact);
             }
             (Purpose::Invoice { index }, Ok(Response::Invoice(invoice))) => {
+                self.add_invoice(node, index, &invoice);
+                self.handle_invoice_status(time_us, (node, invoice.record.id), &invoice.status);
                 if let (Some(text), Some(slot)) =
                     (invoice.text, self.clients.preparations.get_mut(&index))
                 {
                     *slot = Preparation::HasTarget(text);
                     self.tasks.push(time_us, Task::Pay { index });
+                }
+            }
+            (Purpose::InvoiceStatus { id }, Ok(Response::Invoice(invoice))) => {
+                self.handle_invoice_status(time_us, (node, id), &invoice.status);
+            }
+            (Purpose::InvoiceStatus { id }, Err(ApiError::Unrecorded { .. })) => {
+                self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Unknown);
+            }
+            // The till tells the user that no such invoice was paid.
+            (Purpose::InvoiceStatus { id }, Err(ApiError::UnknownInvoice(_))) => {
+                self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Expired);
+            }
+            (Purpose::Invoices, Ok(Response::Invoices(invoices))) => {
+                for invoice in invoices {
+                    self.handle_invoice_status(time_us, (node, invoice.record.id), &invoice.status);
                 }
             }
             (Purpose::Invoice { index }, Err(_)) => self.abandon_payment(time_us, index, "refused"),

@@ -1,5 +1,5 @@
-//! What no scenario file can ask for: dishonest nodes, nodes that never return, and unilateral closes
-//! during the storm.
+//! What no scenario file can ask for: dishonest nodes, nodes that never return, cancellations, and
+//! unilateral closes during the storm.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +37,21 @@ pub struct ForcedClose {
     pub node: NodeId,
 }
 
+/// A client's request to give up on the scenario's payment `index`.
+#[derive(Clone, Copy, Debug)]
+pub enum Cancellation {
+    /// The payee cancels its invoice.
+    Invoice {
+        /// The payment's index.
+        index: u32,
+    },
+    /// The payer cancels the payment.
+    Payment {
+        /// The payment's index.
+        index: u32,
+    },
+}
+
 /// The default is none.
 #[derive(Clone, Debug, Default)]
 pub struct Disruptions {
@@ -46,13 +61,15 @@ pub struct Disruptions {
     pub departure_times_us: BTreeMap<NodeId, u64>,
     /// The closes during the storm.
     pub forced_closes: Vec<ForcedClose>,
+    /// The cancellations, each with its time.
+    pub cancellations: Vec<(u64, Cancellation)>,
     /// From when the ledger answers again, if that is before the close.
     pub ledger_return_us: Option<u64>,
 }
 
 impl Disruptions {
     /// Returns whether every channel is expected to become idle in the drain.
-    pub fn is_empty(&self) -> bool {
+    pub fn allows_full_drain(&self) -> bool {
         self.dishonest_nodes.is_empty()
             && self.departure_times_us.is_empty()
             && self.forced_closes.is_empty()
@@ -100,6 +117,9 @@ impl Town<'_> {
         for (&node, &time_us) in &self.disruptions.departure_times_us {
             let kind = FaultKind::Reboot;
             self.engine.schedule_fault(Fault { time_us, node, kind, duration_us: PERMANENT_US });
+        }
+        for &(time_us, cancellation) in &self.disruptions.cancellations {
+            self.tasks.push(time_us.cast_signed(), Task::Cancel(cancellation));
         }
         for &close in &self.disruptions.forced_closes {
             self.tasks.push(close.time_us.cast_signed(), Task::ForceClose(close));

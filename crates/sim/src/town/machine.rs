@@ -9,7 +9,7 @@ use meshpay_history::NodeEvent;
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit};
-use meshpay_protocol::{Identity, Receipt};
+use meshpay_protocol::{Identity, InvoiceId, Receipt};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -37,6 +37,7 @@ pub(super) enum Report {
     History(Box<NodeEvent>),
     Reply { id: RequestId, result: Box<Result<Response, ApiError>> },
     Received(Box<Receipt>),
+    InvoiceChanged(InvoiceId),
     Visit(Box<Signed<Visit>>),
     Recording(Box<Recording>),
     StoreFailed(String),
@@ -231,10 +232,9 @@ impl Machine {
                 return context.send_frame(link, bytes, payment_byte_count);
             }
             Output::Commit(_)
-            | Output::Wallet(
-                WalletEvent::Payment(_) | WalletEvent::Invoice(_) | WalletEvent::Reservation(_),
-            ) => return,
+            | Output::Wallet(WalletEvent::Payment(_) | WalletEvent::Reservation(_)) => return,
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
+            Output::Wallet(WalletEvent::Invoice(id)) => Report::InvoiceChanged(id),
             Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
             Output::Ledger(visit) => Report::Visit(visit),
             Output::History(event) => Report::History(Box::new(event)),

@@ -1,0 +1,70 @@
+//! What the payee's client saw of each invoice, against itself and against the payment.
+
+use meshpay_history::InvoiceStatus::{Cancelled, Checking, Expired, Paid, Unknown};
+use meshpay_history::{InvoiceStatus, PaymentStatus, Time};
+
+use crate::verdict::{Context, Findings, Subject};
+use crate::{Payment, Request, Rule, Run};
+
+/// Applies the invoice rules to each requested payment whose payee is honest.
+pub(super) fn check_invoices(run: &Run, findings: &mut Findings) {
+    for (&index, payment) in &run.payments {
+        let Some(request) = payment.request.filter(|it| run.is_honest(it.payee)) else { continue };
+        let Some(&(time, _)) = payment.invoice_statuses.last() else { continue };
+        let context = Context { subject: Subject::Payment(index), time };
+        let defect = find_defect(run, payment, &request);
+        findings.check_rule(Rule::FinalInvoice, context, defect.is_none(), || {
+            let statuses = payment.invoice_statuses.iter();
+            let statuses: Vec<_> = statuses.map(|(time, it)| format!("{it:?} at {time}")).collect();
+            format!("its invoice {}: {}", defect.unwrap_or_default(), statuses.join(", "))
+        });
+    }
+}
+
+fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'static str> {
+    let statuses = &payment.invoice_statuses;
+    let (&(creation_time, _), &(_, last_status)) = (statuses.first()?, statuses.last()?);
+    let has_lost_disk = |start: Time, end: Time| {
+        run.get_node(request.payee).find_disk_loss(start).is_some_and(|time| time <= end)
+    };
+    let has_status = |expected: InvoiceStatus| statuses.iter().any(|&(_, it)| it == expected);
+    let is_saved = payment.find_answer(PaymentStatus::Saved).is_some();
+    let is_paid =
+        has_status(Paid) || payment.paid.is_some() || (is_saved && run.is_honest(request.payer));
+    let is_changed = statuses.array_windows().any(|&[(time, status), (next_time, next_status)]| {
+        matches!(status, Paid | Expired | Cancelled)
+            && next_status != status
+            && !has_lost_disk(time, next_time)
+    });
+    let is_guessed = statuses
+        .iter()
+        .any(|&(time, status)| status == Unknown && !has_lost_disk(Time(i64::MIN), time));
+    let is_settled = run.drain_time.is_some() && run.can_decide_invoice(request);
+    if is_paid && (has_status(Expired) || has_status(Cancelled)) {
+        Some("was shown as not paid, but is paid")
+    } else if is_changed {
+        Some("changed a final status, with the payee's disk intact")
+    } else if is_guessed {
+        Some("is unknown to a payee that never lost its disk")
+    } else if is_settled && last_status == Checking {
+        Some("is still being checked after the drain")
+    } else if is_settled
+        && is_paid
+        && last_status != Paid
+        && !has_lost_disk(creation_time, Time::MAX)
+    {
+        Some("is paid, but not shown as paid")
+    } else {
+        None
+    }
+}
+
+impl Run {
+    /// Returns whether the payer and every channel of the payee of `request` are cooperative. After
+    /// a boot, an invoice is checked until all of those channels have resumed.
+    fn can_decide_invoice(&self, request: &Request) -> bool {
+        let mut channel_indices = self.get_node(request.payee).channel_indices.iter();
+        self.is_cooperative(request.payer)
+            && channel_indices.all(|&index| self.is_channel_cooperative(&self.channels[index]))
+    }
+}
