@@ -125,6 +125,18 @@ impl Run {
         self.is_honest(node) && last_outage.is_none_or(|&(_, end)| end < Time::MAX)
     }
 
+    /// Returns whether `node` may have had to doubt its history between `start` and `end`: after a
+    /// disk loss, or before the first resume of a channel, when its store looks wiped (S10).
+    pub(crate) fn may_doubt_history(&self, node: NodeId, start: Time, end: Time) -> bool {
+        let Node { channel_indices, disk_loss_times, .. } = self.get_node(node);
+        let mut channels = channel_indices.iter().map(|&index| &self.channels[index]);
+        disk_loss_times.first().is_some_and(|&time| time <= end)
+            || channels.any(|channel| {
+                let resume_time = channel.ends[channel.get_side(node)].first_resume_time;
+                resume_time.is_none_or(|time| time > start)
+            })
+    }
+
     /// Returns whether the two ends of `channel` resolve its locks. Otherwise the ledger does.
     pub(crate) fn is_channel_cooperative(&self, channel: &Channel) -> bool {
         channel.forced_close_time.is_none()
@@ -161,6 +173,8 @@ impl Run {
 pub(crate) struct Node {
     pub public_key: Option<PublicKey>,
     pub is_dishonest: bool,
+    /// Whether a funder has started a virtual channel to it.
+    pub is_beneficiary: bool,
     pub channel_indices: Vec<usize>,
     /// From each power loss to its restart; disjoint and sorted.
     pub outages: Vec<(Time, Time)>,
@@ -238,6 +252,11 @@ impl Channel {
     /// Returns the position of `node` in `nodes`.
     pub fn get_side(&self, node: NodeId) -> usize {
         usize::from(self.nodes[1] == node)
+    }
+
+    /// Returns whether `time` is later than the channel's final views. [`Time::MAX`] always is.
+    pub(crate) fn is_after_drain(&self, time: Time) -> bool {
+        time == Time::MAX || self.final_view_time.is_some_and(|view_time| time > view_time)
     }
 
     /// Returns the sum of the opening balances.

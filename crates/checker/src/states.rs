@@ -73,6 +73,7 @@ pub(crate) struct EndState {
     gap_times: Vec<Time>,
     /// How often the end has resumed. It reports every open funding lock after each time.
     pub resume_count: u32,
+    pub first_resume_time: Option<Time>,
     /// When the end could have signed a list and had none pending; disjoint and sorted.
     pub idle_intervals: Vec<(Time, Time)>,
 }
@@ -99,7 +100,10 @@ impl EndState {
 
     fn push_state(&mut self, &Report { time, state, cause, .. }: &Report) {
         let version = state.version;
-        self.resume_count += u32::from(cause == StateCause::Resumed);
+        if cause == StateCause::Resumed {
+            self.resume_count += 1;
+            self.first_resume_time.get_or_insert(time);
+        }
         self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());
         if cause == StateCause::Loaded && version > self.versions.last().map_or(0, |it| it.version)
         {

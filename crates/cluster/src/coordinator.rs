@@ -12,6 +12,7 @@ use futures_util::future::{join_all, try_join_all};
 use meshpay_emulator::process::{Command, get_unix_us};
 use meshpay_history::{Entry, Record, Time};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
+use meshpay_sim::plan::DrainPairs;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
@@ -131,6 +132,7 @@ pub struct Cluster {
     pub(crate) clock: Clock,
     /// The coordinator's own records.
     pub(crate) records: Vec<Record>,
+    pub(crate) drain_pairs: DrainPairs,
     run_id: i64,
     /// Of the whole scenario, before `until_us` is applied.
     scenario_digest: String,
@@ -198,6 +200,7 @@ impl Cluster {
             emulator,
             clock,
             records: Vec::new(),
+            drain_pairs: DrainPairs::default(),
             run_id,
             _lock,
         })

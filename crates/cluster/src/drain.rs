@@ -8,7 +8,7 @@ use meshpay_daemon::model::Channel;
 use meshpay_emulator::process::Command;
 use meshpay_history::{Entry, Record, Time};
 use meshpay_scenario::{NodeId, SECOND_US};
-use meshpay_sim::plan::{DRAIN_QUIET_US, list_drain_pairs};
+use meshpay_sim::plan::DRAIN_QUIET_US;
 use tokio::time::sleep;
 
 use crate::Cluster;
@@ -61,7 +61,11 @@ impl Cluster {
         let lists: Vec<Vec<u32>> = self.shares.call_all(&Request::ListLockedPayments).await?;
         open_payments.extend(lists.into_iter().flatten());
         open_payments.retain(|index| (*index as usize) < self.scenario.payments.len());
-        let pairs = Vec::from_iter(list_drain_pairs(&self.scenario, open_payments));
+        let pairs = self.drain_pairs.add_first_pairs(&self.scenario, open_payments);
+        self.add_contacts(&pairs).await
+    }
+
+    async fn add_contacts(&mut self, pairs: &[(NodeId, NodeId)]) -> Result<()> {
         for pairs in pairs.chunks(CONTACT_BATCH_PAIR_COUNT) {
             self.emulator.send_command(&Command::AddContacts { pairs: pairs.to_vec() })?;
             let time = self.clock.get_time();

@@ -3,6 +3,7 @@
 
 mod case;
 mod disruptions;
+mod reservations;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -109,7 +110,7 @@ struct CaseObserver {
 
 impl Observer for CaseObserver {
     fn handle_record(&mut self, record: Record) {
-        use meshpay_history::NodeEvent::{Attempt, Lock};
+        use meshpay_history::NodeEvent::{Attempt, FundingLock, Lock, Voucher};
         let name = match &record.entry {
             Entry::Identity { is_dishonest: true, .. } => Some("dishonest node".into()),
             Entry::Invoice { status, .. } => Some(format!("invoice {status:?}")),
@@ -123,6 +124,10 @@ impl Observer for CaseObserver {
                 Some(format!("lock Released: {cause}"))
             }
             Entry::Node { event: Lock { change, .. }, .. } => Some(format!("lock {change:?}")),
+            Entry::Node { event: FundingLock { change, .. }, .. } => {
+                Some(format!("funding lock {change:?}"))
+            }
+            Entry::Node { event: Voucher { .. }, .. } => Some("attempt with a voucher".into()),
             Entry::Node { event: Attempt { route, .. }, .. } => {
                 Some(format!("attempt over {} hops", route.len()))
             }
@@ -156,8 +161,10 @@ pub fn run_case(case: &Case) -> Outcome {
                 coverage.add_count(format!("crash aimed {point:?}"), count);
             }
             coverage.add_count("replay of a link".into(), result.replay_count);
-            match checker.finish() {
-                Ok(verdict) => {
+            match checker.finish_run() {
+                Ok((verdict, run)) => {
+                    let vouchers = run.payments.values().filter_map(|it| run.find_paid_voucher(it));
+                    coverage.add_count("voucher that was paid".into(), vouchers.count() as u64);
                     let is_excused = verdict.outside_guarantee_count > 0;
                     coverage.add_count(
                         "seed with a breach outside the guarantee".into(),

@@ -169,18 +169,32 @@ pub fn build_fault_entry(fault: &Fault) -> Entry {
     Entry::Fault { node: fault.node, kind, duration_s, value_s: value_us / SECOND_US as f64 }
 }
 
-/// Returns the pairs that get a contact in the drain, smaller id first: the ends of every channel,
-/// and the payer and payee of the payments in `open_indices`. A payment is open until it is final
-/// and its locks are resolved.
-pub fn list_drain_pairs(
-    scenario: &Scenario,
-    open_indices: impl IntoIterator<Item = u32>,
-) -> BTreeSet<(NodeId, NodeId)> {
-    let payments = open_indices.into_iter().map(|index| &scenario.payments[index as usize]);
-    (scenario.channels.iter().map(|channel| (channel.node_a, channel.node_b)))
-        .chain(payments.map(|payment| (payment.payer, payment.payee)))
-        .map(|(node_a, node_b)| (node_a.min(node_b), node_a.max(node_b)))
-        .collect()
+/// The pairs that have a contact in the drain.
+#[derive(Debug, Default)]
+pub struct DrainPairs(BTreeSet<(NodeId, NodeId)>);
+
+impl DrainPairs {
+    /// Adds the ends of every channel, and the payer and payee of the payments in `open_indices`. A
+    /// payment is open until it is final and its locks are resolved. Returns the new pairs.
+    pub fn add_first_pairs(
+        &mut self,
+        scenario: &Scenario,
+        open_indices: impl IntoIterator<Item = u32>,
+    ) -> Vec<(NodeId, NodeId)> {
+        let payments = open_indices.into_iter().map(|index| &scenario.payments[index as usize]);
+        let channel_pairs = scenario.channels.iter().map(|it| (it.node_a, it.node_b));
+        self.add_pairs(channel_pairs.chain(payments.map(|it| (it.payer, it.payee))))
+    }
+
+    /// Adds `pairs`, such as the ends of virtual channels. Returns the new ones in ascending order,
+    /// each with its smaller id first.
+    pub fn add_pairs(
+        &mut self,
+        pairs: impl IntoIterator<Item = (NodeId, NodeId)>,
+    ) -> Vec<(NodeId, NodeId)> {
+        let pairs = BTreeSet::from_iter(pairs.into_iter().map(|(a, b)| (a.min(b), a.max(b))));
+        pairs.into_iter().filter(|&pair| self.0.insert(pair)).collect()
+    }
 }
 
 /// Ends the storm at `until_us` if that is earlier, and drops later payments, faults and contacts.

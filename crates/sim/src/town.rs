@@ -11,6 +11,7 @@ mod disruptions;
 mod faulty_backend;
 mod machine;
 mod replay;
+mod reservations;
 mod till;
 
 use std::collections::{HashMap, HashSet};
@@ -24,7 +25,7 @@ use meshpay_node::api::Statistics;
 use meshpay_node::{Input, NodeConfig};
 use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Amount, Identity, NodeKey};
+use meshpay_protocol::{Amount, Identity, NodeKey, ReservationId};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -35,9 +36,10 @@ pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 use self::machine::{Command, Machine, MachineSetup, Report};
+pub use self::reservations::ReservationRequest;
 use self::till::Invoices;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
-use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, SAMPLE_INTERVAL_US};
+use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, DrainPairs, SAMPLE_INTERVAL_US};
 
 /// From a node's ledger request to the answer.
 const LEDGER_ROUND_TRIP_US: i64 = 100_000;
@@ -64,6 +66,8 @@ pub struct TownOptions {
     pub replay_rate: f64,
     /// Dishonest nodes, nodes that never return, and closes during the storm.
     pub disruptions: Disruptions,
+    /// Requests for virtual channels, besides those of the wallets' own policy.
+    pub reservation_requests: Vec<ReservationRequest>,
     /// Whether nodes read the monotonic clock, which stands still in a suspend. It is a deliberate
     /// defect, which shows that the checker notices a timeout that ignores a suspend.
     pub ignores_suspend: bool,
@@ -143,6 +147,7 @@ pub fn run_town(
 ) -> Result<TownResult, TownError> {
     observer.handle_progress(Phase::PreStorm, i64::MIN);
     let mut town = Town::new(scenario, options, observer)?;
+    town.schedule_reservations(&options.reservation_requests);
     town.run_pre_storm()?;
     let traffic = town.run_storm()?;
     let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
@@ -187,6 +192,9 @@ struct Town<'a> {
     ledger: Ledger,
     clients: Clients,
     invoices: Invoices,
+    drain_pairs: DrainPairs,
+    /// The reservations that each end was asked to close in the drain.
+    drained_reservations: HashSet<(NodeId, ReservationId)>,
     tasks: TimeQueue<i64, Task>,
     /// When a node last reported an event or a client last saw a new status.
     last_change_us: i64,
@@ -252,6 +260,8 @@ impl<'a> Town<'a> {
             ledger,
             clients: Clients::new(scenario),
             invoices: Invoices::default(),
+            drain_pairs: DrainPairs::default(),
+            drained_reservations: HashSet::new(),
             tasks: TimeQueue::default(),
             last_change_us: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
@@ -299,16 +309,23 @@ impl<'a> Town<'a> {
     fn run_drain(&mut self) -> Result<Vec<NodeId>, TownError> {
         self.start_phase(Phase::Drain);
         self.push_record(Entry::Drain);
-        let now_us = self.engine.get_now_us();
-        let setup_us = self.scenario.settings.get_max_setup_us().cast_signed();
-        for (node_a, node_b) in
-            plan::list_drain_pairs(self.scenario, self.clients.iter_open_indices())
-        {
-            self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
-            self.tasks.push(now_us + setup_us, Task::RecordContact { node_a, node_b });
+        let pairs =
+            self.drain_pairs.add_first_pairs(self.scenario, self.clients.iter_open_indices());
+        self.add_drain_contacts(pairs);
+        self.run_for(self.scenario.settings.get_max_setup_us())?;
+        for node in self.iter_nodes() {
+            self.list_reservations(node, None);
         }
-        self.run_until(now_us + setup_us)?;
         self.run_until_quiet()
+    }
+
+    fn add_drain_contacts(&mut self, pairs: Vec<(NodeId, NodeId)>) {
+        let now_us = self.engine.get_now_us();
+        let ready_us = now_us + self.scenario.settings.get_max_setup_us().cast_signed();
+        for (node_a, node_b) in pairs {
+            self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
+            self.tasks.push(ready_us, Task::RecordContact { node_a, node_b });
+        }
     }
 
     /// Runs until no payment is open and no channel is busy, or until nothing changes any more.
@@ -332,6 +349,8 @@ impl<'a> Town<'a> {
                 if is_timed_out || busy_nodes.is_empty() {
                     return Ok(busy_nodes);
                 }
+                // A resume may have brought back a reservation that the node had lost.
+                busy_nodes.into_iter().for_each(|node| self.list_reservations(node, None));
             }
         }
     }
@@ -388,6 +407,11 @@ impl<'a> Town<'a> {
             }
             EventKind::Report(Report::Received(receipt)) => self.handle_receipt(time_us, &receipt),
             EventKind::Report(Report::InvoiceChanged(id)) => self.read_invoice(node, id),
+            EventKind::Report(Report::Reservation(view)) => {
+                if self.phase == Phase::Drain {
+                    self.close_reservation(node, &view, None);
+                }
+            }
             EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, &visit),
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)

@@ -87,13 +87,20 @@ fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
     if view != peer_view {
         return Some(format!("the final views differ: {view:?} and {peer_view:?}"));
     }
+    let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
+    let funding_locks = channel.funding_lock_indices.iter().map(|&index| &run.funding_locks[index]);
+    let funding_times =
+        funding_locks.clone().flat_map(|lock| lock.ends).flatten().map(|it| it.time);
+    let close_times = locks.clone().flat_map(|lock| lock.ends).filter_map(|end| end.close_time);
+    // The close may resolve a lock that outlasted the drain, which the lock bound judges.
+    if close_times.chain(funding_times).any(|time| channel.is_after_drain(time)) {
+        return None;
+    }
     let expected = [0, 1].map(|side| compute_balance(run, channel, side));
     if view.balances.map(i128::from) != expected {
         let balances = view.balances;
         return Some(format!("the balances are {balances:?}; its locks add up to {expected:?}"));
     }
-    let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
-    let funding_locks = channel.funding_lock_indices.iter().map(|&index| &run.funding_locks[index]);
     let open_count = locks.filter(|lock| lock.outcome == Outcome::Open).count()
         + funding_locks.filter(|lock| lock.is_open()).count();
     if view.open_lock_count as usize != open_count {

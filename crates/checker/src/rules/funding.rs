@@ -122,9 +122,10 @@ fn check_locks(run: &Run, reservation: &Reservation, findings: &mut Findings) {
     for &index in &reservation.lock_indices {
         let lock = &run.funding_locks[index];
         let context = Context { subject: Subject::FundingLock(index), time: lock.sign_time };
-        if run.drain_time.is_some() && run.is_channel_cooperative(&run.channels[lock.channel_index])
-        {
-            findings.check_rule(Rule::LockBound, context, !lock.is_open(), || {
+        let channel = &run.channels[lock.channel_index];
+        if run.drain_time.is_some() && run.is_channel_cooperative(channel) {
+            let is_met = !channel.is_after_drain(lock.close_time);
+            findings.check_rule(Rule::LockBound, context, is_met, || {
                 format!("{} is open after the drain", lock.describe(run))
             });
         }

@@ -1,7 +1,7 @@
 //! What the payee's client saw of each invoice, against itself and against the payment.
 
 use meshpay_history::InvoiceStatus::{Cancelled, Checking, Expired, Paid, Unknown};
-use meshpay_history::{InvoiceStatus, PaymentStatus, Time};
+use meshpay_history::{InvoiceStatus, NodeId, PaymentStatus, Time};
 
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Payment, Request, Rule, Run};
@@ -36,16 +36,26 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
             && next_status != status
             && !has_lost_disk(time, next_time)
     });
-    let is_guessed = statuses
-        .iter()
-        .any(|&(time, status)| status == Unknown && !has_lost_disk(Time(i64::MIN), time));
-    let is_settled = run.drain_time.is_some() && run.can_decide_invoice(request);
+    // Only the channel peers can tell a restarted payee that its disk is current, and a voucher
+    // leaves no trace on a channel.
+    let payee = run.get_node(request.payee);
+    let is_verifiable = !payee.is_beneficiary && run.has_cooperative_channels(request.payee);
+    let is_guessed = statuses.iter().any(|&(time, status)| {
+        let has_restarted =
+            payee.find_outage(creation_time).is_some_and(|(start, _)| start <= time);
+        let may_be_unknown = run.may_doubt_history(request.payee, creation_time, time)
+            || (has_restarted && !is_verifiable);
+        status == Unknown && !may_be_unknown
+    });
+    let is_settled = run.drain_time.is_some()
+        && run.is_cooperative(request.payer)
+        && run.has_cooperative_channels(request.payee);
     if is_paid && (has_status(Expired) || has_status(Cancelled)) {
         Some("was shown as not paid, but is paid")
     } else if is_changed {
         Some("changed a final status, with the payee's disk intact")
     } else if is_guessed {
-        Some("is unknown to a payee that never lost its disk")
+        Some("is unknown to a payee that could know")
     } else if is_settled && last_status == Checking {
         Some("is still being checked after the drain")
     } else if is_settled
@@ -60,11 +70,10 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
 }
 
 impl Run {
-    /// Returns whether the payer and every channel of the payee of `request` are cooperative. After
-    /// a boot, an invoice is checked until all of those channels have resumed.
-    fn can_decide_invoice(&self, request: &Request) -> bool {
-        let mut channel_indices = self.get_node(request.payee).channel_indices.iter();
-        self.is_cooperative(request.payer)
-            && channel_indices.all(|&index| self.is_channel_cooperative(&self.channels[index]))
+    /// Returns whether every channel of `node` is cooperative. After a boot, an invoice is checked
+    /// until all of them have resumed.
+    fn has_cooperative_channels(&self, node: NodeId) -> bool {
+        let mut channel_indices = self.get_node(node).channel_indices.iter();
+        channel_indices.all(|&index| self.is_channel_cooperative(&self.channels[index]))
     }
 }

@@ -58,18 +58,22 @@ pub fn list_overdue_attempts(run: &Run) -> Vec<OverdueAttempt> {
 /// Checks the path-order bound, and measures the any-order bound over direct links.
 pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigures {
     let mut figures = LockFigures::default();
+    let is_town_cooperative = (0..run.header.node_count).all(|node| run.is_cooperative(node));
     for (index, lock) in run.locks.iter().enumerate() {
         let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
         let close_time = lock.get_close_time();
-        let is_drained = run.drain_time.is_some()
-            && run.is_channel_cooperative(&run.channels[lock.channel_index]);
-        let is_left_open = close_time == Time::MAX && is_drained;
+        let channel = &run.channels[lock.channel_index];
+        let is_left_open = run.drain_time.is_some()
+            && run.is_channel_cooperative(channel)
+            && channel.is_after_drain(close_time);
         let describe_open_lock = || format!("{} is open after the drain", lock.describe());
         let (Some(request), Some(attempt)) =
             (find_judged_request(run, lock), run.find_attempt(lock))
         else {
             figures.exempt_count += 1;
-            if run.is_hash_cooperative(lock.hash) {
+            // Without the payer's event, any node may be on the route.
+            let is_route_known = run.find_attempt(lock).is_some_and(|it| !it.route.is_empty());
+            if run.is_hash_cooperative(lock.hash) && (is_route_known || is_town_cooperative) {
                 findings.check_rule(Rule::LockBound, context, !is_left_open, describe_open_lock);
             }
             continue;
@@ -84,8 +88,8 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
         };
         let is_late = close_time > due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
         // A node that never returns freezes only the locks that it keeps from falling due.
-        let is_left_open =
-            is_left_open && (due_time < Time::MAX || run.is_hash_cooperative(lock.hash));
+        let is_left_open = is_left_open
+            && (!channel.is_after_drain(due_time) || run.is_hash_cooperative(lock.hash));
         let is_met = !is_left_open && (!is_late || close_time == Time::MAX);
         findings.check_rule(Rule::LockBound, context, is_met, || match is_left_open {
             true => describe_open_lock(),

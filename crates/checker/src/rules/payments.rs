@@ -124,10 +124,9 @@ impl Case<'_> {
         }
         let unknown_time = payment.find_answer(PaymentStatus::Unknown).map(|answer| answer.time);
         if let Some(time) = unknown_time {
-            let has_lost_disk =
-                |node| run.get_node(node).disk_loss_times.iter().any(|it| *it <= time);
-            let is_met = has_lost_disk(request.payer)
-                && (has_lost_disk(request.payee) || !run.is_honest(request.payee));
+            let is_met = [request.payer, request.payee].into_iter().all(|node| {
+                !run.is_honest(node) || run.may_doubt_history(node, request.time, time)
+            });
             findings.check_rule(Rule::AnswerByDeadline, context, is_met, || {
                 format!(
                     "payer {} answered unknown, but it or its payee kept its disk",

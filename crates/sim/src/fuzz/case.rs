@@ -47,6 +47,10 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     scenario.channels = generator.draw_channels();
     let can_lose_disk = generator.draw_disk_losers(&scenario.channels);
     scenario.payments = generator.draw_payments(&can_lose_disk);
+    let reservation_requests = match seed / 8 % 2 {
+        0 => Vec::new(),
+        _ => generator.draw_reservations(&mut scenario, &can_lose_disk),
+    };
     scenario.faults = generator.draw_faults(&scenario.payments, &can_lose_disk);
     let mut contacts = generator.draw_contacts(&scenario);
     let partition_count = generator.random.random_range(0..=3);
@@ -65,6 +69,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.2, 0.6]),
         disruptions: generator.draw_disruptions(&mut scenario, &can_lose_disk),
+        reservation_requests,
         ignores_suspend: false,
         skips_drain: false,
     };
@@ -90,7 +95,7 @@ impl Generator {
         draw_log_uniform(&mut self.random, range)
     }
 
-    fn draw_pair(&mut self) -> (NodeId, NodeId) {
+    pub fn draw_pair(&mut self) -> (NodeId, NodeId) {
         let node = self.random.random_range(0..self.node_count);
         (node, (node + self.random.random_range(1..self.node_count)) % self.node_count)
     }
@@ -175,16 +180,25 @@ impl Generator {
         can_lose_disk
     }
 
-    /// Payments come in bursts, so that they share channel versions. The guarantee excludes disk
-    /// losses at both payer and payee.
+    /// Payments come in bursts, so that they share channel versions.
+    pub fn draw_payment_time(&mut self, previous_us: u64) -> u64 {
+        match self.random.random_bool(0.4) {
+            true => (previous_us + self.draw_scale(1..SECOND_US)).min(self.duration_us),
+            false => self.random.random_range(0..self.duration_us),
+        }
+    }
+
+    /// The guarantee excludes disk losses at both payer and payee.
+    pub fn may_pay(&self, payer: NodeId, payee: NodeId, can_lose_disk: &[bool]) -> bool {
+        self.may_exceed_guarantee
+            || !(can_lose_disk[payer as usize] && can_lose_disk[payee as usize])
+    }
+
     fn draw_payments(&mut self, can_lose_disk: &[bool]) -> Vec<Payment> {
         let mut payments = Vec::new();
         let mut time_us = 0;
         for _ in 0..self.random.random_range(30..=70) {
-            time_us = match self.random.random_bool(0.4) {
-                true => (time_us + self.draw_scale(1..SECOND_US)).min(self.duration_us),
-                false => self.random.random_range(0..self.duration_us),
-            };
+            time_us = self.draw_payment_time(time_us);
             let (payer, payee) = self.draw_pair();
             let payment = Payment {
                 time_us,
@@ -194,9 +208,7 @@ impl Generator {
                 timeout_us: self.draw_scale(2 * SECOND_US..MAX_TIMEOUT_US),
                 method: self.choose_value(&[Method::Invoice, Method::Address]),
             };
-            if self.may_exceed_guarantee
-                || !(can_lose_disk[payer as usize] && can_lose_disk[payee as usize])
-            {
+            if self.may_pay(payer, payee, can_lose_disk) {
                 payments.push(payment);
             }
         }

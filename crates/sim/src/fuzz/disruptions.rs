@@ -124,10 +124,10 @@ impl Generator {
         can_lose_disk: &[bool],
     ) -> u64 {
         let departure_us = self.duration_us - self.draw_scale(1000..20 * SECOND_US);
-        let may_pay = |payee: &NodeId| {
-            *payee != payer && !(can_lose_disk[payer as usize] && can_lose_disk[*payee as usize])
-        };
-        for payee in (0..self.node_count).filter(may_pay) {
+        for payee in (0..self.node_count).filter(|&payee| payee != payer) {
+            if !self.may_pay(payer, payee, can_lose_disk) {
+                continue;
+            }
             scenario.payments.push(Payment {
                 time_us: departure_us - self.draw_scale(10_000..2 * SECOND_US),
                 payer,

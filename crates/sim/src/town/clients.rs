@@ -13,7 +13,7 @@ use meshpay_protocol::{
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
-use super::{Cancellation, ForcedClose, Town, TownError};
+use super::{Cancellation, ForcedClose, ReservationRequest, Town, TownError};
 use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
@@ -55,6 +55,7 @@ pub(super) enum Task {
     },
     ForceClose(ForcedClose),
     Cancel(Cancellation),
+    Reserve(ReservationRequest),
     RecordContact {
         node_a: NodeId,
         node_b: NodeId,
@@ -65,12 +66,30 @@ pub(super) enum Task {
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
     Address,
-    Invoice { index: u32 },
-    InvoiceStatus { id: InvoiceId },
+    Invoice {
+        index: u32,
+    },
+    InvoiceStatus {
+        id: InvoiceId,
+    },
     Invoices,
-    Pay { index: u32 },
-    Repeat { index: u32 },
-    Poll { index: u32 },
+    /// The address at which `funder` reserves money.
+    Beneficiary {
+        funder: NodeId,
+        amount_cents: u64,
+    },
+    CloseReservations {
+        peer: Option<NodeId>,
+    },
+    Pay {
+        index: u32,
+    },
+    Repeat {
+        index: u32,
+    },
+    Poll {
+        index: u32,
+    },
     History,
     FinalView,
     Ignored,
@@ -182,6 +201,7 @@ impl Town<'_> {
                 let request = Request::CancelPayment { id: build_payment_id(index) };
                 self.send_request(self.get_payment(index).payer, request, Purpose::Ignored);
             }
+            Task::Reserve(request) => self.start_reservation_request(request),
             Task::ForceClose(close) => self.start_forced_close(close),
             Task::RecordContact { node_a, node_b } => {
                 self.push_record(Entry::Contact { node_a, node_b, end: None });
@@ -335,6 +355,12 @@ impl Town<'_> {
             // The till tells the user that no such invoice was paid.
             (Purpose::InvoiceStatus { id }, Err(ApiError::UnknownInvoice(_))) => {
                 self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Expired);
+            }
+            (Purpose::Beneficiary { funder, amount_cents }, Ok(Response::Info(info))) => {
+                self.open_reservation(funder, info.contact, amount_cents);
+            }
+            (Purpose::CloseReservations { peer }, Ok(Response::Reservations(views))) => {
+                views.iter().for_each(|view| self.close_reservation(node, view, peer));
             }
             (Purpose::Invoices, Ok(Response::Invoices(invoices))) => {
                 for invoice in invoices {

@@ -9,7 +9,7 @@ use meshpay_history::NodeEvent;
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit};
-use meshpay_protocol::{Identity, InvoiceId, Receipt};
+use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -38,6 +38,7 @@ pub(super) enum Report {
     Reply { id: RequestId, result: Box<Result<Response, ApiError>> },
     Received(Box<Receipt>),
     InvoiceChanged(InvoiceId),
+    Reservation(Box<ReservationView>),
     Visit(Box<Signed<Visit>>),
     Recording(Box<Recording>),
     StoreFailed(String),
@@ -231,8 +232,8 @@ impl Machine {
                 self.crashes.push_frame(link, payment_byte_count > 0);
                 return context.send_frame(link, bytes, payment_byte_count);
             }
-            Output::Commit(_)
-            | Output::Wallet(WalletEvent::Payment(_) | WalletEvent::Reservation(_)) => return,
+            Output::Commit(_) | Output::Wallet(WalletEvent::Payment(_)) => return,
+            Output::Wallet(WalletEvent::Reservation(view)) => Report::Reservation(view),
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
             Output::Wallet(WalletEvent::Invoice(id)) => Report::InvoiceChanged(id),
             Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
