@@ -6,7 +6,7 @@ mod batch;
 mod channel;
 mod history;
 mod invoice;
-mod output;
+pub mod output;
 mod overview;
 mod payee;
 mod payment;
@@ -25,7 +25,7 @@ use meshpay_daemon::model::{ErrorBody, ErrorCode};
 use meshpay_daemon::{Client, ClientError, Home};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 
-pub use self::amount::parse_amount;
+pub use self::amount::{parse_amount, parse_spreadsheet_amount};
 use self::output::Printer;
 
 /// How long a node may take to answer a request that waits for nothing. It exceeds the timeout of

@@ -11,7 +11,7 @@ use meshpay_protocol::limits::DISPUTE_WINDOW;
 use serde_json::Value;
 
 use crate::network::{Network, Node, draw_loopback_address, get_text};
-use crate::process::wait_until;
+use crate::process::{assert_contains, wait_until};
 
 const ARCHIVE: &[u8] = include_bytes!("version-1/town.tar.gz");
 const ARCHIVE_IP: &str = "127.77.77.77";
@@ -132,5 +132,7 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
     ];
     assert_eq!(Vec::from_iter(accounts), expected);
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_accounts"], 120_000);
+    let statement = network.run_ledger_command(&["statement", &addresses[0]]).stdout;
+    assert_contains(&statement, "earlier_balance");
     network.nodes.iter().for_each(|node| drop(node.export_history()));
 }

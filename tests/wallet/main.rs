@@ -14,6 +14,7 @@ mod failures;
 mod ledger;
 mod link;
 mod network;
+mod operator;
 mod outcomes;
 mod page;
 mod page_faults;

@@ -11,8 +11,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
-use crate::wire::{Command, Deposit, Provisioned, Reply, Request, Response, WIRE_VERSION};
+use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE};
+use crate::wire::{
+    AccountSummary, Adjustment, Command, Deposit, Provisioned, Reply, Request, Response, Statement,
+    WIRE_VERSION,
+};
 use crate::{Audit, RequestError};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,6 +85,59 @@ impl Client {
         match self.send_command(operator, Command::Deposit(deposit)).await? {
             Reply::Balance(balance) => Ok(balance),
             _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Withdraws from an account or corrects it, and returns its balance.
+    pub async fn adjust(
+        &self,
+        operator: &Identity,
+        adjustment: Adjustment,
+    ) -> Result<Amount, ClientError> {
+        match self.send_command(operator, Command::Adjust(adjustment)).await? {
+            Reply::Balance(balance) => Ok(balance),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Returns every account, by ascending key.
+    pub async fn list_accounts(
+        &self,
+        operator: &Identity,
+    ) -> Result<Vec<AccountSummary>, ClientError> {
+        let mut accounts = Vec::<AccountSummary>::new();
+        loop {
+            let command = Command::ListAccounts(accounts.last().map(|account| account.key));
+            let Reply::Accounts(page) = self.send_command(operator, command).await? else {
+                return Err(ClientError::UnexpectedReply);
+            };
+            let is_last = page.len() < PAGE_SIZE;
+            accounts.extend(page);
+            if is_last {
+                return Ok(accounts);
+            }
+        }
+    }
+
+    /// Returns the whole statement of `account`.
+    pub async fn get_statement(
+        &self,
+        operator: &Identity,
+        account: NodeKey,
+    ) -> Result<Statement, ClientError> {
+        let mut entries = Vec::new();
+        loop {
+            // The newest entry may still grow, so each page starts with the last one's end.
+            entries.pop();
+            let command = Command::GetStatement(account, entries.len() as u64);
+            let Reply::Statement(page) = self.send_command(operator, command).await? else {
+                return Err(ClientError::UnexpectedReply);
+            };
+            let is_last = page.entries.len() < PAGE_SIZE;
+            entries.extend(page.entries);
+            if is_last {
+                return Ok(Statement { balance: page.balance, entries });
+            }
         }
     }
 

@@ -3,10 +3,10 @@
 use meshpay_base::Address;
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::ListError;
-use meshpay_protocol::{Amount, ChannelId};
+use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_REQUEST_BYTES};
+use crate::limits::{MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_NOTE_BYTES, MAX_REQUEST_BYTES};
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -24,13 +24,13 @@ pub enum RequestError {
     #[error("the command is not signed with this ledger's key")]
     NotOperator,
     /// A deposit is zero or above [`Amount::MAX`].
-    #[error("a deposit of {0} is outside 1 to {max}", max = Amount::MAX)]
+    #[error("the amount {0} is outside 0.01 to {max}", max = Amount::MAX)]
     InvalidAmount(Amount),
     /// A deposit names an invalid key, or one whose address another account has.
     #[error("the account is not a valid public key, or another key has its address")]
     InvalidAccount,
     /// A deposit id was used before, with another account or amount.
-    #[error("the deposit id was already used with another account or amount")]
+    #[error("the id was already used with another account, amount or note")]
     DepositIdReused,
     /// The sum of all deposits would exceed `u64::MAX` cents.
     #[error("the sum of all deposits would overflow")]
@@ -50,6 +50,15 @@ pub enum RequestError {
     /// The operator made the server unreachable.
     #[error("its operator has cut it off")]
     Unreachable,
+    /// An adjustment or a statement names a key without an account.
+    #[error("the ledger has no account for key {0}")]
+    UnknownAccount(NodeKey),
+    /// A withdrawal or a correction would take more than the account holds.
+    #[error("the account holds {balance} outside its channels, less than {amount}")]
+    InsufficientBalance { balance: Amount, amount: Amount },
+    /// A note exceeds [`MAX_NOTE_BYTES`].
+    #[error("the note has {0} bytes; the limit is {MAX_NOTE_BYTES}")]
+    NoteTooLong(usize),
 }
 
 /// Why an action had no effect.

@@ -25,3 +25,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How far the system clock may be ahead of the stored time when the server starts.
 pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// Accounts, or entries of a statement, in one response.
+pub const PAGE_SIZE: usize = 4096;
+/// Bytes of UTF-8 in the note of a withdrawal or a correction.
+pub const MAX_NOTE_BYTES: usize = 256;

@@ -1,5 +1,6 @@
 //! The rules of the ledger, free of I/O.
 
+mod accounts;
 mod close;
 mod dispute;
 mod funding;
@@ -24,7 +25,7 @@ use self::records::{Account, Channel, Filing, Stage};
 pub use self::records::{Record, RecordKey};
 use crate::error::{ActionError, RequestError};
 use crate::limits::MAX_ACTION_COUNT;
-use crate::wire::{Deposit, DepositId};
+use crate::wire::{Adjustment, AdjustmentKind, Deposit, DepositId, Entry};
 
 /// Accounts, channels and filed proofs. Every method that takes `now` first advances the ledger's
 /// time to it, unless that time is already later.
@@ -32,7 +33,7 @@ use crate::wire::{Deposit, DepositId};
 pub struct Ledger {
     identity: Identity,
     time: Timestamp,
-    /// The sum of all deposits. It bounds every balance, so no credit overflows.
+    /// The sum of all deposits.
     supply: Amount,
     accounts: BTreeMap<NodeKey, Account>,
     channels: BTreeMap<ChannelId, Channel>,
@@ -40,6 +41,11 @@ pub struct Ledger {
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     deposits: BTreeMap<DepositId, Deposit>,
+    adjustments: BTreeMap<DepositId, Adjustment>,
+    /// The statements, by account and index.
+    entries: BTreeMap<(NodeKey, u64), Entry>,
+    /// Index: the sum of the corrections that credit an account.
+    credited: Amount,
     /// Index: the accounts' addresses. Routes name a peer by its address, so each has one key.
     addresses: BTreeSet<Address>,
     /// Index: the proposers of each recipient.
@@ -72,13 +78,25 @@ pub struct Audit {
     pub in_channels: Amount,
     /// In pending locks of closed channels.
     pub in_pending_locks: Amount,
+    /// The sum of all withdrawals.
+    pub withdrawn: Amount,
+    /// The sum of the corrections that added money.
+    pub credited: Amount,
+    /// The sum of the corrections that removed money.
+    pub debited: Amount,
 }
 
 impl Audit {
-    /// Whether the parts add up to the supply.
+    /// Whether the money that is there and the money that left add up to the money that entered.
     pub fn is_balanced(&self) -> bool {
-        let parts = [self.in_accounts, self.in_channels, self.in_pending_locks];
-        parts.iter().map(|part| u128::from(part.0)).sum::<u128>() == u128::from(self.supply.0)
+        let sum = |parts: &[Amount]| parts.iter().map(|part| u128::from(part.0)).sum::<u128>();
+        sum(&[
+            self.in_accounts,
+            self.in_channels,
+            self.in_pending_locks,
+            self.withdrawn,
+            self.debited,
+        ]) == sum(&[self.supply, self.credited])
     }
 }
 
@@ -95,6 +113,9 @@ impl Ledger {
             claims: BTreeMap::new(),
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
+            adjustments: BTreeMap::new(),
+            entries: BTreeMap::new(),
+            credited: Amount::ZERO,
             addresses: BTreeSet::new(),
             proposers: BTreeMap::new(),
             claimants: BTreeMap::new(),
@@ -186,28 +207,6 @@ impl Ledger {
         Ok(Signed::sign(&self.identity, view))
     }
 
-    /// Credits an account once per deposit id, and returns its balance. The caller authenticates
-    /// the operator.
-    pub fn deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
-        if deposit.amount == Amount::ZERO || deposit.amount > Amount::MAX {
-            return Err(RequestError::InvalidAmount(deposit.amount));
-        }
-        if !deposit.account.is_valid() || self.is_address_taken(&deposit.account) {
-            return Err(RequestError::InvalidAccount);
-        }
-        match self.deposits.get(&deposit.id) {
-            Some(earlier) if *earlier == deposit => {}
-            Some(_) => return Err(RequestError::DepositIdReused),
-            None => {
-                self.increase_supply(deposit.amount)?;
-                self.credit_account(deposit.account, deposit.amount);
-                self.deposits.insert(deposit.id, deposit);
-                self.mark_changed(RecordKey::Deposit(deposit.id));
-            }
-        }
-        Ok(self.get_balance(&deposit.account))
-    }
-
     /// Sums all money. It takes time linear in the size of the ledger.
     pub fn audit(&self) -> Audit {
         let is_closed = |channel: &&Channel| matches!(channel.stage, Stage::Closed(_));
@@ -218,6 +217,9 @@ impl Ledger {
             in_accounts: self.accounts.values().map(|account| account.balance).sum(),
             in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
             in_pending_locks: self.channels.values().map(Channel::sum_pending).sum(),
+            withdrawn: self.sum_adjustments(AdjustmentKind::Withdrawal),
+            credited: self.credited,
+            debited: self.sum_adjustments(AdjustmentKind::Debit),
         }
     }
 
@@ -261,16 +263,6 @@ impl Ledger {
     /// Whether the account of another key has the address of `key`.
     fn is_address_taken(&self, key: &NodeKey) -> bool {
         !self.accounts.contains_key(key) && self.addresses.contains(&key.to_address())
-    }
-
-    fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {
-        self.supply.0 = self.supply.0.checked_add(amount.0).ok_or(RequestError::SupplyOverflow)?;
-        Ok(())
-    }
-
-    fn credit_account(&mut self, account: NodeKey, amount: Amount) {
-        let balance = &mut self.edit_account(account).balance;
-        balance.0 = balance.0.checked_add(amount.0).expect("a balance is at most the supply");
     }
 }
 

@@ -3,7 +3,7 @@
 
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::ledger::{AccountView, Agreement, Certificate, Signable, Signed, Visit};
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
@@ -13,7 +13,7 @@ use crate::rules::Audit;
 pub const WIRE_VERSION: u8 = 2;
 
 define_bytes! {
-    /// Names a deposit, so that a repeated one is credited once.
+    /// Names a deposit or an adjustment, so that a repeated one is applied once.
     DepositId, 16
 }
 
@@ -23,6 +23,71 @@ pub struct Deposit {
     pub id: DepositId,
     pub account: NodeKey,
     pub amount: Amount,
+}
+
+/// A withdrawal from one account, or a correction of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Adjustment {
+    pub id: DepositId,
+    pub account: NodeKey,
+    pub amount: Amount,
+    pub kind: AdjustmentKind,
+    /// For the statement.
+    pub note: String,
+}
+
+/// What an [`Adjustment`] records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AdjustmentKind {
+    /// The holder was paid the amount outside the system.
+    Withdrawal,
+    /// A correction that adds the amount.
+    Credit,
+    /// A correction that removes the amount.
+    Debit,
+}
+
+/// One line of the list of accounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountSummary {
+    pub key: NodeKey,
+    pub balance: Amount,
+    /// The channels that are not closed.
+    pub channel_count: usize,
+    /// What the account put into those channels. Only their ends know the balances.
+    pub channel_deposits: Amount,
+}
+
+/// One page of an account's entries, oldest first, and its current balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    pub balance: Amount,
+    pub entries: Vec<Entry>,
+}
+
+/// One change of an account's balance.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub time: Timestamp,
+    pub change_cents: i128,
+    /// After the change.
+    pub balance: Amount,
+    pub cause: Cause,
+}
+
+/// What an [`Entry`] records.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// New money.
+    Deposit(DepositId),
+    /// New money for the deposit of a channel that the operator opened.
+    Provision(ChannelId),
+    /// The account's deposit entered a channel.
+    Opening(ChannelId),
+    /// A closed channel paid out.
+    Payout(ChannelId),
+    /// An [`Adjustment`], with its note.
+    Adjustment(DepositId, AdjustmentKind, String),
 }
 
 /// A request to the ledger.
@@ -49,6 +114,12 @@ pub enum Command {
     SetReachable(bool),
     /// Asks whether the key has an account, or has visited since the ledger started.
     CheckKey(NodeKey),
+    /// Withdraws from an account, or corrects it.
+    Adjust(Adjustment),
+    /// Lists one page of the accounts with a key above this one.
+    ListAccounts(Option<NodeKey>),
+    /// Lists one page of an account's entries, from this index on.
+    GetStatement(NodeKey, u64),
 }
 
 impl Signable for Command {
@@ -69,7 +140,7 @@ pub struct Provisioned {
 pub enum Reply {
     /// To a visit.
     View(Box<Signed<AccountView>>),
-    /// To a deposit: the account's balance.
+    /// To a deposit or an adjustment: the account's balance.
     Balance(Amount),
     /// To a provisioning command.
     Provisioned(Provisioned),
@@ -79,6 +150,10 @@ pub enum Reply {
     Time(Timestamp),
     /// To a check of a key.
     IsKnown(bool),
+    /// One page of accounts.
+    Accounts(Vec<AccountSummary>),
+    /// One page of a statement.
+    Statement(Statement),
 }
 
 /// The answer to a [`Request`].

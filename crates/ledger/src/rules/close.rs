@@ -13,6 +13,7 @@ use super::funding::list_claims;
 use super::records::{Channel, Filing, RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
+use crate::wire::Cause;
 
 /// The first time at which a filing is too late for `claim_expiry`.
 pub(super) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
@@ -166,8 +167,7 @@ impl Ledger {
         let Some(rest) = payout.checked_sub(amount) else { return false };
         *payout = rest;
         let account = self.channels[&id].get_opening().parties[side].key;
-        let balance = &mut self.edit_account(account).balance;
-        *balance = balance.checked_sub(amount).expect("the payout was just credited");
+        self.debit_account(account, amount, Cause::Payout(id));
         true
     }
 
@@ -223,7 +223,11 @@ impl Ledger {
     pub(super) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
         let payout = &mut self.edit_outcome(id).payouts[side];
         *payout = payout.checked_add(amount).expect("a payout is at most the channel's total");
-        self.credit_account(self.channels[&id].get_opening().parties[side].key, amount);
+        self.credit_account(
+            self.channels[&id].get_opening().parties[side].key,
+            amount,
+            Cause::Payout(id),
+        );
     }
 
     pub(super) fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {

@@ -11,7 +11,7 @@ use super::Ledger;
 use super::records::{Channel, Proposal, RecordKey, Stage};
 use crate::error::{ActionError, RequestError};
 use crate::limits::{MAX_AGREEMENT_COUNT, MAX_LISTED_PROPOSAL_COUNT, MAX_PROPOSAL_COUNT};
-use crate::wire::Provisioned;
+use crate::wire::{Cause, Provisioned};
 
 impl Ledger {
     /// Funds both deposits of each agreement with new money and opens its channel, unless it
@@ -34,6 +34,11 @@ impl Ledger {
             if !self.has_channel(opening) {
                 self.check_opening(opening).map_err(reject)?;
                 self.increase_supply(opening.sum_deposits())?;
+                for party in &opening.parties {
+                    let id = opening.to_channel_id();
+                    self.credit_account(party.key, party.deposit, Cause::Provision(id));
+                    self.debit_account(party.key, party.deposit, Cause::Opening(id));
+                }
                 self.insert_channel(certificate.clone());
             }
             certificates.push(certificate);
@@ -78,10 +83,9 @@ impl Ledger {
         };
         let mut signatures = [proposal.signature; 2];
         signatures[side] = signature;
-        let [a, b] = &opening.parties;
-        let balances = [self.subtract_deposit(a)?, self.subtract_deposit(b)?];
-        for side in Side::BOTH {
-            self.edit_account(opening.parties[side].key).balance = balances[side];
+        opening.parties.iter().try_for_each(|party| self.check_deposit(party))?;
+        for party in &opening.parties {
+            self.debit_account(party.key, party.deposit, Cause::Opening(opening.to_channel_id()));
         }
         let agreement = Agreement { opening: opening.clone(), signatures };
         self.insert_channel(Signed::sign(&self.identity, agreement));
@@ -108,7 +112,7 @@ impl Ledger {
 
     fn describe_proposal(&self, proposal: &Proposal) -> protocol::Proposal {
         let (opening, proposer) = (proposal.opening.clone(), proposal.get_proposer_side());
-        let is_unfunded = self.subtract_deposit(&opening.parties[proposer]).is_err();
+        let is_unfunded = self.check_deposit(&opening.parties[proposer]).is_err();
         let refusal =
             proposal.refusal.or(is_unfunded.then_some(ProposalRefusal::InsufficientBalance));
         protocol::Proposal { opening, proposer, refusal }
@@ -192,14 +196,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// The balance that `party` has left after its deposit.
-    fn subtract_deposit(&self, party: &Party) -> Result<Amount, ActionError> {
-        let balance = self.get_balance(&party.key);
-        balance.checked_sub(party.deposit).ok_or_else(|| ActionError::InsufficientBalance {
-            account: party.key.to_address(),
-            balance,
-            deposit: party.deposit,
-        })
+    fn check_deposit(&self, party: &Party) -> Result<(), ActionError> {
+        let (balance, deposit) = (self.get_balance(&party.key), party.deposit);
+        if balance < deposit {
+            return Err(ActionError::InsufficientBalance {
+                account: party.key.to_address(),
+                balance,
+                deposit,
+            });
+        }
+        Ok(())
     }
 
     fn insert_channel(&mut self, certificate: Certificate) {
@@ -225,7 +231,7 @@ impl Ledger {
         if !proposal.recipient.is_valid() {
             return Err(ActionError::InvalidOpening);
         }
-        self.subtract_deposit(proposer)?;
+        self.check_deposit(proposer)?;
         if self.find_proposal(&proposer.key, &proposal.recipient) == Some(&proposal) {
             return Ok(());
         }

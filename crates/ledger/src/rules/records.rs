@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::dispute::Dispute;
-use crate::wire::{Deposit, DepositId};
+use crate::wire::{Adjustment, AdjustmentKind, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 2;
 
@@ -103,6 +103,8 @@ pub enum RecordKey {
     Filing(Condition),
     Deposit(DepositId),
     Claim(FundingCondition),
+    Adjustment(DepositId),
+    Entry(NodeKey, u64),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -114,6 +116,8 @@ pub enum Record {
     Filing(Condition, Filing),
     Deposit(Deposit),
     Claim(FundingCondition, Arc<FundingClaim>),
+    Adjustment(Adjustment),
+    Entry(NodeKey, u64, Entry),
 }
 
 impl Record {
@@ -156,8 +160,13 @@ impl Ledger {
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::Deposit(deposit) => drop(ledger.deposits.insert(deposit.id, deposit)),
                 Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
+                Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
+                Record::Entry(key, index, entry) => {
+                    drop(ledger.entries.insert((key, index), entry))
+                }
             }
         }
+        ledger.credited = ledger.sum_adjustments(AdjustmentKind::Credit);
         ledger
     }
 
@@ -178,6 +187,10 @@ impl Ledger {
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
+            RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),
+            RecordKey::Entry(key, index) => {
+                Record::Entry(key, index, self.entries[&(key, index)].clone())
+            }
         }
     }
 

@@ -144,6 +144,11 @@ impl Worker {
             Command::CheckKey(key) => {
                 Ok(Reply::IsKnown(self.ledger.has_account(key) || self.visitors.contains(key)))
             }
+            Command::Adjust(adjustment) => self.ledger.adjust(adjustment).map(Reply::Balance),
+            Command::ListAccounts(after) => Ok(Reply::Accounts(self.ledger.list_accounts(*after))),
+            Command::GetStatement(account, start_index) => {
+                self.ledger.get_statement(*account, *start_index).map(Reply::Statement)
+            }
             Command::Audit => Ok(Reply::Audit(self.ledger.audit())),
             Command::AdvanceClock(_) | Command::SetReachable(_) if !self.has_test_controls => {
                 Err(RequestError::TestControlsDisabled)

@@ -1,6 +1,6 @@
 //! Records of format version 1 decode to what the same visits store now.
 
-use meshpay_ledger::Record;
+use meshpay_ledger::{Ledger, Record};
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_protocol::state::Operation::Add;
@@ -13,18 +13,24 @@ const VERSION_1_RECORDS: &str = include_str!("records-v1.hex");
 
 #[test]
 fn every_kind_of_record_of_version_1_is_readable() {
-    let (mut fixture, (lock, proof)) = (Fixture::fund(), build_lock(1, 30));
+    let decode = |line| Record::decode(&hex::decode(line).unwrap()).unwrap();
+    let decoded = Vec::from_iter(VERSION_1_RECORDS.lines().map(decode));
+    // A new lock has another sealed payload, so the visits use the stored ones.
+    let stored =
+        Fixture { ledger: Ledger::restore(create_identity(0), decoded.clone()), ..Fixture::fund() };
+    let locks = Vec::from_iter(stored.get_outcome().locks.into_iter().map(|entry| entry.lock));
+    let (mut fixture, lock, proof) = (Fixture::fund(), locks[0].clone(), build_lock(1, 30).1);
     fixture.apply(A, sign_opening(&fixture.parties[A], &fixture.opening));
     let mut records = fixture.ledger.take_changes();
     fixture.open_generation(0);
     records.extend(fixture.ledger.take_changes());
     let state = fixture.build_state(&[[&[Add(lock.clone())], &[]]]);
-    fixture.submit(A, &state, Some(vec![Add(build_lock(2, 20).0)]));
+    fixture.submit(A, &state, Some(vec![Add(locks[1].clone())]));
     records.extend(fixture.ledger.take_changes());
     fixture.set_time(START + DISPUTE_WINDOW);
     fixture.apply(A, Action::FileProof { condition: lock.condition, proof });
     records.extend(fixture.ledger.take_changes());
-    let decoded = VERSION_1_RECORDS.lines().map(|line| Record::decode(&hex::decode(line).unwrap()));
-    let expected = records.into_iter().map(|(_, record)| Ok(record));
-    assert_eq!(Vec::from_iter(decoded), Vec::from_iter(expected));
+    // Version 1 kept no statements.
+    records.retain(|(_, record)| !matches!(record, Record::Entry(..)));
+    assert_eq!(decoded, Vec::from_iter(records.into_iter().map(|(_, record)| record)));
 }

@@ -1,0 +1,154 @@
+//! Every change of an account's balance: deposits, withdrawals, corrections and statements.
+
+use std::ops::Bound;
+
+use meshpay_protocol::{Amount, NodeKey};
+
+use super::Ledger;
+use super::records::{RecordKey, Stage};
+use crate::error::RequestError;
+use crate::limits::{MAX_NOTE_BYTES, PAGE_SIZE};
+use crate::wire::{AccountSummary, Adjustment, AdjustmentKind, Cause, Deposit, Entry, Statement};
+
+impl Ledger {
+    /// Credits an account once per deposit id, and returns its balance. The caller authenticates
+    /// the operator.
+    pub fn deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
+        check_amount(deposit.amount)?;
+        if !deposit.account.is_valid() || self.is_address_taken(&deposit.account) {
+            return Err(RequestError::InvalidAccount);
+        }
+        match self.deposits.get(&deposit.id) {
+            Some(earlier) if *earlier == deposit => {}
+            None if !self.adjustments.contains_key(&deposit.id) => {
+                self.increase_supply(deposit.amount)?;
+                self.credit_account(deposit.account, deposit.amount, Cause::Deposit(deposit.id));
+                self.deposits.insert(deposit.id, deposit);
+                self.mark_changed(RecordKey::Deposit(deposit.id));
+            }
+            _ => return Err(RequestError::DepositIdReused),
+        }
+        Ok(self.get_balance(&deposit.account))
+    }
+
+    /// Applies a withdrawal or a correction once per id, and returns the account's balance. The caller
+    /// authenticates the operator.
+    pub fn adjust(&mut self, adjustment: &Adjustment) -> Result<Amount, RequestError> {
+        let Adjustment { id, account, amount, kind, ref note } = *adjustment;
+        check_amount(amount)?;
+        if note.len() > MAX_NOTE_BYTES {
+            return Err(RequestError::NoteTooLong(note.len()));
+        }
+        if !self.has_account(&account) {
+            return Err(RequestError::UnknownAccount(account));
+        }
+        match self.adjustments.get(&id) {
+            Some(earlier) if earlier == adjustment => return Ok(self.get_balance(&account)),
+            None if !self.deposits.contains_key(&id) => {}
+            _ => return Err(RequestError::DepositIdReused),
+        }
+        let (balance, cause) =
+            (self.get_balance(&account), Cause::Adjustment(id, kind, note.clone()));
+        if kind == AdjustmentKind::Credit {
+            self.check_inflow(amount)?;
+            self.credited.0 += amount.0;
+            self.credit_account(account, amount, cause);
+        } else if amount <= balance {
+            self.debit_account(account, amount, cause);
+        } else {
+            return Err(RequestError::InsufficientBalance { balance, amount });
+        }
+        self.adjustments.insert(id, adjustment.clone());
+        self.mark_changed(RecordKey::Adjustment(id));
+        Ok(self.get_balance(&account))
+    }
+
+    /// The sum of all adjustments of `kind`.
+    pub(super) fn sum_adjustments(&self, kind: AdjustmentKind) -> Amount {
+        self.adjustments.values().filter(|it| it.kind == kind).map(|it| it.amount).sum()
+    }
+
+    /// Up to [`PAGE_SIZE`] accounts with a key above `after`, by ascending key.
+    pub fn list_accounts(&self, after: Option<NodeKey>) -> Vec<AccountSummary> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let summaries = self.accounts.range(range).take(PAGE_SIZE).map(|(key, account)| {
+            let funded = self.iter_channels(key).filter(|it| !matches!(it.stage, Stage::Closed(_)));
+            let parties =
+                funded.flat_map(|it| it.get_opening().parties).filter(|it| it.key == *key);
+            let deposits = Vec::from_iter(parties.map(|party| party.deposit));
+            AccountSummary {
+                key: *key,
+                balance: account.balance,
+                channel_count: deposits.len(),
+                channel_deposits: deposits.into_iter().sum(),
+            }
+        });
+        summaries.collect()
+    }
+
+    /// Up to [`PAGE_SIZE`] entries of `account`, from the one with `start_index` on.
+    pub fn get_statement(
+        &self,
+        account: NodeKey,
+        start_index: u64,
+    ) -> Result<Statement, RequestError> {
+        let balance =
+            self.accounts.get(&account).ok_or(RequestError::UnknownAccount(account))?.balance;
+        let entries = self.entries.range((account, start_index)..=(account, u64::MAX));
+        Ok(Statement {
+            balance,
+            entries: entries.take(PAGE_SIZE).map(|(_, it)| it.clone()).collect(),
+        })
+    }
+
+    pub(super) fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {
+        self.check_inflow(amount)?;
+        self.supply.0 += amount.0;
+        Ok(())
+    }
+
+    /// All money that ever entered bounds every balance and sum, so none overflows.
+    fn check_inflow(&self, amount: Amount) -> Result<(), RequestError> {
+        let inflow = (self.supply.0 + self.credited.0).checked_add(amount.0);
+        inflow.map(drop).ok_or(RequestError::SupplyOverflow)
+    }
+
+    pub(super) fn credit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
+        self.change_balance(account, i128::from(amount.0), cause);
+    }
+
+    /// The caller has checked that the balance covers `amount`.
+    pub(super) fn debit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
+        self.change_balance(account, -i128::from(amount.0), cause);
+    }
+
+    fn change_balance(&mut self, account: NodeKey, change_cents: i128, cause: Cause) {
+        let balance = &mut self.edit_account(account).balance;
+        balance.0 =
+            u64::try_from(i128::from(balance.0) + change_cents).expect("a balance stays in range");
+        let mut entry =
+            Entry { time: self.time, change_cents, balance: self.get_balance(&account), cause };
+        // Only a ledger that is stored keeps statements.
+        if change_cents == 0 || self.changes.is_none() {
+            return;
+        }
+        let index = match self.entries.range((account, 0)..=(account, u64::MAX)).next_back() {
+            // The locks of one channel that end in the same second share an entry.
+            Some((&(_, index), last)) if (last.time, &last.cause) == (entry.time, &entry.cause) => {
+                entry.change_cents += last.change_cents;
+                index
+            }
+            last => last.map_or(0, |((_, index), _)| index + 1),
+        };
+        self.entries.insert((account, index), entry);
+        self.mark_changed(RecordKey::Entry(account, index));
+    }
+}
+
+fn check_amount(amount: Amount) -> Result<(), RequestError> {
+    if (Amount(1)..=Amount::MAX).contains(&amount) {
+        Ok(())
+    } else {
+        Err(RequestError::InvalidAmount(amount))
+    }
+}
