@@ -12,6 +12,7 @@ mod payee;
 mod payment;
 mod receipt;
 mod refund;
+mod reservation;
 mod setup;
 mod status;
 mod takings;
@@ -117,6 +118,8 @@ pub enum Command {
     Takings(Args<takings::DayRange>),
     /// Open, list and close channels
     Channel(Args<channel::ChannelArgs>),
+    /// Set money aside at a payee, to pay it with no other device in reach
+    Reservation(Args<reservation::ReservationArgs>),
     /// Check a receipt; needs no node
     Receipt(Args<receipt::ReceiptArgs>),
     /// Print the link to the wallet page
@@ -155,6 +158,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::History(args) => run_command(args, history::show_history),
         Command::Takings(args) => run_command(args, takings::show_takings),
         Command::Channel(args) => run_command(args, channel::manage_channels),
+        Command::Reservation(args) => run_command(args, reservation::manage_reservations),
         Command::Receipt(args) => run_command(args, receipt::verify_receipt),
         Command::Wallet(args) => run_command(args, overview::show_page_link),
     }

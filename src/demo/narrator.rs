@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use meshpay_base::Address;
 use meshpay_daemon::model::format_amount;
-use meshpay_history::{Entry, LockChange, NodeEvent, PaymentStatus, Record, Time};
+use meshpay_history::{
+    Entry, FundingLockChange, LockChange, NodeEvent, PaymentStatus, Record, Time,
+};
 use meshpay_scenario::{NodeId, Scenario};
 
 use crate::cluster::format_time;
@@ -81,9 +83,9 @@ impl<'a> Narrator<'a> {
                 format!("  the payee's wallet shows {} paid", format_amount(amount))
             }
             Entry::Node { node, event } => self.describe_event(self.get_name(*node), event)?,
-            &Entry::Fault { node, .. } => format!("SIGKILL: the {} dies", self.get_name(node)),
+            &Entry::Fault { node, .. } => format!("  off: {} (SIGKILL)", self.get_name(node)),
             &Entry::Restart { node } => {
-                format!("The {} restarts from its disk", self.get_name(node))
+                format!("  on: {} restarts from its disk", self.get_name(node))
             }
             Entry::Drain => "The storm is over, and every channel closes on the ledger".into(),
             _ => return None,
@@ -101,6 +103,26 @@ impl<'a> Narrator<'a> {
                 "  {name} resumes a channel with a lock of {}",
                 format_amount(*amount)
             )),
+            NodeEvent::Reservation { route, capacity, .. } => Some(format!(
+                "{name} reserves {} at the {}, while the relays are in reach",
+                format_amount(*capacity),
+                self.find_name(*route.last()?)?
+            )),
+            NodeEvent::Voucher { .. } => {
+                Some("  voucher: from the reservation, over the link to the payee alone".into())
+            }
+            &NodeEvent::FundingLock { peer, outgoing: true, amount, total, change, .. } => {
+                let (action, cents) = match change {
+                    FundingLockChange::Signed => ("funding lock", amount),
+                    FundingLockChange::Redeemed => ("channel catches up", total),
+                    _ => return None,
+                };
+                Some(format!(
+                    "  {action}: {name} -> {}, {}",
+                    self.find_name(peer)?,
+                    format_amount(cents)
+                ))
+            }
             _ => None,
         }
     }

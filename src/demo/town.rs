@@ -1,25 +1,27 @@
 //! The demo's scenario.
 //!
 //! ```text
-//! channels:  Amina - harbour kiosk - market kiosk - Jonas - water vendor
-//!                         |
-//!                       fisher (at sea, out of everyone's range)
+//! channels:  Lucia Reyes - harbour kiosk - market kiosk - Jonas - water vendor
+//!                               |
+//!                             fisher (at sea, out of everyone's range)
 //! ```
 //!
 //! The two kiosks are out of each other's range. Two passers-by without channels take turns at
-//! bridging them.
+//! bridging them. Near the end every device is switched off but Lucia's and the vendor's.
 
 use meshpay_scenario::{
-    Channel, Contact, Contacts, Method, Node, NodeId, NodeKind, Payment, SECOND_US, Scenario,
-    Settings, merge_contacts,
+    Channel, Contact, Contacts, Fault, FaultKind, Method, Node, NodeId, NodeKind, Payment,
+    SECOND_US, Scenario, Settings, merge_contacts,
 };
 
-const RESIDENT: NodeId = 0;
+/// Lucia Reyes.
+pub const RESIDENT: NodeId = 0;
 const HARBOUR_KIOSK: NodeId = 1;
 /// The relay that the demo kills.
 pub const MARKET_KIOSK: NodeId = 2;
 const NEIGHBOUR: NodeId = 3;
-const VENDOR: NodeId = 4;
+/// The water vendor.
+pub const VENDOR: NodeId = 4;
 const FISHER: NodeId = 5;
 const FIRST_PASSER_BY: NodeId = 6;
 const SECOND_PASSER_BY: NodeId = 7;
@@ -31,7 +33,14 @@ pub const DISRUPTED_PAYMENT: u32 = 1;
 /// The payment whose payee nobody can reach.
 pub const UNREACHABLE_PAYMENT: u32 = 2;
 
-const DURATION_S: u64 = 34;
+/// The payment from the reservation, while the other devices are off.
+pub const RESERVED_PAYMENT: u32 = 3;
+
+/// When Lucia reserves money at the vendor.
+pub const RESERVATION_TIME_US: u64 = 27 * SECOND_US;
+pub const RESERVATION_CENTS: u64 = 1000;
+const OUTAGE_S: std::ops::Range<u64> = 33..37;
+const DURATION_S: u64 = 54;
 
 pub fn build_scenario() -> Scenario {
     let mut settings = Settings::new("demo", DURATION_S * SECOND_US);
@@ -40,7 +49,7 @@ pub fn build_scenario() -> Scenario {
     // Slow enough for the demo to see a lock at the relay before the payment ends.
     settings.link.latency_us = 40_000;
     let nodes = [
-        (NodeKind::Phone, "Amina"),
+        (NodeKind::Phone, "Lucia Reyes"),
         (NodeKind::Kiosk, "harbour kiosk"),
         (NodeKind::Kiosk, "market kiosk"),
         (NodeKind::Phone, "Jonas"),
@@ -66,7 +75,8 @@ pub fn build_scenario() -> Scenario {
     let payments = [
         (5, VENDOR, 250, 20, Method::Invoice),
         (11, VENDOR, 400, 22, Method::Invoice),
-        (24, FISHER, 900, 8, Method::Address),
+        (21, FISHER, 900, 5, Method::Address),
+        (OUTAGE_S.start + 2, VENDOR, 300, 5, Method::Invoice),
     ]
     .map(|(time_s, payee, amount_cents, timeout_s, method)| Payment {
         time_us: time_s * SECOND_US,
@@ -76,7 +86,15 @@ pub fn build_scenario() -> Scenario {
         timeout_us: timeout_s * SECOND_US,
         method,
     });
+    let others = (0..nodes.len() as NodeId).filter(|node| ![RESIDENT, VENDOR].contains(node));
+    let faults = others.map(|node| Fault {
+        time_us: OUTAGE_S.start * SECOND_US,
+        node,
+        kind: FaultKind::Reboot,
+        duration_us: (OUTAGE_S.end - OUTAGE_S.start) * SECOND_US,
+    });
     Scenario {
+        faults: faults.collect(),
         channels: channels.into(),
         contacts: Contacts::Stored(build_contacts()),
         payments: payments.into(),
@@ -89,11 +107,11 @@ fn build_contacts() -> Vec<Contact> {
         (RESIDENT, HARBOUR_KIOSK, 0, DURATION_S),
         (MARKET_KIOSK, NEIGHBOUR, 0, DURATION_S),
         (NEIGHBOUR, VENDOR, 0, DURATION_S),
-        (RESIDENT, VENDOR, 3, 23),
+        (RESIDENT, VENDOR, 3, DURATION_S),
         (HARBOUR_KIOSK, FIRST_PASSER_BY, 0, 5),
         (MARKET_KIOSK, FIRST_PASSER_BY, 0, 5),
-        (HARBOUR_KIOSK, SECOND_PASSER_BY, 2, 26),
-        (MARKET_KIOSK, SECOND_PASSER_BY, 2, 26),
+        (HARBOUR_KIOSK, SECOND_PASSER_BY, 2, DURATION_S),
+        (MARKET_KIOSK, SECOND_PASSER_BY, 2, DURATION_S),
     ];
     let contacts = contacts.map(|(node_a, node_b, start_s, end_s)| Contact {
         start_us: start_s * SECOND_US,

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use meshpay_base::Address;
-use meshpay_daemon::model::{HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name};
+use meshpay_daemon::model::{
+    Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name,
+};
 use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
 
@@ -151,19 +153,26 @@ impl Statement {
     /// Writes the rows that lead from the sum of the entries to the node's balance, and a last row
     /// that states it.
     fn write_closing_rows(&mut self, info: &Info) -> io::Result<()> {
-        let locked_cents = i128::from(info.balance.locked_cents);
+        let Balance { locked_cents, reserved_cents, relayed_cents, unredeemed_cents, .. } =
+            info.balance;
+        let held_funds = [
+            ("locked", locked_cents, "Held for payments in flight"),
+            ("reserved", reserved_cents, "Set aside at payees"),
+            ("relayed", relayed_cents, "Held for the reservations of others"),
+            ("unredeemed", unredeemed_cents, "Paid from reservations, and not yet in a channel"),
+        ]
+        .map(|(kind, cents, memo)| (kind, -i128::from(cents), memo));
+        let held_change_cents: i128 = held_funds.iter().map(|(_, cents, _)| cents).sum();
         let other_cents =
-            i128::from(info.balance.balance_cents) + locked_cents - self.balance_cents;
+            i128::from(info.balance.balance_cents) - held_change_cents - self.balance_cents;
         let other_memo = if info.statistics.busy_channel_count > 0 {
             "Channels are still settling; export again later"
         } else {
             "Activity that this store has no record of, as after a restore"
         };
-        for (kind, change_cents, memo) in [
-            ("adjustment", other_cents, other_memo),
-            ("locked", -locked_cents, "Held for payments in flight"),
-            ("balance", 0, ""),
-        ] {
+        let rows =
+            [&[("adjustment", other_cents, other_memo)], &held_funds[..], &[("balance", 0, "")]];
+        for (kind, change_cents, memo) in rows.concat() {
             if change_cents != 0 || kind == "balance" {
                 let (time, kind, memo) = (format_utc_time(info.time), kind.into(), memo.into());
                 self.write_row(Row { time, kind, change_cents, memo, ..Row::default() })?;

@@ -46,8 +46,11 @@ pub(super) async fn create_invoice(
     let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
     let invoice = client.create_invoice(&request).await?;
     let limit_cents = info.balance.max_receivable_cents;
-    let limit_warning = (args.amount > limit_cents)
-        .then(|| format!("Your channels can receive at most {} now.", format_amount(limit_cents)));
+    let limit_warning = (args.amount > limit_cents).then(|| {
+        let has_reservations = info.balance.reserved_by_payers_cents > 0;
+        let exception = if has_reservations { ", except from a reservation" } else { "" };
+        format!("Your channels can receive at most {} now{exception}.", format_amount(limit_cents))
+    });
     let warnings = [info.warnings, takings.warnings, limit_warning.into_iter().collect()].concat();
     context.printer.print_warnings(&warnings);
     let (amount, expiry) = (format_amount(args.amount), format_local_time(invoice.expires_at));

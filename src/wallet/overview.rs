@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
 use super::payee::Payees;
+use super::reservation::describe_reservation;
 use super::{Context, NoArgs, Outcome};
 
 #[derive(clap::Args)]
@@ -71,17 +72,27 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
     let client = context.create_client(Duration::ZERO)?;
     let (mut info, channels) = tokio::try_join!(client.get_info(), client.list_channels())?;
     info.warnings.extend(client.get_takings(0..0).await?.warnings);
-    let balance = info.balance;
+    let (balance, payees) = (info.balance, Payees::load(context)?);
+    let mut reservations = client.list_reservations().await?;
+    reservations.retain(|it| it.is_outgoing && it.failure.is_none());
     context.printer.print_result(&balance, || {
         let fields = [
             ("Balance", balance.balance_cents),
             ("Locked", balance.locked_cents),
+            ("Reserved", balance.reserved_cents),
             ("Can send", balance.max_sendable_cents),
             ("Can receive", balance.max_receivable_cents),
             ("At the ledger", balance.account_cents),
         ];
         let fields = fields.map(|(label, cents)| format_field(label, format_amount(cents)));
         let parts = [
+            (
+                balance.unredeemed_cents,
+                "has been paid to you from reservations, and joins the balance when your channel \
+                 peers are in contact.",
+            ),
+            (balance.reserved_by_payers_cents, "is reserved for you by your payers."),
+            (balance.relayed_cents, "of your funds is held for the reservations of others."),
             (
                 balance.unconfirmed_cents,
                 "of the balance is unconfirmed: its peers have not answered yet.",
@@ -97,8 +108,15 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
         ];
         let parts = parts.into_iter().filter(|(cents, _)| *cents > 0);
         let parts = parts.map(|(cents, text)| format!("{} {text}", format_amount(cents)));
+        let reservations = reservations.iter().map(|it| describe_reservation(it, &payees));
         let locks = channels.iter().flat_map(describe_locks);
-        fields.into_iter().chain(parts).chain(locks).chain(describe_warnings(&info)).collect()
+        fields
+            .into_iter()
+            .chain(reservations)
+            .chain(parts)
+            .chain(locks)
+            .chain(describe_warnings(&info))
+            .collect()
     })?;
     Ok(Outcome::Success)
 }

@@ -22,10 +22,10 @@ const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct PaymentLimits {
     /// The most to pay relays on top [default: 5% of the amount, at least 0.50]
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
-    max_fee: Option<u64>,
+    pub(super) max_fee: Option<u64>,
     /// Seconds until the deadline
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = create_seconds_parser())]
-    timeout: u64,
+    pub(super) timeout: u64,
 }
 
 impl PaymentLimits {
@@ -160,6 +160,7 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
         lines.push(format_field("Fee", format_amount(fee_cents)));
         lines.push(format_field("Path", path.join(" > ")));
     }
+    lines.extend(payment.reservation_id.map(|id| format_field("Reservation", id)));
     lines.extend(payment.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
     if let Some(failure) = &payment.failure {
         lines.push(format_field("Reason", format!("{} ({})", failure.message, failure.reason)));

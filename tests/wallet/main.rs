@@ -20,6 +20,7 @@ mod page;
 mod page_faults;
 mod process;
 mod recovery;
+mod reservations;
 mod runtime;
 mod storage;
 mod tutorial;

@@ -14,6 +14,7 @@ import {
 import { formatAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
 import { createPaymentCard } from "./payment.js";
+import { createReservationCard, selectOwnReservations } from "./reservations.js";
 
 const RECENT_ENTRY_COUNT = 3;
 
@@ -29,6 +30,12 @@ function createBalanceCard(balance) {
     balance.closing_cents > 0 &&
       createRow("In closing channels", formatAmount(balance.closing_cents)),
     balance.locked_cents > 0 && createRow("Locked in payments", formatAmount(balance.locked_cents)),
+    balance.reserved_cents > 0 &&
+      createRow("Reserved at payees", formatAmount(balance.reserved_cents)),
+    balance.relayed_cents > 0 &&
+      createRow("Held for others' reservations", formatAmount(balance.relayed_cents)),
+    balance.unredeemed_cents > 0 &&
+      createRow("Not yet in your balance", `+${formatAmount(balance.unredeemed_cents)}`),
     balance.account_cents > 0 &&
       createRow("In your ledger account", formatAmount(balance.account_cents)),
     balance.proposed_cents > 0 &&
@@ -44,24 +51,33 @@ function createBalanceCard(balance) {
 
 /** @param {AbortSignal} signal */
 async function loadBalance(signal) {
-  /** @type {[Info, Channel[], Payment[], HistoryPage]} */
-  const [{ balance, warnings }, channels, payments, { entries }] = await Promise.all([
+  /** @type {[Info, Channel[], Payment[], Reservation[], HistoryPage]} */
+  const [{ balance, warnings }, channels, payments, all, { entries }] = await Promise.all([
     callApi("/v1/info", signal),
     callApi("/v1/channels", signal),
     callApi("/v1/payments", signal),
+    callApi("/v1/reservations", signal),
     callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
   ]);
-  return { balance, warnings, channels, payments, entries };
+  return {
+    balance,
+    warnings,
+    channels,
+    payments,
+    reservations: selectOwnReservations(all),
+    entries,
+  };
 }
 
 /** @type {View} */
 export function showBalance(root, signal) {
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
-  const show = ({ balance, warnings, channels, payments, entries }) =>
+  const show = ({ balance, warnings, channels, payments, reservations, entries }) =>
     setChildren(
       root,
       ...createWarningCards(warnings),
       createBalanceCard(balance),
+      createSection("Reserved", reservations.map(createReservationCard)),
       createSection("Locked funds", channels.flatMap(createLockCards)),
       createSection(
         "Payments in progress",

@@ -2,9 +2,12 @@
 
 import { callApi, watchData } from "./api.js";
 import { createForm } from "./controls.js";
-import { createCard, createRow, createText, setChildren } from "./dom.js";
+import { createCard, createRow, createSection, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
+import { createReservationCard } from "./reservations.js";
+
+const MAX_RESERVATION_COUNT = 50;
 
 /** @param {Channel} channel */
 export function createLockCards(channel) {
@@ -59,12 +62,29 @@ function createChannelCard(channel) {
 /** @type {View} */
 export function showChannels(root, signal) {
   const hint = "No channels. Open one with `meshpay channel open` while the ledger is reachable.";
-  /** @param {Channel[]} channels */
-  const show = (channels) =>
+  const load = async () => {
+    /** @type {[Channel[], Reservation[]]} */
+    const [channels, all] = await Promise.all([
+      callApi("/v1/channels", signal),
+      callApi("/v1/reservations", signal),
+    ]);
+    const incoming = all.filter((reservation) => !reservation.is_outgoing);
+    incoming.sort((first, second) => second.unredeemed_cents - first.unredeemed_cents);
+    return {
+      channels,
+      count: incoming.length,
+      reservations: incoming.slice(0, MAX_RESERVATION_COUNT),
+    };
+  };
+  /** @param {Awaited<ReturnType<typeof load>>} data */
+  const show = ({ channels, count, reservations }) =>
     setChildren(
       root,
       channels.length === 0 && createText(hint),
       ...channels.map(createChannelCard),
+      createSection("Reserved for you by your payers", reservations.map(createReservationCard)),
+      count > reservations.length &&
+        createText(`\`meshpay reservation list\` shows all ${count}.`, "muted"),
     );
-  return watchData(() => callApi("/v1/channels", signal), show, signal);
+  return watchData(load, show, signal);
 }

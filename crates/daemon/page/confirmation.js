@@ -13,6 +13,7 @@ import {
 import { formatAmount, formatTime, parseAmount } from "./format.js";
 import { createBadge, createPayeeEditor } from "./payees.js";
 import { createPaymentCard } from "./payment.js";
+import { createReservationForm } from "./reservations.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
@@ -29,11 +30,12 @@ export async function loadOrder(source, amountCents, signal) {
     ? await callApi("/v1/refunds", signal, { text: source })
     : null;
   const text = refund?.target ?? source;
-  /** @type {[Target, Info, Payment[]]} */
-  const [target, info, activePayments] = await Promise.all([
+  /** @type {[Target, Info, Payment[], Reservation[]]} */
+  const [target, info, activePayments, reservations] = await Promise.all([
     callApi("/v1/decode", signal, { text }),
     callApi("/v1/info", signal),
     callApi("/v1/payments", signal),
+    callApi("/v1/reservations", signal),
   ]);
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
   /** @type {HistoryPage} */
@@ -42,16 +44,28 @@ export async function loadOrder(source, amountCents, signal) {
     const { amount_cents, memo, payment } = refund;
     Object.assign(target, { amount_cents, memo, payment });
   }
-  return { source, text, refund, amountCents, target, info, activePayments, entries };
+  const own = reservations.filter((it) => it.is_outgoing && it.peer_key === target.payee_key);
+  const reservedCents = Math.max(0, ...own.map((reservation) => reservation.available_cents));
+  return {
+    reservedCents,
+    source,
+    text,
+    refund,
+    amountCents,
+    target,
+    info,
+    activePayments,
+    entries,
+  };
 }
 
 /**
  * Returns the known reasons why paying may fail, or may pay for the same thing twice.
  * @param {Order} order
  */
-function listWarnings({ refund, target, info, activePayments, entries }) {
+function listWarnings({ reservedCents, refund, target, info, activePayments, entries }) {
   const warnings = [...info.warnings, ...(refund?.warnings ?? [])];
-  if ((target.amount_cents ?? 0) > info.balance.max_sendable_cents) {
+  if ((target.amount_cents ?? 0) > Math.max(info.balance.max_sendable_cents, reservedCents)) {
     warnings.push("This is more than you can send now.");
   }
   /** @param {number} cents */
@@ -100,6 +114,8 @@ export function createConfirmation(order, pay, leave, signal) {
     target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
     createText(target.memo),
     createRow("To", createBadge(target.payee_key, target.payee)),
+    order.reservedCents > 0 &&
+      createRow("Reserved at this payee", formatAmount(order.reservedCents)),
     createRow("You can send up to", formatAmount(info.balance.max_sendable_cents)),
   );
   return [
@@ -108,6 +124,7 @@ export function createConfirmation(order, pay, leave, signal) {
     createPaymentForm(order, pay),
     createButton("Cancel", leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
+    !order.refund && createReservationForm(text),
   ];
 }
 

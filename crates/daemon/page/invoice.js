@@ -62,7 +62,10 @@ export async function findStoredInvoiceId(isReload, signal) {
 function listWarnings(invoice, { warnings, balance }) {
   const limit = formatAmount(balance.max_receivable_cents);
   const isTooLarge = invoice.amount_cents > balance.max_receivable_cents;
-  return isTooLarge ? [...warnings, `Your channels can receive at most ${limit} now.`] : warnings;
+  const exception = balance.reserved_by_payers_cents > 0 ? ", except from a reservation" : "";
+  return isTooLarge
+    ? [...warnings, `Your channels can receive at most ${limit} now${exception}.`]
+    : warnings;
 }
 
 /**

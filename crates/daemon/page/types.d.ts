@@ -12,6 +12,10 @@ interface Info {
     unconfirmed_cents: number;
     proposed_cents: number;
     locked_cents: number;
+    reserved_cents: number;
+    relayed_cents: number;
+    unredeemed_cents: number;
+    reserved_by_payers_cents: number;
     max_sendable_cents: number;
     max_receivable_cents: number;
     account_cents: number;
@@ -84,6 +88,20 @@ interface Refund {
   warnings: string[];
 }
 
+interface Reservation {
+  id: string;
+  is_outgoing: boolean;
+  peer: string;
+  peer_key: string;
+  phase: "opening" | "open" | "closing" | "closed" | "failed";
+  amount_cents: number;
+  paid_cents: number;
+  available_cents: number;
+  unredeemed_cents: number;
+  expires_at: number;
+  failure: Failure | null;
+}
+
 interface Takings {
   count: number;
   amount_cents: number;
@@ -138,6 +156,8 @@ interface Order {
   amountCents: number | null;
   target: Target;
   info: Info;
+  /** The most that one reservation at the payee can pay. */
+  reservedCents: number;
   activePayments: Payment[];
   entries: HistoryEntry[];
 }

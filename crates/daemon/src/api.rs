@@ -6,6 +6,7 @@ mod listener;
 mod page;
 mod payees;
 mod refunds;
+mod reservations;
 mod routes;
 mod takings;
 

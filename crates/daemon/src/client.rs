@@ -10,7 +10,7 @@ use hyper::{Method, Request, header};
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use meshpay_protocol::{ChannelId, InvoiceId, PaymentId};
+use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, ReservationId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,7 +18,7 @@ use crate::clock::{get_boot_time, get_system_time};
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
     InvoicePage, InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
-    Refund, Takings, Target, TextRequest, Wait, get_variant_name,
+    Refund, Reservation, ReservationRequest, Takings, Target, TextRequest, Wait, get_variant_name,
 };
 use crate::{Home, HomeError};
 
@@ -259,6 +259,24 @@ impl Client {
         request: CloseChannelRequest,
     ) -> Result<Channel, ClientError> {
         self.post(&format!("/v1/channels/{id}/close"), &request).await
+    }
+
+    /// Returns the reservations of both roles.
+    pub async fn list_reservations(&self) -> Result<Vec<Reservation>, ClientError> {
+        self.get("/v1/reservations").await
+    }
+
+    /// Starts to reserve money at a payee.
+    pub async fn open_reservation(
+        &self,
+        request: &ReservationRequest,
+    ) -> Result<Reservation, ClientError> {
+        self.post("/v1/reservations", request).await
+    }
+
+    /// Starts to return the unspent money of a reservation.
+    pub async fn close_reservation(&self, id: ReservationId) -> Result<Reservation, ClientError> {
+        self.post(&format!("/v1/reservations/{id}/close"), &()).await
     }
 
     /// Makes the node visit the ledger now.

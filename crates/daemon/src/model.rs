@@ -9,6 +9,7 @@ mod node;
 mod payee;
 mod payment;
 mod refund;
+mod reservation;
 mod takings;
 
 pub use channel::{
@@ -25,6 +26,7 @@ pub use payment::{
     PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
 pub use refund::{Refund, derive_payment_id};
+pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 
 /// Formats cents as units with two decimals, such as `-2.50`.

@@ -157,6 +157,7 @@ pub struct NodeInfo {
     pub proposed: Amount,
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
+    pub reserved: ReservedFunds,
     /// The largest amount that one usable channel can send.
     pub max_sendable: Amount,
     /// The largest amount that one usable channel can receive.
@@ -170,6 +171,19 @@ pub struct NodeInfo {
     /// Whether the node has a record of all its payments and invoices.
     pub history: HistoryState,
     pub statistics: Statistics,
+}
+
+/// The money that funding locks hold. None of it is in [`NodeInfo::balance`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReservedFunds {
+    /// What is left in this node's reservations, with the fees for it.
+    pub own: Amount,
+    /// This node's money in the funding locks that it has forwarded.
+    pub relayed: Amount,
+    /// What payers can still pay from their reservations at this node.
+    pub receivable: Amount,
+    /// What they have paid, and this node's channels do not show yet.
+    pub unredeemed: Amount,
 }
 
 /// Gauges, and counters since the boot.

@@ -13,6 +13,7 @@ mod io;
 mod node;
 mod pathfinding;
 mod reservations;
+mod reserved_funds;
 mod retransmit;
 mod transport;
 mod visits;

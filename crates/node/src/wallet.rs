@@ -17,6 +17,7 @@ use crate::api::{
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest};
+use crate::reserved_funds::sum_reserved_funds;
 use crate::transport::encode_locator;
 use crate::visits::LedgerRequest;
 
@@ -317,6 +318,7 @@ impl Node {
             proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
             ledger_mismatch: self.visits.mismatch.clone(),
             locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
+            reserved: sum_reserved_funds(&self.engine, &channels),
             max_sendable: usable().map(|channel| channel.own_balance).max().unwrap_or_default(),
             max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),
             account_balance,

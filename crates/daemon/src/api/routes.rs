@@ -17,7 +17,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{invoices, payees, refunds, takings};
+use super::{invoices, payees, refunds, reservations, takings};
 use crate::clock::get_system_time;
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryEntry, HistoryPage,
@@ -57,6 +57,11 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         .route("/v1/payments/{id}/cancel", post(cancel_payment))
         .route("/v1/decode", post(decode_target))
         .route("/v1/refunds", post(refunds::prepare_refund))
+        .route(
+            "/v1/reservations",
+            get(reservations::list_reservations).post(reservations::open_reservation),
+        )
+        .route("/v1/reservations/{id}/close", post(reservations::close_reservation))
         .route("/v1/history", get(list_history))
         .route("/v1/channels", get(list_channels).post(open_channel))
         .route("/v1/channels/{id}/accept", post(accept_proposal))
@@ -79,7 +84,9 @@ pub(super) fn build_routes() -> Router<Arc<NodeHandle>> {
         decode_target, list_history, list_channels, open_channel, accept_proposal, close_channel,
         visit_ledger,
         stream_events, render_qr_code, get_metrics, payees::list_payees, payees::save_payee,
-        payees::remove_payee, takings::get_takings, refunds::prepare_refund
+        payees::remove_payee, takings::get_takings, refunds::prepare_refund,
+        reservations::list_reservations, reservations::open_reservation,
+        reservations::close_reservation
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -98,8 +98,11 @@ pub(super) async fn get_takings(
     index.update(&handle).await?;
     let channels = call_node!(handle, Request::ListChannels, Response::Channels);
     let is_live = |phase| matches!(phase, ChannelPhase::Open | ChannelPhase::Resuming);
-    let room_cents =
-        channels.iter().filter(|it| is_live(it.phase)).map(|it| it.peer_balance.0).sum();
+    let room_cents = channels
+        .iter()
+        .filter(|it| is_live(it.phase))
+        .map(|it| it.peer_balance.0 + it.funding.incoming_amount.0)
+        .sum();
     let time = handle.clock.get_now().wall.0;
     let last_day = index.sum_span(time.saturating_sub(DAY_S), time + 1);
     let warnings = describe_filling(&last_day, room_cents).into_iter().collect();

@@ -49,6 +49,14 @@ pub struct Balance {
     pub proposed_cents: u64,
     /// The open locks that the node offered, also those that are pending at the ledger after a close.
     pub locked_cents: u64,
+    /// What is left in this node's reservations, with the fees for it. Not in `balance_cents`.
+    pub reserved_cents: u64,
+    /// This node's money that it holds as a relay for others' reservations. Not in `balance_cents`.
+    pub relayed_cents: u64,
+    /// What this node has been paid from reservations, and `balance_cents` does not show yet.
+    pub unredeemed_cents: u64,
+    /// What payers can still pay from their reservations at this node.
+    pub reserved_by_payers_cents: u64,
     /// The largest amount that one usable channel can send.
     pub max_sendable_cents: u64,
     /// The largest amount that one usable channel can receive.
@@ -107,7 +115,9 @@ impl Info {
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }
-        if info.max_sendable.0 == 0 && info.max_receivable.0 == 0 {
+        let capacities =
+            [info.max_sendable, info.max_receivable, info.reserved.own, info.reserved.receivable];
+        if capacities.iter().all(|amount| amount.0 == 0) {
             warnings.push("No channel can carry a payment now. Check yours, or open one.".into());
         }
         Self {
@@ -124,6 +134,10 @@ impl Info {
                 unconfirmed_cents: info.unconfirmed.0,
                 proposed_cents: info.proposed.0,
                 locked_cents: info.locked.0,
+                reserved_cents: info.reserved.own.0,
+                relayed_cents: info.reserved.relayed.0,
+                unredeemed_cents: info.reserved.unredeemed.0,
+                reserved_by_payers_cents: info.reserved.receivable.0,
                 max_sendable_cents: info.max_sendable.0,
                 max_receivable_cents: info.max_receivable.0,
                 account_cents: info.account_balance.0,
@@ -229,9 +243,10 @@ impl From<api::ApiError> for ErrorBody {
         use meshpay_protocol::Refusal::*;
         let code = match &error {
             Unrecorded { .. } => ErrorCode::Unrecorded,
-            UnknownPayment(_) | UnknownInvoice(_) | Refused(UnknownChannel(_)) => {
-                ErrorCode::NotFound
-            }
+            UnknownPayment(_)
+            | UnknownInvoice(_)
+            | UnknownReservation(_)
+            | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
             LedgerRejected(_)
             | OtherLedger(_)
             | Refused(

@@ -161,6 +161,9 @@ pub struct Payment {
     /// The short addresses from the first hop to the payee. Empty while `fee_cents` is null.
     #[schema(value_type = Vec<String>)]
     pub path: Vec<Address>,
+    /// The reservation that it was paid from, if any. `path` is then the reservation's.
+    #[schema(value_type = Option<String>)]
+    pub reservation_id: Option<protocol::ReservationId>,
     /// The receipt (`mpr1...`) of a saved payment.
     pub receipt: Option<String>,
     /// Why a failed payment failed.
@@ -196,6 +199,7 @@ impl From<&protocol::Payment> for Payment {
             created_at: payment.created_at.0,
             deadline: payment.deadline.0,
             path: path.map(|path| path.nodes.clone()).unwrap_or_default(),
+            reservation_id: path.and_then(|path| path.reservation),
             receipt,
             failure,
         }

@@ -1,0 +1,153 @@
+//! Reservations: paying a vendor while every relay is off, and the channels catching up.
+
+use serde_json::Value;
+
+use crate::browser::Browser;
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
+use crate::outcomes::wipe_store;
+use crate::process::{assert_contains, wait_until};
+
+const VENDOR: usize = 4;
+
+/// Starts four channels in a line, and a link between its two ends.
+fn start_town() -> Network {
+    let mut network = Network::start_line(VENDOR + 1);
+    let addresses =
+        [0, VENDOR].map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
+    for (index, neighbor) in [(0, addresses[1]), (VENDOR, addresses[0])] {
+        let node = &mut network.nodes[index];
+        node.kill();
+        node.edit_config(|config| config.neighbors.push(neighbor));
+        node.start();
+    }
+    network.wait_until_idle();
+    network.nodes[0].run_json(&["payee", "add", "Water", &network.nodes[VENDOR].get_address()]);
+    network
+}
+
+fn get_cents(node: &Node, field: &str) -> i64 {
+    node.run_json(&["balance"])[field].as_i64().unwrap()
+}
+
+fn wait_for_redemption(node: &Node) {
+    wait_until("the node's channel shows every payment", || {
+        node.run_json(&["reservation", "list"])
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["unredeemed_cents"] == 0)
+    });
+}
+
+#[test]
+fn vendor_is_paid_with_every_relay_off_and_the_channels_catch_up() {
+    let mut network = start_town();
+    let id = get_text(&network.nodes[0].run_json(&["reservation", "open", "Water", "20.00"])["id"]);
+    assert_contains(&network.nodes[0].run(&["balance"]).stdout, "at Water (");
+    wait_until("the relay holds the funds", || get_cents(&network.nodes[1], "relayed_cents") > 0);
+    assert!(!network.nodes[1].list_history_kinds().contains(&"adjustment".to_owned()));
+    network.nodes.iter_mut().for_each(Node::kill);
+    for index in [0, VENDOR] {
+        network.nodes[index].start();
+    }
+
+    let payment = network.pay_invoice(0, VENDOR, "2.50");
+    assert_eq!(payment["reservation_id"], id);
+    let (payer, vendor) = (&network.nodes[0], &network.nodes[VENDOR]);
+    vendor.run_json(&["receipt", "verify", &get_text(&payment["receipt"])]);
+    assert!(!vendor.run(&["balance"]).stdout.contains("No channel can carry"));
+    assert_contains(&payer.run(&["pay", "Water", "7.50"]).expect_code(0).stdout, "Reservation");
+    assert_eq!(get_cents(payer, "reserved_cents"), 1000 + 3 * FEE_CENTS / 2);
+    assert_eq!(
+        ["balance_cents", "unredeemed_cents"].map(|it| get_cents(vendor, it)),
+        [DEPOSIT_CENTS, 1000]
+    );
+    assert_eq!(payer.list_history_kinds(), ["deposit", "sent", "sent", "reserved", "balance"]);
+    assert_eq!(
+        vendor.list_history_kinds(),
+        ["deposit", "received", "received", "unredeemed", "balance"]
+    );
+
+    network.nodes[1..VENDOR].iter_mut().for_each(Node::start);
+    for index in [VENDOR, 0] {
+        wait_for_redemption(&network.nodes[index]);
+    }
+    assert_eq!(network.nodes[VENDOR].get_balance(), DEPOSIT_CENTS + 1000);
+    network.nodes[VENDOR].run_json(&["reservation", "close", &id]);
+    let relay = 2 * DEPOSIT_CENTS + FEE_CENTS / 2;
+    let payer = DEPOSIT_CENTS - 1000 - 3 * FEE_CENTS / 2;
+    assert_eq!(network.get_idle_balances(), [payer, relay, relay, relay, DEPOSIT_CENTS + 1000]);
+    for node in &network.nodes {
+        assert_eq!(node.run_json(&["reservation", "list"]), Value::Array(Vec::new()));
+        assert!(!node.list_history_kinds().contains(&"adjustment".to_owned()));
+    }
+}
+
+#[test]
+fn vendor_that_loses_its_disk_before_redeeming_gets_its_money() {
+    let mut network = start_town();
+    let id = get_text(&network.nodes[0].run_json(&["reservation", "open", "Water", "20.00"])["id"]);
+    network.nodes[1..VENDOR].iter_mut().for_each(Node::kill);
+    network.pay_invoice(0, VENDOR, "10.00");
+    wipe_store(&mut network.nodes[VENDOR]);
+    network.nodes[1..VENDOR].iter_mut().for_each(Node::start);
+    network.nodes[0].run_json(&["reservation", "close", &id]);
+    assert_eq!(network.get_idle_balances()[VENDOR], DEPOSIT_CENTS + 1000);
+}
+
+#[test]
+fn reservation_that_cannot_open_says_why_and_holds_nothing() {
+    let network = start_town();
+    let payer = &network.nodes[0];
+    for (amount, expected) in
+        [("500.00", "you have 100.00"), ("90.00", "no room for another reservation")]
+    {
+        let exit =
+            payer.run(&["reservation", "open", "Water", amount, "--timeout", "8"]).expect_code(3);
+        assert_contains(&exit.stdout, expected);
+    }
+    payer
+        .run(&["reservation", "close", "0123456789abcdef"])
+        .expect_error(1, "no reservation has id");
+    assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn resident_reserves_pays_and_closes_on_the_page() {
+    let mut network = start_town();
+    let resident = Browser::open_wallet(&network.nodes[0]).await;
+    let vendor = Browser::open_wallet(&network.nodes[VENDOR]).await;
+    for label in ["Pay", "Water", "Reserve money at this payee"] {
+        resident.click_label(label).await;
+    }
+    resident.fill_field("reserved_amount", "20").await;
+    resident.capture_view("reserve-form").await;
+    resident.click_label("Reserve").await;
+    resident.wait_for_text("It can be paid with no other device").await;
+    resident.capture_view("reserve-balance").await;
+
+    network.nodes[1..VENDOR].iter_mut().for_each(Node::kill);
+    let invoice = vendor.request_payment("10").await;
+    resident.click_label("Pay").await;
+    resident.enter_target(&invoice).await;
+    resident.wait_for_text("Reserved at this payee").await;
+    resident.capture_view("reserve-confirm").await;
+    resident.click_label("Pay now").await;
+    vendor.wait_for_text("Paid").await;
+    for (label, name) in [("Balance", "reserve-vendor"), ("Channels", "reserve-customers")] {
+        vendor.click_label(label).await;
+        vendor.wait_for_text("Not yet in your balance").await;
+        vendor.capture_view(name).await;
+    }
+
+    network.nodes[1..VENDOR].iter_mut().for_each(Node::start);
+    resident.click_label("Balance").await;
+    wait_for_redemption(&network.nodes[0]);
+    resident.client.refresh().await.unwrap();
+    for label in ["Close this reservation", "Return the unspent money"] {
+        resident.click_label(label).await;
+    }
+    resident.find_element("//p[@class='amount'][.='89.97']").await;
+    assert_eq!(network.get_idle_balances()[VENDOR], DEPOSIT_CENTS + 1000);
+}
