@@ -91,6 +91,8 @@ pub(crate) struct Channel {
     /// Whether the durable record is out of date.
     pub is_dirty: bool,
     pub transmission: Transmission,
+    /// Whether this end's last list has just crossed the peer's, which then probably holds it.
+    pub has_crossed: bool,
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
@@ -137,6 +139,7 @@ impl Channel {
             is_resumed: false,
             is_dirty: false,
             transmission: Transmission::None,
+            has_crossed: false,
             pending_since: None,
             queued_locks: Vec::new(),
             signed_deadlines: BTreeMap::new(),
@@ -377,7 +380,11 @@ impl Channel {
     }
 
     /// The message that this end owes its peer. The replica must be signed.
-    pub fn take_message(&mut self) -> Option<Message> {
+    ///
+    /// The first reply after two lists crossed omits this end's list if `is_reachable`. Elsewhere
+    /// the reply may replace or overtake that list on its way (`journal/crossing-lists.md`).
+    pub fn take_message(&mut self, is_reachable: impl FnOnce() -> bool) -> Option<Message> {
+        let has_crossed = std::mem::take(&mut self.has_crossed);
         let transmission = std::mem::replace(&mut self.transmission, Transmission::None);
         if transmission == Transmission::None || self.is_frozen() {
             return None;
@@ -386,7 +393,9 @@ impl Channel {
         let requested_indices = std::mem::take(&mut self.requested_indices);
         Some(match tokens {
             Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
-                Message::Update { echo, update: self.replica.to_update() }
+                let mut update = self.replica.to_update();
+                update.last_list.take_if(|_| has_crossed && is_reachable());
+                Message::Update { echo, update }
             }
             _ => Message::Handshake(Handshake {
                 channel: self.id,

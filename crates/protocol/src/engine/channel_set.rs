@@ -138,7 +138,9 @@ impl ChannelSet {
     pub fn retransmit(&mut self, id: ChannelId) -> bool {
         let expects_reply = self.get(id).is_some_and(Channel::expects_reply);
         if expects_reply {
-            self.touch(id).request_transmission(Transmission::Update);
+            let channel = self.touch(id);
+            channel.has_crossed = false;
+            channel.request_transmission(Transmission::Update);
         }
         expects_reply
     }

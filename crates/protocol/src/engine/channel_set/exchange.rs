@@ -42,11 +42,23 @@ impl ChannelSet {
             channel.request_transmission(Transmission::Snapshot);
             return None;
         }
+        let (version, is_pending) =
+            (channel.replica.state.version, channel.replica.record.pending_list.is_some());
+        if is_pending
+            && update.last_list.is_none()
+            && version.checked_add(1) == Some(update.version)
+        {
+            // The peer omitted a list that has not arrived. It answers a repeat in full.
+            channel.request_transmission(Transmission::Update);
+            return None;
+        }
         let Ok(merge) = channel.replica.merge_update(update) else {
             channel.request_transmission(Transmission::Comparison);
             services.reject_message();
             return None;
         };
+        channel.has_crossed =
+            is_pending && update.version == version && update.pending_list.is_some();
         self.answer_update(services, id, update);
         self.apply_merge(services, id, merge, false)
     }

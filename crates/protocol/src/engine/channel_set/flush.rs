@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshpay_base::{Instant, Now};
+use meshpay_base::Instant;
 use meshpay_history::StateCause;
 
 use super::timing::write_times;
@@ -53,7 +53,7 @@ impl ChannelSet {
         }
         for id in std::mem::take(&mut self.touched) {
             self.propose_list(services, context, id);
-            self.flush_channel(services, context.now, id);
+            self.flush_channel(services, context, id);
             self.schedule_channel(context.now.monotonic, id);
         }
     }
@@ -134,17 +134,17 @@ impl ChannelSet {
         })
     }
 
-    fn flush_channel(&mut self, services: &mut Services, now: Now, id: ChannelId) {
+    fn flush_channel(&mut self, services: &mut Services, context: Context<'_>, id: ChannelId) {
         let channel = self.touch(id);
         let is_dirty = std::mem::take(&mut channel.is_dirty);
         if is_dirty {
             channel.replica.sign(&services.identity);
         }
-        let mut message = channel.take_message();
-        if let Some(message) = &mut message {
-            write_times(channel, &services.clock, now, message);
-        }
         let (peer, key) = (channel.peer_address, channel.peer().key);
+        let mut message = channel.take_message(|| context.admission.is_reachable(peer));
+        if let Some(message) = &mut message {
+            write_times(channel, &services.clock, context.now, message);
+        }
         let topic = channel.expects_reply().then_some(Topic::Channel(id));
         if is_dirty {
             store_channel(&mut services.outbox, channel);

@@ -10,7 +10,7 @@ use crate::clock::{Clock, ClockReading, LockTiming};
 use crate::keys::NodeKey;
 use crate::lock::Lock;
 use crate::message::{Handshake, Message};
-use crate::state::BootNonce;
+use crate::state::{BootNonce, Operation};
 use crate::terms::SecretHash;
 
 /// When the payers of some locks stop waiting, on this node's monotonic clock.
@@ -40,7 +40,11 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
     let known = &channel.signed_deadlines;
     let deadlines = update.iter_added_locks().map(|lock| find_deadline(known, clock, now, lock));
     let timing = clock.make_timing(now.monotonic, deadlines);
-    let hashes = update.iter_added_locks().map(|lock| lock.condition.hash);
+    let hashes =
+        channel.replica.iter_unconfirmed_operations().filter_map(|operation| match operation {
+            Operation::Add(lock) => Some(lock.condition.hash),
+            _ => None,
+        });
     channel.signed_deadlines = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
     update.timing = timing;
 }
