@@ -29,7 +29,7 @@ fn main() -> ExitCode {
         let started_at = Instant::now();
         let report = model.check(args.threads.max(1));
         println!(
-            "{:20} {} faults {:>11} states, depth {:>3}, {:.1?}",
+            "{:24} {} faults {:>11} states, depth {:>3}, {:.1?}",
             model.name,
             model.fault_count,
             report.state_count,

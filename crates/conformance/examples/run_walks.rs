@@ -8,6 +8,9 @@ use meshpay_conformance::model::list_walk_models;
 
 #[derive(Parser)]
 struct Args {
+    /// Runs only the models whose name contains this
+    #[arg(default_value = "")]
+    filter: String,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// Executions per model
@@ -19,7 +22,7 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
     let mut exit_code = ExitCode::SUCCESS;
-    for model in list_walk_models() {
+    for model in list_walk_models().into_iter().filter(|model| model.name.contains(&args.filter)) {
         let started_at = Instant::now();
         match model.run_walks(seeds.clone()) {
             None => {

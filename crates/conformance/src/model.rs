@@ -3,6 +3,7 @@
 
 mod catalog;
 mod steps;
+mod virtual_channels;
 mod walk;
 
 use meshpay_protocol::Experiments;
@@ -29,6 +30,8 @@ pub struct Model {
     faults: Vec<Fault>,
     /// Whether several nodes may lose their disks. Money is then outside the guarantee.
     allows_several_losses: bool,
+    /// Whether the model is trivial unless some execution pays.
+    expects_payment: bool,
 }
 
 /// The result of a search.
@@ -154,7 +157,7 @@ impl stateright::Model for Search {
         vec![
             Property::always(PROMISES, |_, state: &State| state.world.check_promises().is_ok()),
             Property::sometimes(PAID, |search: &Self, state: &State| {
-                search.model.allows_several_losses || state.world.has_paid_lock()
+                !search.model.expects_payment || state.world.has_paid_lock()
             }),
         ]
     }

@@ -10,14 +10,18 @@ use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
     Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, Hop, IdUse, Identity,
     InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
-    ReleaseCause, RequestError, Topic, WriteBatch,
+    ReleaseCause, RequestError, ReservationId, ReservationOrder, Topic, WriteBatch,
 };
 
 use crate::TIMEOUT;
 use crate::cache::Shared;
 
 /// Admits every lock, so that only the protocol's own rules refuse one.
-pub struct AdmitAll;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct AdmitAll {
+    /// Whether the peers count as reachable within seconds.
+    pub is_reachable: bool,
+}
 
 impl Admission for AdmitAll {
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
@@ -25,12 +29,12 @@ impl Admission for AdmitAll {
     }
 
     fn is_reachable(&self, _: Address) -> bool {
-        true
+        self.is_reachable
     }
 }
 
-fn build_context(now: Now, disk: &Disk) -> Context<'_> {
-    Context { now, store: &disk.store, admission: &AdmitAll }
+fn build_context<'a>(now: Now, disk: &'a Disk, admission: &'a AdmitAll) -> Context<'a> {
+    Context { now, store: &disk.store, admission }
 }
 
 /// What survives a power loss.
@@ -53,6 +57,7 @@ pub(crate) enum Input {
     Boot(Disk),
     /// While `true`, the next commit does not finish.
     SetStalled(bool),
+    SetReachable(bool),
     CreateInvoice(Amount, Duration),
     CancelInvoice(InvoiceId),
     Pay {
@@ -63,6 +68,12 @@ pub(crate) enum Input {
         id: PaymentId,
         route: Vec<Hop>,
     },
+    Reserve {
+        order: ReservationOrder,
+        route: Vec<Hop>,
+    },
+    CloseReservation(ReservationId),
+    Voucher(PaymentId),
     Close {
         channel: ChannelId,
         force: bool,
@@ -78,8 +89,9 @@ pub(crate) struct Node {
     pub is_stalled: bool,
     /// Its payers keep it, so it survives a boot.
     pub newest_invoice: Option<InvoiceId>,
-    config: EngineConfig,
-    boot_count: u32,
+    pub config: EngineConfig,
+    pub boot_count: u32,
+    admission: AdmitAll,
     /// The messages that wait for an answer.
     topics: BTreeSet<Topic>,
     unfinished_commit: Option<WriteBatch>,
@@ -94,8 +106,9 @@ impl Node {
         disk: Disk,
         boot_count: u32,
     ) -> Self {
+        let admission = AdmitAll { is_reachable: true };
         let seed = hash("test-boot", &(identity.key(), boot_count)).0;
-        let context = build_context(now, &disk);
+        let context = build_context(now, &disk, &admission);
         let engine =
             Engine::boot(context, config.clone(), identity.clone(), disk.list.clone(), seed);
         Self {
@@ -106,6 +119,7 @@ impl Node {
             newest_invoice: None,
             config,
             boot_count,
+            admission,
             topics: BTreeSet::new(),
             unfinished_commit: None,
         }
@@ -113,12 +127,13 @@ impl Node {
 
     /// The status of invoice `id`, if the node has a record of it.
     pub fn get_invoice_status(&self, now: Now, id: InvoiceId) -> Option<InvoiceStatus> {
-        let invoice = self.engine.get_invoice(build_context(now, &self.disk), id).unwrap();
+        let invoice =
+            self.engine.get_invoice(build_context(now, &self.disk, &self.admission), id).unwrap();
         invoice.map(|(_, status)| status)
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) -> Vec<Effect> {
-        let (engine, context) = (&mut self.engine, build_context(now, &self.disk));
+        let (engine, context) = (&mut self.engine, build_context(now, &self.disk, &self.admission));
         match input {
             Input::Message { sender, nonce, message } => {
                 engine.handle_message(context, sender, nonce, Message::clone(&message)).unwrap();
@@ -130,6 +145,7 @@ impl Node {
                 let booted = Self::boot(now, identity, config, disk, self.boot_count + 1);
                 *self = Self { newest_invoice: self.newest_invoice, ..booted };
             }
+            Input::SetReachable(is_reachable) => self.admission = AdmitAll { is_reachable },
             Input::SetStalled(is_stalled) => self.is_stalled = is_stalled,
             Input::CreateInvoice(amount, lifetime) => {
                 let invoice = engine.create_invoice(context, amount, String::new(), lifetime);
@@ -141,6 +157,12 @@ impl Node {
                 assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }
             Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
+            // A refusal shows in that the reservation does not exist.
+            Input::Reserve { order, route } => {
+                engine.start_reservation(context, &order, &route).unwrap_or(())
+            }
+            Input::CloseReservation(id) => _ = engine.close_reservation(context, id),
+            Input::Voucher(id) => _ = engine.request_voucher(context, id, Amount::MAX),
             // A node with an old channel list does not know the channel.
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
             Input::View(view) => {
@@ -162,7 +184,8 @@ impl Node {
     fn run_commits(&mut self, now: Now) {
         loop {
             if self.unfinished_commit.is_none() {
-                self.unfinished_commit = self.engine.begin_commit(build_context(now, &self.disk));
+                self.unfinished_commit =
+                    self.engine.begin_commit(build_context(now, &self.disk, &self.admission));
             }
             let Some(batch) = self.unfinished_commit.take_if(|_| !self.is_stalled) else { return };
             self.disk.store.apply(&batch);

@@ -2,10 +2,12 @@
 
 mod adversary;
 mod closes;
+mod funding_adversary;
 mod ledger;
 mod network;
 mod oracle;
 mod payments;
+mod reservations;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use self::adversary::Knowledge;
 pub use self::oracle::Violation;
 use self::payments::Observations;
 pub use self::payments::{PaymentIndex, Status};
+pub use self::reservations::{LIFETIME, ReservationIndex};
 use crate::Packet;
 use crate::cache::{Memo, Shared};
 use crate::node::{Disk, Input, Node};
@@ -82,6 +85,7 @@ struct Environment {
     visits: Memo<Shared<Signed<Visit>>>,
     views: Memo<(Shared<Ledger>, Shared<Signed<AccountView>>)>,
     forgeries: Memo<Option<Packet>>,
+    claims: Memo<Arc<meshpay_protocol::funding::FundingClaim>>,
     verdicts: Memo<Result<(), Violation>>,
 }
 
@@ -233,6 +237,11 @@ impl World {
         self.apply_input(node, Input::SetStalled(is_stalled));
     }
 
+    /// Sets whether `node` expects its peers to answer within seconds, as it does after a boot.
+    pub fn set_reachable(&mut self, node: NodeIndex, is_reachable: bool) {
+        self.apply_input(node, Input::SetReachable(is_reachable));
+    }
+
     /// Whether the disk of `node` is stalled.
     pub fn is_stalled(&self, node: NodeIndex) -> bool {
         self.hosts[node].node.is_stalled
@@ -255,8 +264,19 @@ impl World {
 
     /// Boots `node` from the store and the channel list of its backup.
     pub fn restore(&mut self, node: NodeIndex) {
-        let disk = Disk::clone(self.hosts[node].backup.as_ref().expect("the node has a backup"));
-        self.replace_disk(node, disk);
+        self.restore_from(node, &self.clone());
+    }
+
+    /// Boots `node` from the backup that it has in `earlier`, a past state of this world.
+    pub fn restore_from(&mut self, node: NodeIndex, earlier: &Self) {
+        let backup = earlier.hosts[node].backup.as_ref().expect("the node has a backup");
+        self.replace_disk(node, Disk::clone(backup));
+    }
+
+    /// Reboots `node` with other limits for funding locks.
+    pub fn set_funding_limits(&mut self, node: NodeIndex, limits: FundingLimits) {
+        self.hosts[node].node.edit(|node| node.config.funding = limits);
+        self.reboot(node);
     }
 
     /// Boots `node` from the store of its backup and its current channel list.
@@ -343,11 +363,18 @@ impl std::fmt::Debug for World {
             )?;
         }
         for node in self.iter_nodes() {
+            let engine = self.get_engine(node);
+            for view in engine.iter_reservations().chain(engine.iter_incoming_reservations()) {
+                let (peer, phase) = (self.find_node(&view.peer), view.phase);
+                writeln!(formatter, "{node}~{peer}: {phase:?} {} of {}", view.redeemed, view.paid)?;
+            }
             for channel in self.get_engine(node).iter_channels() {
                 let ChannelView { phase, version, own_balance, locks, .. } = &channel;
                 let peer = self.find_node(&channel.peer);
                 let waits = Vec::from_iter(locks.iter().map(|lock| (lock.is_outgoing, lock.wait)));
-                writeln!(formatter, "{node}-{peer}: {phase:?} v{version} {own_balance} {waits:?}")?;
+                let funding_count = channel.funding.lock_count;
+                write!(formatter, "{node}-{peer}: {phase:?} v{version} {own_balance} {waits:?}")?;
+                writeln!(formatter, " and {funding_count} funding locks")?;
             }
         }
         Ok(())

@@ -51,7 +51,7 @@ impl ReservationKey {
 }
 
 /// What a funder wants to reserve.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ReservationOrder {
     pub id: ReservationId,
     pub beneficiary: NodeKey,

@@ -3,9 +3,11 @@
 
 mod star;
 
+use meshpay_protocol::{Amount, ChannelPhase};
 use star::{Cost, RELAY, Star};
 
 const PAYMENT_COUNT: usize = 500;
+const FUNDER_COUNT: usize = 50;
 const ENDS: [usize; 2] = [1, 2];
 
 fn print_row(size: usize, subject: &str, cost: Cost, repeat_count: usize) {
@@ -45,7 +47,38 @@ fn measure_channels(channel_count: usize) {
     measure_ordinary_payments(&mut star, channel_count);
 }
 
+/// The channel from the relay to node 2 holds `lock_count` funding locks, which other nodes fund. Only
+/// that channel resumes.
+fn measure_funding_locks(lock_count: usize) {
+    let mut star = Star::new(2 + FUNDER_COUNT);
+    let pay_by_voucher = |star: &mut Star, funder| {
+        assert!(star.pay([funder, ENDS[1]], |engine, context, id| {
+            assert!(engine.request_voucher(context, id, Amount::ZERO));
+        }));
+    };
+    for index in 0..lock_count {
+        star.reserve([3 + index % FUNDER_COUNT, ENDS[1]]);
+    }
+    let get_channel = |star: &Star| {
+        star.get_engine(RELAY).get_channel_with(star.get_identity(ENDS[1]).address()).unwrap()
+    };
+    assert_eq!(get_channel(&star).funding.lock_count, lock_count);
+    measure_ordinary_payments(&mut star, lock_count);
+    let cost = star.measure(|star| (0..PAYMENT_COUNT).for_each(|_| pay_by_voucher(star, 3)));
+    print_row(lock_count, "redeem on both channels", cost, PAYMENT_COUNT);
+    let expected = get_channel(&star).funding;
+    (1..=2 + FUNDER_COUNT).filter(|node| *node != ENDS[1]).for_each(|node| star.disconnect(node));
+    for (subject, is_wiped) in [("reboot and resume", false), ("resume with an empty store", true)]
+    {
+        print_row(lock_count, subject, star.measure(|star| star.reboot_relay(is_wiped)), 1);
+        let channel = get_channel(&star);
+        assert_eq!((channel.phase, channel.funding), (ChannelPhase::Open, expected));
+    }
+}
+
 fn main() {
+    print_header("funding locks");
+    [5, 5000].into_iter().for_each(measure_funding_locks);
     print_header("channels");
     [100, 4000].into_iter().for_each(measure_channels);
 }

@@ -4,18 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind, Now};
-use meshpay_conformance::{AdmitAll, START, TIMEOUT};
+use meshpay_conformance::{AdmitAll, LIFETIME, START, TIMEOUT};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities};
 use meshpay_protocol::codec::{encode, hash};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::RADIO_SLOT_COUNT;
 use meshpay_protocol::{
-    Amount, Context, Effect, Engine, EngineConfig, FundingLimits, Hop, Identity, MemoryStore,
-    Message, Order, PaymentId, PaymentStatus,
+    Amount, Context, Effect, Engine, EngineConfig, FundingLimits, Hop, IdUse, Identity,
+    MemoryStore, Message, Order, PaymentId, PaymentStatus, ReservationOrder,
 };
 
 pub const RELAY: usize = 0;
+const ADMISSION: &AdmitAll = &AdmitAll { is_reachable: true };
 const NOW: Now = Now { monotonic: Instant(0), wall: START };
 
 /// What the relay has spent.
@@ -54,7 +55,7 @@ fn boot_engine(identity: &Identity, store: &MemoryStore, list: &ChannelList, see
         record_history: false,
         experiments: Default::default(),
     };
-    let context = Context { now: NOW, store, admission: &AdmitAll };
+    let context = Context { now: NOW, store, admission: ADMISSION };
     let seed = hash("benchmark-boot", &(identity.key(), seed)).0;
     Engine::boot(context, config, identity.clone(), list.clone(), seed).unwrap()
 }
@@ -141,7 +142,7 @@ impl Star {
             memo: String::new(),
         };
         self.call_engine(payer, |engine, context| {
-            engine.start_payment(context, order, TIMEOUT, meshpay_protocol::IdUse::First).unwrap();
+            engine.start_payment(context, order, TIMEOUT, IdUse::First).unwrap();
             attempt(engine, context, id);
         });
         self.deliver_all();
@@ -156,14 +157,31 @@ impl Star {
         self.pay(ends, |engine, context, id| engine.start_attempt(context, id, &route))
     }
 
+    /// Makes `funder` reserve 10,000 cents at `beneficiary`.
+    pub fn reserve(&mut self, [funder, beneficiary]: [usize; 2]) {
+        let (key, route) = (self.get_identity(beneficiary).key(), self.build_route(beneficiary));
+        self.call_engine(funder, |engine, context| {
+            let order = ReservationOrder {
+                id: engine.draw_reservation_id(),
+                beneficiary: key,
+                beneficiary_locator: Vec::new(),
+                funder_locator: Vec::new(),
+                capacity: Amount(10_000),
+                lifetime: LIFETIME,
+            };
+            engine.start_reservation(context, &order, &route).unwrap();
+        });
+        self.deliver_all();
+    }
+
     /// Gives `node` an input, commits its writes and puts its messages in flight.
     pub fn call_engine(&mut self, node: usize, input: impl FnOnce(&mut Engine, Context<'_>)) {
         let Host { engine, store, .. } = &mut self.hosts[node];
         let started_at = std::time::Instant::now();
-        input(engine, Context { now: NOW, store, admission: &AdmitAll });
+        input(engine, Context { now: NOW, store, admission: ADMISSION });
         let mut stored_bytes = 0;
         while let Some(batch) =
-            engine.begin_commit(Context { now: NOW, store, admission: &AdmitAll })
+            engine.begin_commit(Context { now: NOW, store, admission: ADMISSION })
         {
             let records = batch.records.iter();
             let sizes = records.map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));

@@ -22,10 +22,14 @@ const DISHONEST: NodeIndex = 0;
 const RELAY: NodeIndex = 1;
 const PATH: [NodeIndex; 3] = [DISHONEST, RELAY, 2];
 
-/// The relay holds a lock that it offered the dishonest node, and one that it took from it.
+/// The relay holds locks of both kinds that it offered the dishonest node, and that it took from it.
 fn create_world() -> World {
     static WORLD: LazyLock<World> = LazyLock::new(|| {
         let mut world = World::new(&Setup::build_line(PATH.len()));
+        world.reserve(&PATH, 10);
+        world.reserve(&[RELAY, DISHONEST], 10);
+        world.reserve(&[DISHONEST, RELAY], 10);
+        world.deliver_all();
         world.make_dishonest(DISHONEST);
         world.pay(&PATH, 10);
         world.pay(&[RELAY, DISHONEST], 20);
@@ -59,6 +63,8 @@ pub(super) const MESSAGE: Target = Target {
             .remove(0)
             .certificate;
         seeds.push(encode_record(0, &encode(&Message::Certificate(Box::new(certificate)))));
+        world.pay_by_voucher([DISHONEST, RELAY], 3, None);
+        world.pay_by_voucher([RELAY, DISHONEST], 3, None);
         for _ in 0..2 {
             while !world.get_packets().is_empty() {
                 let packet = world.remove_packet(0);
@@ -66,7 +72,8 @@ pub(super) const MESSAGE: Target = Target {
                 world.deliver(&packet);
             }
             world.start_payment([DISHONEST, RELAY], 1, None);
-            world.reboot(DISHONEST);
+            world.close_reservation(DISHONEST, 2);
+            world.wipe(DISHONEST);
         }
         seeds
     },
@@ -98,7 +105,9 @@ pub(super) const SIGNED_LIST: Target = Target {
         let adds = paths.map(|path| Operation::Add(world.forge_lock(path, 5, 1).0));
         let lists = [
             adds.to_vec(),
-            vec![Operation::Release { index: 0, reason }, Operation::Close],
+            vec![Operation::Release { index: 1, reason }, Operation::Close],
+            vec![Operation::AddFunding(world.list_funding_locks(DISHONEST, RELAY).remove(0).lock)],
+            vec![Operation::End { index: 0, claim: None, reason: Some(reason) }],
             vec![Operation::Fence(BootNonce([1; 8]))],
         ];
         let records = lists.map(|list| encode_record(0, &encode(&list)));

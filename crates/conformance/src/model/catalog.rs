@@ -16,21 +16,38 @@ const ONE_HOP: &[usize] = &[0, 1];
 const TWO_HOPS: &[usize] = &[0, 1, 2];
 
 impl Model {
-    fn new(name: &'static str, node_count: usize, fault_count: u8, faults: &[Fault]) -> Self {
+    pub(super) fn new(
+        name: &'static str,
+        node_count: usize,
+        fault_count: u8,
+        faults: &[Fault],
+    ) -> Self {
         let (setup, faults) = (Setup::build_line(node_count), faults.to_vec());
-        let (scripts, allows_several_losses) = (Vec::new(), false);
-        Self { name, fault_count, setup, prepare: |_| {}, scripts, faults, allows_several_losses }
+        Self {
+            name,
+            fault_count,
+            setup,
+            prepare: |_| {},
+            scripts: Vec::new(),
+            faults,
+            allows_several_losses: false,
+            expects_payment: true,
+        }
     }
 
-    fn with_channels(self, channels: &[[usize; 2]]) -> Self {
+    pub(super) fn without_payment(self) -> Self {
+        Self { expects_payment: false, ..self }
+    }
+
+    pub(super) fn with_channels(self, channels: &[[usize; 2]]) -> Self {
         Self { setup: Setup::build_graph(channels), ..self }
     }
 
-    fn with_preparation(self, prepare: fn(&mut World)) -> Self {
+    pub(super) fn with_preparation(self, prepare: fn(&mut World)) -> Self {
         Self { prepare, ..self }
     }
 
-    fn with_script(mut self, script: &[Request]) -> Self {
+    pub(super) fn with_script(mut self, script: &[Request]) -> Self {
         self.scripts.push(script.to_vec());
         self
     }
@@ -44,6 +61,7 @@ pub fn list_models() -> Vec<Model> {
         list_payee_models(),
         list_ledger_models(),
         list_dishonest_models(),
+        super::virtual_channels::list_models(),
     ]
     .concat()
 }
@@ -110,6 +128,7 @@ fn list_disk_models() -> Vec<Model> {
             world.wipe(0);
             world.wipe(1);
         })
+        .without_payment()
         .with_script(&[BackUp(1)]),
         Model::new("invoice", 3, 1, &[Reboot, DiskLoss(&[1])])
             .with_preparation(create_invoice)
@@ -266,6 +285,10 @@ fn list_dishonest_models() -> Vec<Model> {
 
 /// Models that combine everything, and are too large for anything but random executions.
 pub fn list_walk_models() -> Vec<Model> {
+    [list_ordinary_walk_models(), super::virtual_channels::list_walk_models()].concat()
+}
+
+fn list_ordinary_walk_models() -> Vec<Model> {
     /// Payers 0 and 4 compete for an invoice of node 3, which also pays node 0.
     fn start_payment(world: &mut World) {
         world.create_invoice(3, 10);

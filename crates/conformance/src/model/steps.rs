@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use meshpay_protocol::funding::FundingCondition;
 use meshpay_protocol::ledger::{Action, Consent};
+use meshpay_protocol::message::FunderRequest;
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
 
@@ -16,6 +18,15 @@ pub(super) enum Request {
     Pay(&'static [NodeIndex], u64),
     /// Starts another attempt of the first payment.
     Attempt(&'static [NodeIndex]),
+    /// Makes the first node of the path reserve the cents at the last one.
+    Reserve(&'static [NodeIndex], u64),
+    /// Pays as [`Request::Pay`] does, with a voucher if a reservation is open.
+    PayByVoucher([NodeIndex; 2], u64),
+    /// Starts a voucher for the first payment.
+    Voucher,
+    /// Closes the first reservation at this end.
+    CloseReservation(NodeIndex),
+    PassExpiry,
     PassDeadline,
     /// Lets a payee's locks time out (P11).
     PassGracePeriod,
@@ -52,6 +63,10 @@ pub(super) enum Fault {
     Forgery,
     /// The dishonest first node of the path offers, commits or aborts its own locks along it.
     ForgedPayment(&'static [NodeIndex]),
+    /// The dishonest funder of the reservation along the path commits any total, or hides its claim.
+    ForgedVouchers(&'static [NodeIndex]),
+    /// The dishonest beneficiary of the reservation along the path refuses what it may have taken.
+    ForgedAnswers(&'static [NodeIndex]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,13 +109,37 @@ pub(super) enum Step {
     SubmitAction(NodeIndex, Box<Action>),
 }
 
-/// The steps of [`Fault::ForgedPayment`], which are signed once.
-pub(super) struct Forged(Vec<Step>);
+/// What the faults that name a path need, computed once.
+pub(super) struct Forged {
+    /// Of [`Fault::ForgedPayment`] and [`Fault::ForgedVouchers`].
+    steps: Vec<Step>,
+    /// Of the reservation that [`Fault::ForgedAnswers`] names.
+    condition: Option<FundingCondition>,
+}
+
+/// Two vouchers with one total, the next one, and totals below the amount and above the capacity.
+fn forge_vouchers(world: &World, path: &[NodeIndex]) -> impl Iterator<Item = Step> {
+    let (condition, last_hop) = (world.get_condition(path), path[path.len() - 2]);
+    let capacity = condition.capacity.0;
+    let amounts = [[3, 3], [3, 3], [capacity - 3, capacity], [4, 3], [capacity - 2, capacity + 1]];
+    let commits = amounts.into_iter().zip(1..).map(move |(amounts, seed)| {
+        FunderRequest::Commit(world.forge_commit(&condition, amounts, seed))
+    });
+    let ends = [path[0], path[path.len() - 1]];
+    commits.chain([FunderRequest::Close(None)]).map(move |request| {
+        Step::ForgeMessage(ends, Box::new(world.forge_request(&condition, last_hop, request)))
+    })
+}
 
 impl Forged {
     pub fn new(world: &World, faults: &[Fault]) -> Self {
-        let mut steps = Vec::new();
+        let (mut steps, mut condition) = (Vec::new(), None);
         for fault in faults {
+            match fault {
+                Fault::ForgedVouchers(path) => steps.extend(forge_vouchers(world, path)),
+                Fault::ForgedAnswers(path) => condition = Some(world.get_condition(path)),
+                _ => {}
+            }
             let Fault::ForgedPayment(path) = fault else { continue };
             let (lock, terms, proof) = world.forge_lock(path, 10, 1);
             let (first_hop, ends) = ([path[0], path[1]], [path[0], path[path.len() - 1]]);
@@ -117,7 +156,7 @@ impl Forged {
             ];
             steps.extend(messages.map(|message| Step::ForgeMessage(ends, Box::new(message))));
         }
-        Self(steps)
+        Self { steps, condition }
     }
 }
 
@@ -194,7 +233,14 @@ impl Search {
                     list_forgeries(world, node, steps);
                 }
             }
-            Fault::ForgedPayment(_) => steps.extend(self.forged.0.iter().cloned()),
+            Fault::ForgedPayment(_) | Fault::ForgedVouchers(_) => {
+                steps.extend(self.forged.steps.iter().cloned())
+            }
+            Fault::ForgedAnswers(path) => {
+                let ends = [path[path.len() - 1], path[0]];
+                let answers = self.forged.condition.iter().flat_map(|it| world.forge_answers(it));
+                steps.extend(answers.map(|answer| Step::ForgeMessage(ends, Box::new(answer))));
+            }
         }
     }
 }
@@ -211,6 +257,9 @@ fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Step>) {
     for (condition, proof) in proofs.iter().cloned() {
         steps.push(Step::SubmitAction(node, Box::new(Action::FileProof { condition, proof })));
     }
+    let claims = world.list_known_claims(node).into_iter();
+    let filings = claims.map(|(condition, claim)| Action::FileClaim { condition, claim });
+    steps.extend(filings.map(|action| Step::SubmitAction(node, Box::new(action))));
     for peer in world.list_peers(node) {
         let ends = [node, peer];
         let evidence_indices = 0..world.list_evidence(node, peer).len();
@@ -237,6 +286,12 @@ fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Step>) {
         let variants =
             world.list_known_locks(node).into_iter().flat_map(|lock| list_variants(&lock));
         operations.extend(variants.map(|lock| Operation::Add(Arc::new(lock))));
+        for (index, _) in offerer.funding.iter() {
+            let channel = world.get_channel(peer, node).id;
+            let end = Action::End { channel, index, claim: None };
+            steps.push(Step::SubmitAction(node, Box::new(end)));
+        }
+        operations.extend(world.list_funding_forgeries(ends));
         let forgeries = [Forgery::Concurrent, Forgery::Countersigning];
         for forgery in forgeries.into_iter().chain(evidence_indices.map(Forgery::Resume)) {
             let lists =
@@ -335,6 +390,13 @@ impl Request {
                 world.pay_invoice(path, cents, invoice);
             }
             Self::Attempt(path) => world.start_attempt(0, path),
+            Self::Reserve(path, cents) => _ = world.reserve(path, cents),
+            Self::PayByVoucher(ends, cents) => {
+                world.pay_by_voucher(ends, cents, world.get_newest_invoice(ends[1]));
+            }
+            Self::Voucher => world.request_voucher(0),
+            Self::CloseReservation(node) => world.close_reservation(node, 0),
+            Self::PassExpiry => world.pass_expiry(),
             Self::PassDeadline => world.advance_time(TIMEOUT),
             Self::PassGracePeriod => world.advance_time(HOLD_DURATION),
             Self::CancelInvoice(node) => {

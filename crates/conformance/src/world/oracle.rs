@@ -31,6 +31,8 @@ pub enum Violation {
     PastDeadline(PaymentIndex),
     /// A payment between honest nodes is not final after healing.
     Undecided(PaymentIndex),
+    /// The channels of an open reservation do not catch up with its payments.
+    NotRedeemed(super::ReservationIndex),
     /// The ends of a channel differ by more than one pending state, or differ after healing.
     Diverged([NodeIndex; 2]),
     /// A channel's total or the ledger's supply changed.
@@ -71,6 +73,8 @@ impl World {
         self.check_invariants()?;
         // A payee waits for the secret only for the grace period (P11).
         let are_secrets_in_time = self.elapsed < HOLD_DURATION;
+        let is_excused =
+            Vec::from_iter(self.iter_nodes().map(|it| self.may_have_ended_unasked(it)));
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
@@ -84,13 +88,14 @@ impl World {
             self.request_payment(payment, true);
         }
         self.run_honest_nodes()?;
+        self.heal_reservations()?;
         if self.needs_ledger() {
             self.settle_on_ledger()?;
         } else {
             self.complete_channel_lists()?;
         }
         self.check_invariants()?;
-        self.check_outcomes(are_secrets_in_time)
+        self.check_outcomes(are_secrets_in_time, &is_excused)
     }
 
     /// Heals, and returns each node's gain in cents. Panics if a promise is broken.
@@ -113,7 +118,7 @@ impl World {
         (in_channels + in_account) as i64 - self.hosts[node].funding as i64
     }
 
-    fn run_honest_nodes(&mut self) -> Result<(), Violation> {
+    pub(super) fn run_honest_nodes(&mut self) -> Result<(), Violation> {
         let is_honest: Vec<_> = self.iter_nodes().map(|node| self.is_honest(node)).collect();
         self.run_until_stable(|packet| is_honest[packet.sender] && is_honest[packet.receiver])
     }
@@ -130,10 +135,11 @@ impl World {
         })
     }
 
-    fn needs_ledger(&self) -> bool {
+    pub(super) fn needs_ledger(&self) -> bool {
         let is_closing = |channel: ChannelView| {
             !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
                 || self.ledger.get_status(channel.id) != Some(LedgerStatus::Open)
+                || channel.funding.lock_count > 0 && self.elapsed > CLAIM_PERIOD - OFF_LEDGER_MARGIN
                 || channel
                     .locks
                     .iter()
@@ -215,18 +221,23 @@ impl World {
         Ok(())
     }
 
-    /// What must hold after healing.
-    fn check_outcomes(&self, are_secrets_in_time: bool) -> Result<(), Violation> {
+    /// What must hold after healing. `is_excused` names the nodes that may have lost a claim.
+    fn check_outcomes(
+        &self,
+        are_secrets_in_time: bool,
+        is_excused: &[bool],
+    ) -> Result<(), Violation> {
         for (ends, channel) in self.iter_honest_ends() {
             let is_open = channel.phase == ChannelPhase::Open;
             let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
-            let is_idle = channel.locks.is_empty() && !channel.is_pending;
+            let is_idle =
+                channel.locks.is_empty() && channel.funding.lock_count == 0 && !channel.is_pending;
             require(is_idle && (is_open || is_closed), Violation::Wedged(ends))?;
             let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));
             require(is_closed || own == other, Violation::Diverged(ends))?;
         }
         for node in self.iter_nodes().filter(|node| self.is_honest(*node)) {
-            self.check_balance(node)?;
+            self.check_balance(node, is_excused)?;
             self.check_invoice(node)?;
         }
         let mut payments = self.observations.payments.iter().enumerate();
@@ -237,7 +248,10 @@ impl World {
 
     fn check_invoice(&self, node: NodeIndex) -> Result<(), Violation> {
         let status = self.get_newest_invoice(node).and_then(|id| self.get_invoice_status(node, id));
-        let may_have_lost_history = self.hosts[node].has_lost_disk || self.needs_ledger();
+        // No channel shows whether a beneficiary has booted from a store that lacks a voucher.
+        let may_have_lost_history = self.hosts[node].has_lost_disk
+            || self.needs_ledger()
+            || self.is_beneficiary(node) && self.hosts[node].node.boot_count > 0;
         let is_expected = match status {
             Some(InvoiceStatus::Checking) => false,
             Some(InvoiceStatus::Unknown) => may_have_lost_history,
@@ -257,7 +271,16 @@ impl World {
         }
         let status = self.get_status(index);
         let is_final = matches!(status, Some(Status::Saved | Status::Failed));
-        require(is_final, Violation::Undecided(index))?;
+        // A payer starts no second payment of an invoice (P13).
+        let is_refused = status.is_none()
+            && self.count_sales(index) == 0
+            && self.observations.payments.iter().any(|other| {
+                other.order.id != payment.order.id
+                    && other.order.invoice_id.is_some()
+                    && (other.payer, other.order.invoice_id)
+                        == (payment.payer, payment.order.invoice_id)
+            });
+        require(is_final || is_refused, Violation::Undecided(index))?;
         let is_paid = self.count_sales(index) > 0;
         require(
             is_paid || !payment.shown.contains(&Status::Saved),
@@ -277,7 +300,7 @@ impl World {
 
     /// A node has at least what its sales and saved payments explain. If all are honest it also has
     /// no more than that and its relay fees.
-    fn check_balance(&self, node: NodeIndex) -> Result<(), Violation> {
+    fn check_balance(&self, node: NodeIndex, is_excused: &[bool]) -> Result<(), Violation> {
         let key = self.get_identity(node).key();
         let sales = self.observations.sales.values().filter(|terms| terms.payee == key);
         let mut min_gain = sales.map(|terms| terms.amount.0 as i64).sum::<i64>();
@@ -293,7 +316,8 @@ impl World {
             }
         }
         let gain = self.compute_gain(node);
-        let is_explained = gain >= min_gain && (gain <= max_gain || !self.are_all_honest());
+        let is_explained = (gain >= min_gain || is_excused[node])
+            && (gain <= max_gain || !self.are_all_honest() || is_excused.contains(&true));
         require(is_explained, Violation::WrongBalance { node, gain })
     }
 }

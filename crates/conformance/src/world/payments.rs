@@ -54,6 +54,8 @@ pub(super) struct ObservedPayment {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Observations {
     pub payments: Vec<ObservedPayment>,
+    /// From the funder to the beneficiary.
+    pub reservation_paths: Vec<Vec<NodeIndex>>,
     /// The terms that a payee showed as paid, by their hash. They include forged payments.
     pub sales: BTreeMap<[u8; 32], Terms>,
     /// The invoices that a payee showed as expired or cancelled.
@@ -62,7 +64,7 @@ pub(super) struct Observations {
     pub cancelled_invoices: BTreeSet<InvoiceId>,
 }
 
-fn convert_to_id(payment: PaymentIndex) -> PaymentId {
+pub(super) fn convert_to_id(payment: PaymentIndex) -> PaymentId {
     PaymentId((payment as u128).to_be_bytes())
 }
 

@@ -5,6 +5,7 @@ mod clock;
 mod closes;
 mod dishonest;
 mod exhaustion;
+mod funding;
 mod fuzz;
 mod history;
 mod invoice;
@@ -13,6 +14,7 @@ mod models;
 mod payment;
 mod restart;
 mod timeout;
+mod voucher;
 
 use std::sync::Arc;
 

@@ -1,0 +1,151 @@
+//! What a dishonest node can sign and say about virtual channels.
+
+use std::sync::Arc;
+
+use meshpay_protocol::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
+use meshpay_protocol::message::{
+    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
+    HighestClaim, VoucherCommit, VoucherDecision, VoucherOffer,
+};
+use meshpay_protocol::state::Operation;
+use meshpay_protocol::{Amount, Message, PaymentStatus, Receipt};
+
+use super::{DAY, NodeIndex, World};
+
+impl World {
+    /// The condition of the first funding lock on the first hop of `path`.
+    #[track_caller]
+    pub fn get_condition(&self, path: &[NodeIndex]) -> FundingCondition {
+        self.list_funding_locks(path[0], path[1])[0].lock.condition
+    }
+
+    /// A commit of `cents` by the funder of `condition`, whose voucher states `total`. Equal values
+    /// of `seed` give equal secrets and payment ids.
+    pub fn forge_commit(
+        &self,
+        condition: &FundingCondition,
+        [cents, total]: [u64; 2],
+        seed: u8,
+    ) -> VoucherCommit {
+        let ends = [condition.funder, condition.beneficiary].map(|key| self.find_node(&key));
+        let (_, terms, proof) = self.forge_lock(&ends, cents, seed);
+        let offer =
+            VoucherOffer::sign(self.get_identity(ends[0]), condition, Amount(total), &terms);
+        VoucherCommit { offer, secret: proof.secret }
+    }
+
+    /// A claim of `total` that both ends of `condition` sign together.
+    pub fn forge_claim(&self, condition: &FundingCondition, total: u64) -> Arc<FundingClaim> {
+        let commit = self.forge_commit(condition, [total, total], 200);
+        let beneficiary = self.get_identity(self.find_node(&condition.beneficiary));
+        let receipt = Receipt::sign(beneficiary, commit.offer.to_terms(condition));
+        Arc::new(commit.to_claim(condition, receipt.signature))
+    }
+
+    /// The message with `request` of a funder whose lock arrives from `last_hop`, and that shows no
+    /// claim.
+    pub fn forge_request(
+        &self,
+        condition: &FundingCondition,
+        last_hop: NodeIndex,
+        request: FunderRequest,
+    ) -> Message {
+        Message::Funder(Box::new(FunderMessage {
+            condition: CompactCondition::new(condition),
+            last_hop: Some(self.get_identity(last_hop).address()),
+            claim: HighestClaim::Total(Amount::ZERO),
+            aborted: Vec::new(),
+            request: Some(request),
+        }))
+    }
+
+    /// What the dishonest beneficiary of `condition` can answer, whatever it has redeemed: each
+    /// status, alone and with the refusal of each commit.
+    pub fn forge_answers(&self, condition: &FundingCondition) -> Vec<Message> {
+        let payments = self.get_engine(self.find_node(&condition.funder)).iter_active_payments();
+        let refusals = payments.filter_map(|payment| match payment.status {
+            PaymentStatus::Committed { secret, .. } => {
+                Some(Some((secret.to_hash(), VoucherDecision::Refused)))
+            }
+            _ => None,
+        });
+        let answers = refusals.chain([None]).flat_map(|decision| {
+            [BeneficiaryStatus::Open, BeneficiaryStatus::Closed, BeneficiaryStatus::Absent].map(
+                |status| BeneficiaryMessage {
+                    condition: CompactCondition::new(condition),
+                    status,
+                    claim: HighestClaim::Total(Amount::ZERO),
+                    accepted: Vec::new(),
+                    decision: decision.clone(),
+                },
+            )
+        });
+        answers.map(|answer| Message::Beneficiary(Box::new(answer))).collect()
+    }
+
+    /// Every funding lock in the channels of `node`.
+    pub fn list_known_funding_locks(&self, node: NodeIndex) -> Vec<FundingEntry> {
+        let engine = self.get_engine(node);
+        let states = engine.iter_channels().filter_map(|it| engine.get_channel_state(it.id));
+        let entries = states.flat_map(|state| &state.sides).flat_map(|side| side.funding.iter());
+        entries.map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// The claims in the channels of the dishonest `node`. Where both ends of a virtual channel are
+    /// dishonest, they also sign one of its whole capacity.
+    pub fn list_known_claims(&self, node: NodeIndex) -> Vec<(FundingCondition, Arc<FundingClaim>)> {
+        let mut claims = Vec::new();
+        for entry in self.list_known_funding_locks(node) {
+            let condition = entry.lock.condition;
+            let is_collusion = [condition.funder, condition.beneficiary]
+                .iter()
+                .all(|key| !self.is_honest(self.find_node(key)));
+            let forged = is_collusion.then(|| {
+                let forge = || self.forge_claim(&condition, condition.capacity.0);
+                self.environment.0.claims.get_or_compute(&condition, forge)
+            });
+            for claim in entry.claim.into_iter().chain(forged) {
+                if !claims.contains(&(condition, claim.clone())) {
+                    claims.push((condition, claim));
+                }
+            }
+        }
+        claims
+    }
+
+    /// The operations on funding locks that the dishonest `node` may sign for `peer`.
+    pub(crate) fn list_funding_forgeries(&self, [node, peer]: [NodeIndex; 2]) -> Vec<Operation> {
+        let (state, peer_side) = self.get_state(peer, node);
+        let (claims, mut operations) = (self.list_known_claims(node), Vec::new());
+        for (index, _) in state.sides[peer_side].funding.iter() {
+            operations.push(Operation::End { index, claim: None, reason: None });
+            for (_, claim) in claims.iter().cloned() {
+                operations.push(Operation::End { index, claim: Some(claim.clone()), reason: None });
+                operations.push(Operation::Redeem { index, claim });
+            }
+        }
+        let offered = &state.sides[peer_side.opposite()].funding;
+        operations.extend(offered.iter().map(|(index, _)| Operation::Drop { index }));
+        // A copy makes two locks with one condition.
+        let copies = offered.iter().map(|(_, entry)| FundingLock::clone(&entry.lock));
+        let known = self.list_known_funding_locks(node);
+        let address = self.get_identity(peer).address();
+        let toward_peer =
+            known.iter().filter(|it| it.lock.route.first().is_some_and(|hop| hop.node == address));
+        let locks = copies.chain(toward_peer.flat_map(|entry| list_variants(&entry.lock)));
+        operations.extend(locks.map(|lock| Operation::AddFunding(Arc::new(lock))));
+        operations
+    }
+}
+
+/// The forward of `incoming` with a smaller amount, a smaller capacity or a later expiry.
+fn list_variants(incoming: &FundingLock) -> [FundingLock; 3] {
+    let amount = incoming.amount.saturating_sub(incoming.route[0].fee);
+    let forward = FundingLock { amount, route: incoming.route[1..].to_vec(), ..incoming.clone() };
+    let [mut smaller, mut narrower, mut later] = [(); 3].map(|()| forward.clone());
+    smaller.amount.0 -= 1;
+    narrower.amount.0 -= 1;
+    narrower.condition.capacity.0 -= 1;
+    later.condition.expiry = later.condition.expiry + DAY;
+    [smaller, narrower, later]
+}
