@@ -60,5 +60,4 @@ has the full envelope.
 - Leaving the payer's key out of the first hop and the payee's out of the last: about 1% by the counts.
   Not built.
 - When two lists cross, each end's reply repeats its own list. That is roughly a tenth of the bytes at
-  480,000 an hour and nothing at normal load. Omitting it needs a buffer for replies that overtake the
-  list. Not built; it is the next step for capacity.
+  480,000 an hour and nothing at normal load. It was [removed later](crossing-lists.md).

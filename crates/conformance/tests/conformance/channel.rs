@@ -152,3 +152,24 @@ fn cooperative_close_waits_for_the_lock_and_then_pays_at_once() {
     assert!(matches!(world.get_channel(RELAY_1, RELAY_2).phase, ChannelPhase::Closed { .. }));
     assert_eq!(world.assert_heals(), PAID);
 }
+
+#[test]
+fn reply_omits_a_crossed_list_and_repeats_it_if_that_was_lost() {
+    for is_reachable in [true, false] {
+        let mut world = World::new(&Setup::build_line(2));
+        world.set_reachable(0, is_reachable);
+        world.pay(&[0, 1], 1);
+        world.pay(&[1, 0], 20);
+        world.take_packet(0, Kind::Update);
+        world.deliver_one(1, Kind::Update);
+        let reply = world.take_packet(0, Kind::Update);
+        let meshpay_protocol::Message::Update { update, .. } = reply.get_message() else {
+            panic!("{reply:?} is no update")
+        };
+        assert_eq!(update.last_list.is_none(), is_reachable);
+        world.deliver(&reply);
+        world.deliver_all();
+        assert_eq!([0, 1].map(|node| world.compute_gain(node)), [19, -19]);
+        assert_eq!(world.get_engine(1).rejected_message_count(), 0);
+    }
+}

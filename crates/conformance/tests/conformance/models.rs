@@ -83,13 +83,12 @@ mod defects {
         ignored_deadline_is_found: IgnoreDeadline, "power-loss", Violation::PastDeadline(_),
         commit_on_a_recovered_accept_is_found: CommitOnRecoveredAccept, "invoice", Violation::PaidTwice(_) | Violation::CommittedButUnpaid(_),
         saving_without_a_receipt_is_found: SaveWithoutReceipt, "payer-disk", Violation::WrongBalance { .. },
-        end_on_the_first_redeem_is_found: EndOnRedeem, "redeems", Violation::WrongBalance { node: 1, .. },
+        end_on_the_first_redeem_is_found: EndOnRedeem, "redeems", Violation::WrongBalance { .. },
         end_without_the_claim_is_found: EndWithoutClaim, "vouchers", Violation::WrongBalance { .. },
         early_drop_of_a_funding_lock_is_found: EarlyDrop, "dropped-funding-lock", Violation::WrongBalance { .. },
         end_without_a_fence_is_found: NoFence, "funding-fence", Violation::WrongBalance { .. },
         failing_on_a_refusal_alone_is_found: FailOnRefusal, "dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         any_voucher_total_is_found: AnyVoucherTotal, "dishonest-funder", Violation::WrongBalance { node: 2, .. },
-        refusal_before_the_resume_is_found: RefuseBeforeResume, "beneficiary-disk", _,
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

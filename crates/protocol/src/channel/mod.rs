@@ -93,6 +93,8 @@ pub(crate) struct Channel {
     pub transmission: Transmission,
     /// Whether this end's last list has just crossed the peer's, which then probably holds it.
     pub has_crossed: bool,
+    /// Whether this end has repeated its pending list to draw a list that the peer omitted.
+    pub has_requested_list: bool,
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
@@ -140,6 +142,7 @@ impl Channel {
             is_dirty: false,
             transmission: Transmission::None,
             has_crossed: false,
+            has_requested_list: false,
             pending_since: None,
             queued_locks: Vec::new(),
             signed_deadlines: BTreeMap::new(),

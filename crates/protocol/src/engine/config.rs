@@ -92,8 +92,6 @@ pub enum Defect {
     FailOnRefusal,
     /// A beneficiary takes a voucher whatever its total is.
     AnyVoucherTotal,
-    /// A beneficiary with no record of a virtual channel refuses before its last hop has resumed.
-    RefuseBeforeResume,
 }
 
 impl EngineConfig {

@@ -47,8 +47,10 @@ impl ChannelSet {
         if is_pending
             && update.last_list.is_none()
             && version.checked_add(1) == Some(update.version)
+            && !std::mem::replace(&mut channel.has_requested_list, true)
         {
-            // The peer omitted a list that has not arrived. It answers a repeat in full.
+            // The peer omitted a list that has not arrived, and answers a repeat in full. If the
+            // list is missing again, the copies have forked.
             channel.request_transmission(Transmission::Update);
             return None;
         }
@@ -188,7 +190,7 @@ impl ChannelSet {
         let channel = self.touch(id);
         channel.is_dirty |= merge.is_changed;
         if channel.replica.record.pending_list.is_none() {
-            channel.pending_since = None;
+            (channel.pending_since, channel.has_requested_list) = (None, false);
         }
         let has_new_fence = channel.needs_fence && channel.is_fenced(services.boot_nonce);
         channel.needs_fence &= !has_new_fence;
