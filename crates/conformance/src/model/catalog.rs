@@ -212,6 +212,7 @@ fn list_ledger_models() -> Vec<Model> {
             .with_script(&[VisitOnce(2), VisitOnce(2)]),
         // The restored relay has forgotten its lock, its close and its consent.
         Model::new("forgotten-consent", 3, 1, &[DiskLoss(&[1])])
+            .without_payment()
             .with_preparation(|world| {
                 world.back_up(1);
                 world.close_channel(2, 1, true);
