@@ -138,6 +138,21 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
             format_field("Open locks", info.statistics.open_lock_count),
             format_field("Ledger visit", last_visit.as_deref().unwrap_or("never")),
         ];
+        if !info.links.is_empty() {
+            let rows = info.links.iter().map(|link| {
+                let medium = if link.is_internet { "internet" } else { "local" };
+                [
+                    payees.format_node(link.key),
+                    get_variant_name(link.kind),
+                    link.address.clone(),
+                    medium.into(),
+                ]
+            });
+            lines.extend([
+                String::new(),
+                format_table(["NEIGHBOR", "KIND", "ADDRESS", "LINK"], &[], rows),
+            ]);
+        }
         if !payments.is_empty() {
             let rows = payments.iter().map(|payment| {
                 let (status, amount) = (get_variant_name(payment.status), payment.amount_cents);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
+use meshpay_daemon::link::Endpoint;
 use meshpay_daemon::{
     Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
 };
@@ -31,13 +32,16 @@ pub struct InitArgs {
     /// The ledger's public key [default: the key of the first ledger that has the account]
     #[arg(long, value_name = "HEX")]
     ledger_key: Option<NodeKey>,
-    /// The UDP address that neighbours send to
+    /// The UDP address of the links. The default is a free port on every network
+    #[arg(default_value = "0.0.0.0:0")]
     #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
-    udp_listen: Option<SocketAddr>,
-    /// The UDP address of a neighbour, which must list this node too; repeatable
-    #[arg(long = "neighbor", value_name = "IP:PORT", value_parser = parse_socket_address)]
-    #[arg(requires = "udp_listen")]
-    neighbors: Vec<SocketAddr>,
+    udp_listen: SocketAddr,
+    /// A node to link to that discovery does not find; repeatable
+    #[arg(long = "neighbor", value_name = "HOST:PORT")]
+    neighbors: Vec<Endpoint>,
+    /// A channel peer to reach over the internet, while there is one; repeatable
+    #[arg(long = "internet-peer", value_name = "HOST:PORT")]
+    internet_peers: Vec<Endpoint>,
     /// The loopback address of the API and the wallet page [default: a free port]
     #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
     api_listen: Option<SocketAddr>,
@@ -71,20 +75,14 @@ impl InitArgs {
         let config = Config {
             kind: if self.kiosk { NodeKind::Kiosk } else { NodeKind::Phone },
             ledger: self.ledger,
-            udp_listen: self.udp_listen,
+            udp_listen: Some(self.udp_listen),
             neighbors: self.neighbors,
+            internet_peers: self.internet_peers,
             api_listen: self.api_listen.unwrap_or(defaults.api_listen),
             ..defaults
         };
         let home = context.home.locate_home()?;
         home.restore(seed, &config, &list)?;
-        if config.neighbors.is_empty() {
-            context.printer.print_note(&format!(
-                "warning: without --neighbor the node has no links. To add some, set udp_listen \
-                 and neighbors in {}",
-                home.get_config_path().display()
-            ));
-        }
         Ok(home)
     }
 }

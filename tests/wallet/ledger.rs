@@ -52,7 +52,7 @@ fn parent_of_every_new_directory_is_synced() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().canonicalize().unwrap();
     for (arguments, parents) in [
-        (&["init", "--home=a/b/home"][..], &["", "/a", "/a/b"][..]),
+        (&["init", "--home=a/b/home", "--udp-listen=127.0.0.1:0"][..], &["", "/a", "/a/b"][..]),
         (&["node", "--home=a/b/home"], &["/a/b/home"]),
         (&["ledger", "serve", "--listen=127.0.0.1:0", "--data-dir=c/ledger"], &["", "/c"]),
     ] {

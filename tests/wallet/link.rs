@@ -23,8 +23,8 @@ impl Link {
             let node = &mut network.nodes[indices[own]];
             node.kill();
             node.edit_config(|config| {
-                config.neighbors.retain(|&neighbor| neighbor != addresses[other]);
-                config.neighbors.push(sockets[own].local_addr().unwrap());
+                config.neighbors.retain(|neighbor| *neighbor != addresses[other].into());
+                config.neighbors.push(sockets[own].local_addr().unwrap().into());
             });
             node.start();
             let [input, output] = [own, other].map(|it| sockets[it].try_clone().unwrap());

@@ -10,6 +10,7 @@ mod clocks;
 mod closes;
 mod commands;
 mod compatibility;
+mod discovery;
 mod failures;
 mod ledger;
 mod link;

@@ -39,7 +39,10 @@ impl Node {
     /// Creates a wallet with `init` and `arguments`, without starting its node.
     pub fn initialize(directory: &Path, arguments: &[&str]) -> Self {
         let node = Self { home: Home::new(directory), process: None };
-        node.run(&[&["init"], arguments].concat()).expect_code(0);
+        // By default a node would look for others on this machine's networks.
+        let has_address = arguments.iter().any(|argument| argument.starts_with("--udp-listen"));
+        let loopback: &[&str] = if has_address { &[] } else { &["--udp-listen=127.0.0.1:0"] };
+        node.run(&[&["init"], arguments, loopback].concat()).expect_code(0);
         node
     }
 

@@ -17,7 +17,7 @@ fn start_town() -> Network {
     for (index, neighbor) in [(0, addresses[1]), (VENDOR, addresses[0])] {
         let node = &mut network.nodes[index];
         node.kill();
-        node.edit_config(|config| config.neighbors.push(neighbor));
+        node.edit_config(|config| config.neighbors.push(neighbor.into()));
         node.start();
     }
     network.wait_until_idle();

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use meshpay_protocol::codec::{encode, hash};
+use meshpay_protocol::{Identity, NodeKey};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::api::{format_request, open_connection, send_request};
 use crate::network::{
-    DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, start_single_node,
+    DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, get_text, start_single_node,
 };
 use crate::process::{Exit, Process, TIMEOUT, assert_contains, wait_until};
 
@@ -119,7 +121,8 @@ fn start_with_neighbor_socket() -> (Node, UdpSocket, TempDir) {
     let ip = draw_loopback_address();
     let (socket, address) = (UdpSocket::bind((ip, 0)).unwrap(), SocketAddr::from((ip, 7500)));
     let (node, directory) = start_single_node(|config| {
-        (config.udp_listen, config.neighbors) = (Some(address), vec![socket.local_addr().unwrap()]);
+        (config.udp_listen, config.neighbors) =
+            (Some(address), vec![socket.local_addr().unwrap().into()]);
     });
     socket.connect(address).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -129,15 +132,20 @@ fn start_with_neighbor_socket() -> (Node, UdpSocket, TempDir) {
 #[test]
 fn neighbor_that_keeps_changing_its_session_leaves_a_bounded_log() {
     let (node, socket, _directory) = start_with_neighbor_socket();
-    let (start, mut buffer) = (Instant::now(), [0; 1500]);
-    for session in 1..=1000_u64 {
-        // The first datagram ends the link, and the second echoes the node's new session.
-        for _ in 0..2 {
-            socket.send(&[b"MP\x02", &session.to_be_bytes()[..], &buffer[3..11]].concat()).unwrap();
-            while buffer[11..19] != session.to_be_bytes() {
-                socket.recv(&mut buffer).unwrap();
-            }
+    let node_key: NodeKey = get_text(&node.run_json(&["address"])["key"]).parse().unwrap();
+    let (start, mut buffer, identity) = (Instant::now(), [0; 1500], Identity::from_seed(&[1; 32]));
+    // A phone on a local link.
+    let sender = (identity.key(), 0_u8, false);
+    let mut echo = None::<[u8; 8]>;
+    for session in (1..=1000_u64).map(u64::to_be_bytes) {
+        let sign = |echo| identity.sign(&hash("link-hello", &(sender, node_key, [session, echo])));
+        let hello = (sender, session, echo.map(|echo| (echo, sign(echo))), false);
+        socket.send(&[&b"MP\x02\x02"[..], &encode(&hello)].concat()).unwrap();
+        // The node's hello has its own session, and then the echo of this one.
+        while buffer[3] != 2 || buffer[47..55] != session {
+            socket.recv(&mut buffer).unwrap();
         }
+        echo = buffer[38..46].try_into().ok();
     }
     node.get_process().wait_for_log("link down");
     let line_count = node.get_process().get_log().matches("link ").count() as u64;

@@ -7,13 +7,15 @@ use std::str::FromStr;
 
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
-use meshpay_protocol::limits::MAX_HOP_COUNT;
+use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
 
+use crate::link::Endpoint;
+
 const CONFIG_VERSION: u32 = 1;
 
-/// The most entries of [`Config::neighbors`].
+/// The most entries of [`Config::neighbors`], and of [`Config::internet_peers`].
 pub const MAX_NEIGHBOR_COUNT: usize = 64;
 
 /// The settings of one node.
@@ -29,8 +31,14 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The UDP address that the neighbours send to.
     pub udp_listen: Option<SocketAddr>,
-    /// The `udp_listen` addresses of the nodes that this node links to.
-    pub neighbors: Vec<SocketAddr>,
+    /// Whether the node finds the others on its networks by multicast. On loopback it never does.
+    pub discovery: bool,
+    /// Nodes that this one links to without discovery. They need not list it.
+    pub neighbors: Vec<Endpoint>,
+    /// Channel peers that this node reaches over the internet, while there is one.
+    pub internet_peers: Vec<Endpoint>,
+    /// The locks that the node offers at once on one channel; `None` for the default.
+    pub lock_slot_count: Option<usize>,
     /// The address of the ledger.
     pub ledger: Option<SocketAddr>,
     /// The most channel hops in a route.
@@ -126,7 +134,10 @@ impl Default for Config {
             kind: NodeKind::Phone,
             api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
             udp_listen: None,
+            discovery: true,
             neighbors: Vec::new(),
+            internet_peers: Vec::new(),
+            lock_slot_count: None,
             ledger: None,
             max_hop_count: 6,
             grace_period_s: None,
@@ -189,22 +200,39 @@ impl Config {
     }
 
     fn validate_links(&self) -> Result<(), ConfigError> {
-        let count = self.neighbors.len();
-        let entries = format!("[{count} entries]");
-        require(count <= MAX_NEIGHBOR_COUNT, "neighbors", &entries, "expected at most 64")?;
-        let Some(listen) = self.udp_listen else {
-            return require(count == 0, "neighbors", &entries, "requires udp_listen");
-        };
-        require(self.emulator.is_none(), "udp_listen", listen, "conflicts with [emulator]")?;
-        for (index, neighbor) in self.neighbors.iter().enumerate() {
-            let check = |is_valid, text| require(is_valid, "neighbors[]", neighbor, text);
-            check(*neighbor != listen, "is this node's own udp_listen")?;
-            check(!self.neighbors[..index].contains(neighbor), "is listed twice")?;
-            check(neighbor.is_ipv4() == listen.is_ipv4(), "differs from udp_listen in IP version")?;
-            let is_specific = !neighbor.ip().is_unspecified() && neighbor.port() != 0;
-            check(is_specific, "expected the neighbour's own IP address and port")?;
+        let slot_count = self.lock_slot_count.unwrap_or(1);
+        let is_in_range = (1..=MAX_LOCK_COUNT).contains(&slot_count);
+        require(is_in_range, "lock_slot_count", slot_count, "expected 1 to 256")?;
+        if let Some(listen) = self.udp_listen {
+            require(self.emulator.is_none(), "udp_listen", listen, "conflicts with [emulator]")?;
+        }
+        let mut listed = Vec::new();
+        for (key, endpoints) in
+            [("neighbors", &self.neighbors), ("internet_peers", &self.internet_peers)]
+        {
+            let entries = format!("[{} entries]", endpoints.len());
+            require(endpoints.len() <= MAX_NEIGHBOR_COUNT, key, &entries, "expected at most 64")?;
+            for endpoint in endpoints {
+                let check = |is_valid, text| require(is_valid, key, endpoint, text);
+                check(self.udp_listen.is_some(), "requires udp_listen")?;
+                check(!listed.contains(&endpoint), "is listed twice")?;
+                listed.push(endpoint);
+                if let Some((address, listen)) = endpoint.to_address().zip(self.udp_listen) {
+                    check(address != listen, "is this node's own udp_listen")?;
+                    let is_reachable =
+                        listen.ip().is_unspecified() || address.is_ipv4() == listen.is_ipv4();
+                    check(is_reachable, "differs from udp_listen in IP version")?;
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Takes over the keys of `new` that a running node can change. Returns whether others differ.
+    pub(crate) fn reload(&mut self, new: Self) -> bool {
+        let Self { fees, neighbors, internet_peers, discovery, ledger, .. } = new.clone();
+        *self = Self { fees, neighbors, internet_peers, discovery, ledger, ..self.clone() };
+        toml::to_string(self) != toml::to_string(&new)
     }
 }
 
@@ -235,6 +263,9 @@ mod tests {
             ("neighbors = ['127.0.0.1:7001']".to_owned(), "requires udp_listen"),
             (format!("{udp}neighbors = ['127.0.0.1:7000']"), "own udp_listen"),
             (format!("{udp}neighbors = ['127.0.0.1:1', '127.0.0.1:1']"), "twice"),
+            (format!("{udp}neighbors = ['kiosk.local']"), "host name and its port"),
+            (format!("{udp}neighbors = ['0.0.0.0:1']"), "the neighbor's IP address"),
+            ("lock_slot_count = 257".to_owned(), "lock_slot_count = 257"),
             (format!("{udp}neighbors = ['[::1]:1']"), "IP version"),
             (format!("{udp}emulator = {{ address = '127.0.0.1:1', node_id = 0 }}"), "conflicts"),
         ] {

@@ -1,16 +1,40 @@
 //! The interface between a node and its radio, and the two drivers over UDP.
 
+mod datagram;
+mod discovery;
 mod emulator;
 mod log_limit;
 mod neighbors;
+mod network;
+mod resolver;
 mod udp;
 
-use meshpay_base::LinkId;
+use meshpay_base::{LinkId, NodeKind};
 pub use meshpay_emulator_client::Event as LinkEvent;
+use meshpay_protocol::NodeKey;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 pub(crate) use self::emulator::EmulatorSession;
-pub(crate) use self::neighbors::NeighborTable;
+pub(crate) use self::network::NetworkDriver;
+pub use self::resolver::Endpoint;
 pub(crate) use self::udp::UdpDriver;
+use crate::Config;
+
+/// A link that is up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkDescription {
+    /// The key of the node at the other end.
+    #[schema(value_type = String)]
+    pub key: NodeKey,
+    /// `phone` or `kiosk`.
+    #[schema(value_type = String)]
+    pub kind: NodeKind,
+    /// Where that node is now, such as an IP address and a port.
+    pub address: String,
+    /// Whether the link crosses the internet, and so carries only the messages of its two ends.
+    pub is_internet: bool,
+}
 
 /// Moves frames between a node and the devices in its range.
 ///
@@ -40,6 +64,14 @@ pub trait LinkDriver {
 
     /// Ends every link, as a restart does. The node calls it when it boots again in one process.
     fn reset_links(&mut self);
+
+    /// Applies the keys of `config` that concern the driver. The node calls it when the file changes.
+    fn reload_config(&mut self, _config: &Config) {}
+
+    /// Returns the links that are up, if the driver knows who is at their other ends.
+    fn list_links(&self) -> Vec<LinkDescription> {
+        Vec::new()
+    }
 
     /// Returns what the node's owner should know or fix about the links, for display.
     fn list_warnings(&self) -> Vec<String> {

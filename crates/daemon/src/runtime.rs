@@ -4,7 +4,7 @@ mod event_loop;
 mod handle;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use meshpay_node::{Node, NodeConfig};
 use meshpay_protocol::ledger::ChannelList;
-use meshpay_protocol::limits::{MAX_LOCK_COUNT, RADIO_SLOT_COUNT};
+use meshpay_protocol::limits::RADIO_SLOT_COUNT;
 use meshpay_protocol::{Identity, StoreError};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
@@ -24,7 +24,7 @@ pub(crate) use self::handle::NodeHandle;
 use crate::clock::{Clock, Timer};
 use crate::files::{DirectoryLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
-use crate::link::{EmulatorSession, LinkDriver, NeighborTable, UdpDriver};
+use crate::link::{EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
 use crate::{Config, DatabaseError, Home, HomeError, RedbStore, api, read_channel_list};
 
@@ -117,17 +117,12 @@ impl Signals {
         })
     }
 
-    /// Completes on SIGINT or SIGTERM, and reloads the clock offset on SIGHUP. Cancel-safe.
-    async fn wait_for_stop(&mut self, home: &Home, clock: &Clock) {
-        loop {
-            tokio::select! {
-                _ = self.interrupt.recv() => return,
-                _ = self.terminate.recv() => return,
-                _ = self.hangup.recv() => match home.read_clock_offset() {
-                    Ok(offset_s) => clock.set_offset(offset_s),
-                    Err(cause) => tracing::warn!(%cause, "kept the previous clock offset"),
-                },
-            }
+    /// Breaks on SIGINT or SIGTERM, and continues on SIGHUP. Cancel-safe.
+    async fn wait_for_signal(&mut self) -> ControlFlow<()> {
+        tokio::select! {
+            _ = self.interrupt.recv() => ControlFlow::Break(()),
+            _ = self.terminate.recv() => ControlFlow::Break(()),
+            _ = self.hangup.recv() => ControlFlow::Continue(()),
         }
     }
 }
@@ -136,19 +131,17 @@ impl Signals {
 pub async fn run_node(home: Home, config: Config) -> Result<(), RunError> {
     // Locked before any socket is bound, so that a second process is told the real cause.
     let lock = lock_directory(home.get_directory())?;
-    let (clock, session) = (Clock::start(), rand::random());
-    let now = clock.get_instant();
     let wrap_error = |key, address| move |cause| RunError::Bind { key, address, cause };
     if let Some(emulator) = config.emulator {
-        let address = select_local_address(emulator.address);
-        let driver = UdpDriver::bind(address, clock, EmulatorSession::new(emulator, session, now));
-        let driver = driver.await.map_err(wrap_error("emulator.address", address))?;
+        let (address, clock) = (select_local_address(emulator.address), Clock::start());
+        let session = EmulatorSession::new(emulator, clock.get_instant());
+        let driver = UdpSocket::bind(address).and_then(|it| UdpDriver::new(it, clock, session));
+        let driver = driver.map_err(wrap_error("emulator.address", address))?;
         return Daemon::run(home, lock, config, driver, RedbStore::open_file).await;
     }
     let address = config.udp_listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-    let driver =
-        UdpDriver::bind(address, clock, NeighborTable::new(&config.neighbors, session, now));
-    let driver = driver.await.map_err(wrap_error("udp_listen", address))?;
+    let driver = NetworkDriver::bind(address, Identity::from_seed(&*home.read_seed()?), &config);
+    let driver = driver.map_err(wrap_error("udp_listen", address))?;
     Daemon::run(home, lock, config, driver, RedbStore::open_file).await
 }
 
@@ -300,8 +293,7 @@ impl<L: LinkDriver> Daemon<L> {
             fees: config.fees,
             max_hop_count: config.max_hop_count,
             grace_period_s: config.grace_period_s,
-            // Only links over a local network are fast enough for the largest states.
-            slot_count: if config.neighbors.is_empty() { RADIO_SLOT_COUNT } else { MAX_LOCK_COUNT },
+            slot_count: config.lock_slot_count.unwrap_or(RADIO_SLOT_COUNT),
             record_history: self.history_log.is_some(),
             funding: config.funding.unwrap_or_default(),
             mesh: config.mesh.clone().unwrap_or_default(),
@@ -311,6 +303,22 @@ impl<L: LinkDriver> Daemon<L> {
         let node = Node::boot(config, identity, channel_list, &store, rand::random(), now)
             .map_err(|error| Fault::from_store_error(home, error))?;
         Ok((node, store))
+    }
+
+    /// Reads the clock offset again, and the keys of the configuration that need no restart.
+    fn reload_settings(&mut self) {
+        match self.home.read_clock_offset() {
+            Ok(offset_s) => self.handle.clock.set_offset(offset_s),
+            Err(cause) => tracing::warn!(%cause, "kept the previous clock offset"),
+        }
+        match self.home.read_config() {
+            Ok(config) => {
+                let needs_restart = self.config.reload(config);
+                self.links.reload_config(&self.config);
+                tracing::info!(needs_restart, "configuration reloaded");
+            }
+            Err(cause) => tracing::warn!(%cause, "kept the previous configuration"),
+        }
     }
 
     /// Answers every call with `cause` for `duration`. Breaks if the process must stop.
@@ -323,8 +331,9 @@ impl<L: LinkDriver> Daemon<L> {
                     call.reply.send(Err(ErrorBody::new(ErrorCode::Unavailable, &message))).ok();
                 }
                 () = tokio::time::sleep_until(deadline) => return ControlFlow::Continue(()),
-                () = self.signals.wait_for_stop(&self.home, &self.handle.clock) => {
-                    return ControlFlow::Break(());
+                signal = self.signals.wait_for_signal() => {
+                    signal?;
+                    self.reload_settings();
                 }
             }
         }

@@ -160,6 +160,12 @@ impl Node {
                 self.needs_exchange = true;
                 self.handle_request(now, store, id, request)?;
             }
+            Input::Fees(fees) if fees == self.config.fees => {}
+            Input::Fees(fees) => {
+                (self.config.fees, self.needs_exchange) = (fees, true);
+                self.engine.set_fees(fees);
+                self.pathfinder.router.set_fees(instant, fees);
+            }
             Input::Committed => {
                 self.needs_exchange = true;
                 self.engine.finish_commit();

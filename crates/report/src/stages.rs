@@ -94,7 +94,8 @@ impl<'a> WaitList<'a> {
         end: Option<Time>,
     ) -> &mut Wait<'a> {
         let (attempt_index, end) = (self.attempt_index, end.map(|end| end.max(start)));
-        self.waits.push_mut(Wait { stage, attempt_index, nodes, start, end, failure: None })
+        self.waits.push(Wait { stage, attempt_index, nodes, start, end, failure: None });
+        self.waits.last_mut().expect("a wait was just added")
     }
 
     /// Adds the way of the locks toward the payee, and of their resolutions back.

@@ -81,6 +81,14 @@ impl Router {
         restore_table(&mut self.shared, bytes)
     }
 
+    /// Advertises `fees` from now on, and tells the channel peers.
+    pub fn set_fees(&mut self, now: Instant, fees: meshpay_protocol::FeePolicy) {
+        self.shared.table.fees = fees.into();
+        for (peer, _) in Vec::from_iter(self.shared.table.list_peers()) {
+            self.upkeep.reset_peer(&mut self.shared, now, peer);
+        }
+    }
+
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
         let previous = self.shared.table.update_channel(channel);

@@ -33,7 +33,7 @@ const VICINITY_EDGE_COUNT: usize = 8;
 pub struct Table {
     address: Address,
     kind: NodeKind,
-    fees: AdvertisedFees,
+    pub fees: AdvertisedFees,
     max_hop_count: usize,
     max_channel_limit: usize,
     own_channels: BTreeMap<Address, ChannelInfo>,
@@ -201,7 +201,7 @@ impl Table {
         Graph::from_star(self.create_own_vertex(), peers.map(measure_channel).collect(), now)
     }
 
-    fn list_peers(&self) -> impl Iterator<Item = (Address, NodeKind)> {
+    pub fn list_peers(&self) -> impl Iterator<Item = (Address, NodeKind)> {
         self.own_channels.values().map(|channel| (channel.peer, channel.peer_kind))
     }
 

@@ -125,7 +125,9 @@ async fn visit_ledger(State(handle): Handle) -> Answer<Info> {
 async fn request_info(handle: &NodeHandle, request: Request) -> Answer<Info> {
     let info = call_node!(handle, request, Response::Info);
     let mut info = Info::describe(*info, handle.clock.get_now().wall);
-    info.warnings.extend(handle.get_link_warnings());
+    let (links, warnings) = handle.get_link_status();
+    info.links = links;
+    info.warnings.extend(warnings);
     Ok(Json(info))
 }
 

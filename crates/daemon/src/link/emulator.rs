@@ -15,8 +15,8 @@ pub(crate) struct EmulatorSession {
 }
 
 impl EmulatorSession {
-    pub fn new(config: EmulatorConfig, session: u64, now: Instant) -> Self {
-        Self { config, client: Client::new(config.node_id, session, now) }
+    pub fn new(config: EmulatorConfig, now: Instant) -> Self {
+        Self { config, client: Client::new(config.node_id, rand::random(), now) }
     }
 }
 
@@ -51,7 +51,7 @@ impl DatagramProtocol for EmulatorSession {
         Some((self.config.address, self.client.poll_datagram(now)?))
     }
 
-    fn restart_session(&mut self, now: Instant, session: u64) {
-        *self = Self::new(self.config, session, now);
+    fn restart_session(&mut self, now: Instant) {
+        *self = Self::new(self.config, now);
     }
 }

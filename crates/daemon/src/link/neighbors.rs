@@ -1,113 +1,245 @@
-//! Links over plain UDP to a fixed list of neighbours. No I/O.
+//! Links over UDP. A neighbor is its key: it may have several addresses, and change them. No I/O.
 //!
-//! A datagram is `"MP", version, sender's session, echo of the receiver's session, frame`, with
-//! 8-byte sessions. One without a frame is a keep-alive. A link is up while datagrams arrive that
-//! echo this end's session. An end whose link goes down takes a new session, so both ends see
-//! every end of a link, and a link that works in one direction stays down.
+//! A beacon, to a listed address or to the local network, draws a hello. Each end then signs both
+//! ends' sessions, and the link is up while datagrams carry both. An end whose link goes down takes a
+//! new session, so both ends see every end of a link, and a link that works in one direction ends.
 
-use std::collections::VecDeque;
+mod handshake;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId, LinkKind};
+use meshpay_base::{Instant, LinkId, LinkKind, NodeKind, Rate, TokenBucket};
+use meshpay_protocol::{Identity, NodeKey};
 
-use super::LinkEvent;
+use super::datagram::{Datagram, DatagramError, HEADER_BYTES, MTU_BYTES, Sender, Session, VERSION};
 use super::log_limit::LogLimit;
 use super::udp::DatagramProtocol;
+use super::{LinkDescription, LinkEvent};
 
-/// Covers every format that crosses a link: nodes of different versions get no link.
-const VERSION: u8 = 2;
-const PREFIX: [u8; 3] = [b'M', b'P', VERSION];
-const HEADER_BYTES: usize = PREFIX.len() + 16;
-/// Keeps a datagram within the minimum MTU of IPv6.
-const MTU_BYTES: usize = 1200;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The period of keep-alives, of beacons to listed addresses and of the check for timeouts.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// For how long a neighbor's address must be silent before another of its addresses replaces it.
+const ADDRESS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Answers to beacons, hellos and datagrams of unknown links. Each may cost a signature.
+const HANDSHAKE_RATE: Rate = Rate::per_second(500, 2000);
+/// The sources of another version that the warnings name.
+const MAX_OTHER_VERSION_COUNT: usize = 8;
 
-#[derive(Debug, PartialEq, Eq)]
-struct Datagram<'a> {
-    session: u64,
-    echo: u64,
-    frame: &'a [u8],
-}
+/// A key, and whether the link to it crosses the internet.
+type NeighborKey = (NodeKey, bool);
 
-impl<'a> Datagram<'a> {
-    fn encode(&self) -> Vec<u8> {
-        [&PREFIX[..], &self.session.to_be_bytes(), &self.echo.to_be_bytes(), self.frame].concat()
-    }
-
-    fn decode(bytes: &'a [u8]) -> Option<Self> {
-        let (session, bytes) = bytes.strip_prefix(&PREFIX)?.split_first_chunk()?;
-        let (echo, frame) = bytes.split_first_chunk()?;
-        let (session, echo) = (u64::from_be_bytes(*session), u64::from_be_bytes(*echo));
-        (frame.len() <= MTU_BYTES).then_some(Self { session, echo, frame })
-    }
+/// An address that the configuration names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ListedAddress {
+    pub address: SocketAddr,
+    pub is_internet: bool,
 }
 
 struct Neighbor {
+    sender: Sender,
     address: SocketAddr,
-    own_session: u64,
-    peer_session: u64,
-    /// When the link times out; `None` while it is down.
-    expiry: Option<Instant>,
-    keep_alive_deadline: Instant,
-    /// The version of its datagrams if that is not [`VERSION`], and when the observation expires.
-    other_version: Option<(u8, Instant)>,
-    log_limit: LogLimit,
+    /// When a valid datagram last came from `address`, or the set-up began.
+    heard_at: Instant,
+    own_session: Session,
+    /// Present while the link is up.
+    link: Option<Link>,
+    /// The session of the neighbor's previous link, whose delayed hellos must not end this one.
+    retired_session: Option<Session>,
+    /// The listed addresses at which it has answered.
+    listed_addresses: Vec<SocketAddr>,
+}
+
+struct Link {
+    id: LinkId,
+    peer_session: Session,
+    /// Whether the neighbor has shown that it holds this end's proof.
+    is_confirmed: bool,
 }
 
 impl Neighbor {
-    fn log_change(&mut self, now: Instant, message: &str) {
-        self.log_limit.log(now, |suppressed_count| {
-            tracing::info!(neighbor = %self.address, suppressed_count, "{message}");
-        });
-    }
-
-    fn record_other_version(&mut self, now: Instant, version: u8) {
-        if self.other_version.replace((version, now + LINK_TIMEOUT)).is_none() {
-            self.log_limit.log(now, |suppressed_count| {
-                let (neighbor, own_version) = (self.address, VERSION);
-                let message = "no link: the neighbor runs another protocol version";
-                tracing::warn!(%neighbor, version, own_version, suppressed_count, "{message}");
-            });
+    /// Notes a valid datagram from `source`.
+    fn record_source(&mut self, now: Instant, source: SocketAddr) {
+        if source == self.address || now - self.heard_at > ADDRESS_TIMEOUT {
+            (self.address, self.heard_at) = (source, now);
         }
     }
 
-    fn end_link(&mut self, now: Instant, link: LinkId) -> LinkEvent {
-        self.log_change(now, "link down");
-        self.expiry = None;
-        self.own_session = self.own_session.wrapping_add(1);
-        LinkEvent::LinkDown { link }
-    }
-
-    fn encode_datagram(&self, frame: &[u8]) -> (SocketAddr, Vec<u8>) {
-        let datagram = Datagram { session: self.own_session, echo: self.peer_session, frame };
-        (self.address, datagram.encode())
+    fn make_frame(&self, link: &Link, bytes: Vec<u8>) -> (SocketAddr, Vec<u8>) {
+        let (session, echo) = (self.own_session, link.peer_session);
+        (self.address, Datagram::Frame { session, echo, bytes }.encode())
     }
 }
 
-/// The state of the link to each neighbour. A link's id is the neighbour's index.
+/// The links of one socket, and the set-ups that are under way.
 pub(crate) struct NeighborTable {
-    neighbors: Vec<Neighbor>,
+    identity: Identity,
+    kind: NodeKind,
+    listed: Vec<ListedAddress>,
+    neighbors: BTreeMap<NeighborKey, Neighbor>,
+    /// The neighbors whose link is up, by this end's session and by link.
+    by_session: HashMap<Session, NeighborKey>,
+    by_link: HashMap<LinkId, NeighborKey>,
+    next_link_id: u32,
+    next_tick: Instant,
+    handshake_bucket: TokenBucket,
+    /// When a set-up was last refused at the limit of links.
+    refused_at: Option<Instant>,
+    /// The version of each source that has another one, and when it was last heard.
+    other_versions: BTreeMap<SocketAddr, (u8, Instant)>,
     events: VecDeque<LinkEvent>,
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
-    discard_log_limit: LogLimit,
+    log_limit: LogLimit,
 }
 
 impl NeighborTable {
-    pub fn new(addresses: &[SocketAddr], session: u64, now: Instant) -> Self {
-        let create_neighbor = |&address| Neighbor {
-            address,
-            own_session: session,
-            peer_session: 0,
-            expiry: None,
-            keep_alive_deadline: now,
-            other_version: None,
+    pub fn new(identity: Identity, kind: NodeKind, now: Instant) -> Self {
+        Self {
+            identity,
+            kind,
+            listed: Vec::new(),
+            neighbors: BTreeMap::new(),
+            by_session: HashMap::new(),
+            by_link: HashMap::new(),
+            next_link_id: 0,
+            next_tick: now,
+            handshake_bucket: TokenBucket::default(),
+            refused_at: None,
+            other_versions: BTreeMap::new(),
+            events: VecDeque::new(),
+            datagrams: VecDeque::new(),
             log_limit: LogLimit::default(),
+        }
+    }
+
+    /// Replaces the listed addresses. A link that was made at one of the removed ones ends, unless
+    /// the neighbor sets it up again by itself.
+    pub(super) fn set_listed_addresses(&mut self, now: Instant, listed: Vec<ListedAddress>) {
+        let is_removed = |address: &SocketAddr| listed.iter().all(|it| it.address != *address);
+        let removed =
+            self.neighbors.iter().filter(|(_, it)| it.listed_addresses.iter().any(is_removed));
+        for key in Vec::from_iter(removed.map(|(key, _)| *key)) {
+            self.remove_neighbor(now, key);
+        }
+        (self.listed, self.next_tick) = (listed, now);
+    }
+
+    /// The beacon for the local network. It names the `port` of the links.
+    pub(super) fn make_multicast_beacon(&self, port: u16) -> Vec<u8> {
+        Datagram::Beacon { sender: self.describe_self(false), port: Some(port) }.encode()
+    }
+
+    /// The listed addresses at which no link was made.
+    pub(super) fn iter_silent_addresses(&self) -> impl Iterator<Item = ListedAddress> {
+        let linked = self.neighbors.values().filter(|neighbor| neighbor.link.is_some());
+        let answering = Vec::from_iter(linked.flat_map(|it| &it.listed_addresses).copied());
+        self.listed.iter().copied().filter(move |listed| !answering.contains(&listed.address))
+    }
+
+    pub(super) fn has_link(&self) -> bool {
+        !self.by_link.is_empty()
+    }
+
+    fn describe_self(&self, is_internet: bool) -> Sender {
+        Sender { key: self.identity.key(), kind: self.kind, is_internet }
+    }
+
+    fn send_beacon(&mut self, address: SocketAddr, is_internet: bool) {
+        let beacon = Datagram::Beacon { sender: self.describe_self(is_internet), port: None };
+        self.datagrams.push_back((address, beacon.encode()));
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        sessions: [Session; 2],
+        bytes: Vec<u8>,
+    ) {
+        let neighbor =
+            self.by_session.get(&sessions[1]).and_then(|key| self.neighbors.get_mut(key));
+        let Some(neighbor) = neighbor else {
+            if bytes.is_empty() && self.handshake_bucket.try_consume(now, HANDSHAKE_RATE, 1) {
+                let reset = Datagram::Reset { session: sessions[1], echo: sessions[0] };
+                self.datagrams.push_back((source, reset.encode()));
+            }
+            return;
         };
-        let neighbors = addresses.iter().map(create_neighbor).collect();
-        let (events, datagrams, discard_log_limit) = Default::default();
-        Self { neighbors, events, datagrams, discard_log_limit }
+        let Some(link) = neighbor.link.as_mut().filter(|link| link.peer_session == sessions[0])
+        else {
+            return;
+        };
+        link.is_confirmed = true;
+        if !bytes.is_empty() {
+            self.events.push_back(LinkEvent::Frame { link: link.id, bytes });
+        }
+        neighbor.record_source(now, source);
+    }
+
+    /// Ends the link with `sessions` at once, so that a neighbor that has restarted gets a new one.
+    fn handle_reset(&mut self, now: Instant, sessions: [Session; 2]) {
+        let Some(&key) = self.by_session.get(&sessions[1]) else { return };
+        if self.neighbors[&key].link.as_ref().is_some_and(|link| link.peer_session == sessions[0]) {
+            self.remove_neighbor(now, key);
+            self.next_tick = now;
+        }
+    }
+
+    fn start_link(&mut self, now: Instant, key: NeighborKey, peer_session: Session) {
+        let id = LinkId(self.next_link_id);
+        self.next_link_id = self.next_link_id.wrapping_add(1);
+        let neighbor = self.neighbors.get_mut(&key).expect("the set-up is under way");
+        neighbor.link = Some(Link { id, peer_session, is_confirmed: false });
+        self.by_session.insert(neighbor.own_session, key);
+        self.by_link.insert(id, key);
+        let kind = if key.1 { LinkKind::Internet } else { LinkKind::Radio };
+        self.events.push_back(LinkEvent::LinkUp {
+            link: id,
+            kind,
+            mtu_bytes: MTU_BYTES,
+            rate_bps: None,
+        });
+        self.log_change(now, key, "link up");
+    }
+
+    fn end_link(&mut self, now: Instant, key: NeighborKey) {
+        let Some(neighbor) = self.neighbors.get_mut(&key) else { return };
+        let Some(link) = neighbor.link.take() else { return };
+        neighbor.retired_session = Some(link.peer_session);
+        self.by_session.remove(&neighbor.own_session);
+        self.by_link.remove(&link.id);
+        self.events.push_back(LinkEvent::LinkDown { link: link.id });
+        self.log_change(now, key, "link down");
+    }
+
+    fn remove_neighbor(&mut self, now: Instant, key: NeighborKey) {
+        self.end_link(now, key);
+        self.neighbors.remove(&key);
+    }
+
+    fn log_change(&mut self, now: Instant, key: NeighborKey, message: &str) {
+        let (neighbor, address) = (key.0.to_address(), self.neighbors[&key].address);
+        self.log_limit.log(now, |suppressed_count| {
+            tracing::info!(%neighbor, %address, suppressed_count, "{message}");
+        });
+    }
+
+    fn record_other_version(&mut self, now: Instant, source: SocketAddr, version: u8) {
+        let is_new = !self.other_versions.contains_key(&source);
+        if is_new && self.other_versions.len() >= MAX_OTHER_VERSION_COUNT {
+            return;
+        }
+        self.other_versions.insert(source, (version, now));
+        if is_new {
+            self.log_limit.log(now, |suppressed_count| {
+                let message = "no link: the neighbor runs another protocol version";
+                tracing::warn!(neighbor = %source, version, own_version = VERSION, suppressed_count, "{message}");
+            });
+        }
     }
 }
 
@@ -116,56 +248,55 @@ impl DatagramProtocol for NeighborTable {
     const MAX_DATAGRAM_BYTES: usize = HEADER_BYTES + MTU_BYTES + 1;
 
     fn handle_datagram(&mut self, now: Instant, source: SocketAddr, bytes: &[u8]) {
-        let index = self.neighbors.iter().position(|neighbor| neighbor.address == source);
-        if let (Some(index), &[b'M', b'P', version, ..]) = (index, bytes)
-            && version != VERSION
-        {
-            return self.neighbors[index].record_other_version(now, version);
-        }
-        let (Some(index), Some(datagram)) = (index, Datagram::decode(bytes)) else {
-            return self.discard_log_limit.log(now, |suppressed_count| {
-                let message = "discarded a datagram: not a neighbor, or malformed";
-                tracing::debug!(%source, suppressed_count, "{message}");
-            });
-        };
-        let (link, neighbor) = (LinkId(index as u32), &mut self.neighbors[index]);
-        if datagram.session != neighbor.peer_session {
-            neighbor.peer_session = datagram.session;
-            neighbor.keep_alive_deadline = now;
-            if neighbor.expiry.is_some() {
-                self.events.push_back(neighbor.end_link(now, link));
+        match Datagram::decode(bytes) {
+            Ok(Datagram::Frame { session, echo, bytes }) => {
+                self.handle_frame(now, source, [session, echo], bytes)
             }
-        }
-        if datagram.echo != neighbor.own_session {
-            return;
-        }
-        if neighbor.expiry.replace(now + LINK_TIMEOUT).is_none() {
-            neighbor.log_change(now, "link up");
-            let (kind, mtu_bytes) = (LinkKind::Radio, MTU_BYTES);
-            self.events.push_back(LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps: None });
-        }
-        if !datagram.frame.is_empty() {
-            self.events.push_back(LinkEvent::Frame { link, bytes: datagram.frame.to_vec() });
+            Ok(Datagram::Beacon { sender, port }) => self.handle_beacon(now, source, sender, port),
+            Ok(Datagram::Reset { session, echo }) => self.handle_reset(now, [session, echo]),
+            Ok(Datagram::Hello(hello)) => self.handle_hello(now, source, hello),
+            Err(DatagramError::OtherVersion(version)) => {
+                self.record_other_version(now, source, version)
+            }
+            Err(DatagramError::Malformed) => {
+                if tracing::enabled!(tracing::Level::DEBUG) {
+                    self.log_limit.log(now, |suppressed_count| {
+                        tracing::debug!(%source, suppressed_count, "discarded a malformed datagram");
+                    });
+                }
+            }
         }
     }
 
     fn handle_timeout(&mut self, now: Instant) {
-        for (index, neighbor) in self.neighbors.iter_mut().enumerate() {
-            if neighbor.expiry.is_some_and(|expiry| expiry <= now) {
-                self.events.push_back(neighbor.end_link(now, LinkId(index as u32)));
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK_INTERVAL;
+        self.other_versions.retain(|_, (_, heard_at)| now - *heard_at < LINK_TIMEOUT);
+        self.refused_at.take_if(|refused_at| now - *refused_at > 3 * LINK_TIMEOUT);
+        for key in Vec::from_iter(self.neighbors.keys().copied()) {
+            let neighbor = &self.neighbors[&key];
+            match &neighbor.link {
+                _ if now - neighbor.heard_at >= LINK_TIMEOUT => self.remove_neighbor(now, key),
+                Some(link) if link.is_confirmed => {
+                    self.datagrams.push_back(neighbor.make_frame(link, Vec::new()))
+                }
+                Some(link) => {
+                    self.send_hello(key, neighbor.address, Some(link.peer_session), false)
+                }
+                None => {}
             }
-            neighbor.other_version.take_if(|(_, expiry)| *expiry <= now);
-            if neighbor.keep_alive_deadline <= now {
-                neighbor.keep_alive_deadline = now + KEEP_ALIVE_INTERVAL;
-                self.datagrams.push_back(neighbor.encode_datagram(&[]));
-            }
+        }
+        for listed in Vec::from_iter(self.iter_silent_addresses()) {
+            self.send_beacon(listed.address, listed.is_internet);
         }
     }
 
     fn get_next_deadline(&self) -> Option<Instant> {
-        let deadlines =
-            self.neighbors.iter().flat_map(|it| [it.expiry, Some(it.keep_alive_deadline)]);
-        deadlines.flatten().min()
+        let is_idle =
+            self.neighbors.is_empty() && self.listed.is_empty() && self.other_versions.is_empty();
+        (!is_idle).then_some(self.next_tick)
     }
 
     fn poll_event(&mut self) -> Option<LinkEvent> {
@@ -173,125 +304,47 @@ impl DatagramProtocol for NeighborTable {
     }
 
     fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, _payment_byte_count: usize) {
-        let neighbor = self.neighbors.get(link.0 as usize);
-        // A frame from before an undelivered `LinkDown` belongs to the link that ended.
-        let has_ended = self.events.contains(&LinkEvent::LinkDown { link });
-        if let Some(neighbor) = neighbor.filter(|it| it.expiry.is_some() && !has_ended) {
-            self.datagrams.push_back(neighbor.encode_datagram(&bytes));
-            self.events.push_back(LinkEvent::Drained { link, frame_count: 1 });
-        }
+        let Some(neighbor) = self.by_link.get(&link).map(|key| &self.neighbors[key]) else {
+            return;
+        };
+        self.datagrams.extend(neighbor.link.as_ref().map(|link| neighbor.make_frame(link, bytes)));
+        self.events.push_back(LinkEvent::Drained { link, frame_count: 1 });
     }
 
     fn poll_datagram(&mut self, _now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
         self.datagrams.pop_front()
     }
 
-    fn restart_session(&mut self, now: Instant, session: u64) {
-        let addresses: Vec<_> = self.neighbors.iter().map(|neighbor| neighbor.address).collect();
-        *self = Self::new(&addresses, session, now);
+    fn restart_session(&mut self, now: Instant) {
+        let listed = std::mem::take(&mut self.listed);
+        *self = Self { listed, ..Self::new(self.identity.clone(), self.kind, now) };
+    }
+
+    fn list_links(&self) -> Vec<LinkDescription> {
+        let linked = self.neighbors.values().filter(|neighbor| neighbor.link.is_some());
+        let describe = |Neighbor { sender, address, .. }: &Neighbor| LinkDescription {
+            key: sender.key,
+            kind: sender.kind,
+            address: address.to_string(),
+            is_internet: sender.is_internet,
+        };
+        linked.map(describe).collect()
     }
 
     fn list_warnings(&self) -> Vec<String> {
-        let describe = |Neighbor { address, other_version, .. }: &Neighbor| {
-            let (version, _) = (*other_version)?;
-            let older = if version < VERSION { "that device" } else { "this device" };
-            Some(format!(
+        let other_versions = self.other_versions.iter().map(|(address, (version, _))| {
+            let older = if *version < VERSION { "that device" } else { "this device" };
+            format!(
                 "The neighbor {address} runs protocol version {version} and this device version \
                  {VERSION}, so they have no link. Upgrade meshpay on {older}."
-            ))
-        };
-        self.neighbors.iter().filter_map(describe).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    const LINK: LinkId = LinkId(0);
-    const UP: LinkEvent = LinkEvent::LinkUp {
-        link: LINK,
-        kind: LinkKind::Radio,
-        mtu_bytes: MTU_BYTES,
-        rate_bps: None,
-    };
-    const DOWN: LinkEvent = LinkEvent::LinkDown { link: LINK };
-
-    fn get_address(index: usize) -> SocketAddr {
-        ([127, 0, 0, 1], 7000 + index as u16).into()
-    }
-
-    fn create_pair() -> [NeighborTable; 2] {
-        [0, 1].map(|i| NeighborTable::new(&[get_address(1 - i)], 100 << i, Instant(0)))
-    }
-
-    /// Exchanges datagrams at `time_s` and returns each end's events. End `i` is heard only if
-    /// `is_audible[i]`.
-    fn exchange_datagrams(
-        pair: &mut [NeighborTable; 2],
-        time_s: u64,
-        is_audible: [bool; 2],
-    ) -> [Vec<LinkEvent>; 2] {
-        let now = Instant(time_s * 1_000_000);
-        for index in [0, 1, 0, 1, 0, 1] {
-            pair[index].handle_timeout(now);
-            while let Some((_, bytes)) = pair[index].poll_datagram(now) {
-                if is_audible[index] {
-                    pair[1 - index].handle_datagram(now, get_address(index), &bytes);
-                }
-            }
-        }
-        pair.each_mut().map(|table| table.events.drain(..).collect())
-    }
-
-    #[test]
-    fn link_carries_frames_and_returns_credit() {
-        let mut pair = create_pair();
-        assert_eq!(exchange_datagrams(&mut pair, 0, [true; 2]), [[UP], [UP]]);
-        pair[0].send_frame(LINK, vec![7], 0);
-        let drained = LinkEvent::Drained { link: LINK, frame_count: 1 };
-        let frame = LinkEvent::Frame { link: LINK, bytes: vec![7] };
-        assert_eq!(exchange_datagrams(&mut pair, 1, [true; 2]), [[drained], [frame]]);
-    }
-
-    #[test]
-    fn both_ends_see_a_one_way_outage() {
-        let mut pair = create_pair();
-        exchange_datagrams(&mut pair, 0, [true; 2]);
-        assert_eq!(exchange_datagrams(&mut pair, 3, [true, false]), [[], []]);
-        assert_eq!(exchange_datagrams(&mut pair, 4, [true, false]), [[DOWN], [DOWN]]);
-        assert_eq!(exchange_datagrams(&mut pair, 5, [true; 2]), [[UP], [UP]]);
-    }
-
-    #[test]
-    fn peer_sees_a_restart_before_the_timeout() {
-        let mut pair = create_pair();
-        exchange_datagrams(&mut pair, 0, [true; 2]);
-        pair[0].restart_session(Instant(0), 900);
-        assert_eq!(exchange_datagrams(&mut pair, 1, [true; 2]), [vec![UP], vec![DOWN, UP]]);
-    }
-
-    #[test]
-    fn unlisted_source_gets_no_link() {
-        let [mut table, _] = create_pair();
-        let bytes = Datagram { session: 5, echo: 100, frame: &[1] }.encode();
-        table.handle_datagram(Instant(0), get_address(9), &bytes);
-        assert_eq!(table.poll_event(), None);
-        table.handle_datagram(Instant(0), get_address(1), &bytes);
-        assert_eq!(table.poll_event(), Some(UP));
-    }
-
-    proptest! {
-        #![proptest_config(crate::get_proptest_config())]
-
-        #[test]
-        fn only_canonical_datagrams_decode(tail in prop::collection::vec(any::<u8>(), 0..1300)) {
-            let bytes = [&PREFIX[..], &tail].concat();
-            let is_valid = (HEADER_BYTES..=HEADER_BYTES + MTU_BYTES).contains(&bytes.len());
-            let encoded = Datagram::decode(&bytes).map(|datagram| datagram.encode());
-            prop_assert_eq!(encoded, is_valid.then_some(bytes));
-        }
+            )
+        });
+        let refusal = self.refused_at.map(|_| {
+            format!(
+                "Some devices get no link, because this one already has {}.",
+                self.by_link.len()
+            )
+        });
+        other_versions.chain(refusal).collect()
     }
 }

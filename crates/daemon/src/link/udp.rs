@@ -7,7 +7,7 @@ use meshpay_base::{Instant, LinkId};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::{LinkDriver, LinkEvent};
+use super::{LinkDescription, LinkDriver, LinkEvent};
 use crate::clock::{Clock, Timer};
 
 /// The most datagrams read per wake-up, so that a flood cannot starve timers and clients.
@@ -25,7 +25,11 @@ pub(crate) trait DatagramProtocol {
     fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize);
     fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)>;
     /// Starts a new session and discards all links without an event.
-    fn restart_session(&mut self, now: Instant, session: u64);
+    fn restart_session(&mut self, now: Instant);
+    /// See [`LinkDriver::list_links`].
+    fn list_links(&self) -> Vec<LinkDescription> {
+        Vec::new()
+    }
     /// See [`LinkDriver::list_warnings`].
     fn list_warnings(&self) -> Vec<String> {
         Vec::new()
@@ -35,26 +39,30 @@ pub(crate) trait DatagramProtocol {
 pub(crate) struct UdpDriver<P> {
     /// Registered for reading only. With write interest, every send causes another wake-up.
     socket: AsyncFd<UdpSocket>,
-    protocol: P,
-    clock: Clock,
+    /// Whether IPv4 addresses must be mapped to IPv6.
+    is_ipv6: bool,
+    pub(super) protocol: P,
+    pub(super) clock: Clock,
     timer: Timer,
     buffer: Vec<u8>,
 }
 
 impl<P: DatagramProtocol> UdpDriver<P> {
-    pub async fn bind(address: SocketAddr, clock: Clock, protocol: P) -> io::Result<Self> {
-        let socket = tokio::net::UdpSocket::bind(address).await?.into_std()?;
+    pub fn new(socket: UdpSocket, clock: Clock, protocol: P) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let is_ipv6 = socket.local_addr()?.is_ipv6();
         #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
         let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
         let timer = clock.create_timer()?;
-        Ok(Self { socket, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
+        Ok(Self { socket, is_ipv6, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
     }
 
     fn receive_batch(&mut self) {
         let now = self.clock.get_instant();
         for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
             match self.socket.try_io(Interest::READABLE, |it| it.recv_from(&mut self.buffer)) {
-                Ok((length, source)) => {
+                Ok((length, mut source)) => {
+                    source.set_ip(source.ip().to_canonical());
                     self.protocol.handle_datagram(now, source, &self.buffer[..length]);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
@@ -84,7 +92,10 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
 
     fn flush(&mut self) {
         let now = self.clock.get_instant();
-        while let Some((destination, datagram)) = self.protocol.poll_datagram(now) {
+        while let Some((mut destination, datagram)) = self.protocol.poll_datagram(now) {
+            if let (SocketAddr::V4(address), true) = (destination, self.is_ipv6) {
+                destination.set_ip(address.ip().to_ipv6_mapped().into());
+            }
             // A failed send is a lost datagram, which the layers above retransmit.
             if let Err(cause) = self.socket.get_ref().send_to(&datagram, destination) {
                 tracing::debug!(%cause, %destination, "cannot send a datagram");
@@ -93,7 +104,11 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
     }
 
     fn reset_links(&mut self) {
-        self.protocol.restart_session(self.clock.get_instant(), rand::random());
+        self.protocol.restart_session(self.clock.get_instant());
+    }
+
+    fn list_links(&self) -> Vec<LinkDescription> {
+        self.protocol.list_links()
     }
 
     fn list_warnings(&self) -> Vec<String> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Payment, Receipt};
+use crate::link::LinkDescription;
 
 /// A node's identity, funds and counters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -31,6 +32,8 @@ pub struct Info {
     #[schema(value_type = String)]
     pub history: api::HistoryState,
     pub balance: Balance,
+    /// The links over UDP. `statistics.link_count` also counts those of other drivers.
+    pub links: Vec<LinkDescription>,
     /// What the owner should know or fix, for display.
     pub warnings: Vec<String>,
     pub statistics: Statistics,
@@ -142,6 +145,7 @@ impl Info {
                 max_receivable_cents: info.max_receivable.0,
                 account_cents: info.account_balance.0,
             },
+            links: Vec::new(),
             warnings,
             statistics: Statistics {
                 link_count: counters.link_count,

@@ -56,7 +56,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             self.drain_queues()?;
             // Under a flood of datagrams no branch below is ever pending.
             tokio::task::coop::consume_budget().await;
-            let Daemon { home, links, handle, calls, signals, timer, .. } = &mut *self.daemon;
+            let Daemon { links, calls, signals, timer, .. } = &mut *self.daemon;
             tokio::select! {
                 () = links.wait_for_activity() => {}
                 () = timer.sleep_until(self.node.get_next_deadline()) => {
@@ -67,7 +67,13 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                     let result = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
                     self.give_input(result?)?;
                 }
-                () = signals.wait_for_stop(home, &handle.clock) => return Ok(()),
+                signal = signals.wait_for_signal() => {
+                    if signal.is_break() {
+                        return Ok(());
+                    }
+                    self.daemon.reload_settings();
+                    self.give_input(Input::Fees(self.daemon.config.fees))?;
+                }
             }
         }
     }
@@ -121,7 +127,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
             if matches!(request, Request::GetInfo) {
-                self.daemon.handle.set_link_warnings(self.daemon.links.list_warnings());
+                let links = &self.daemon.links;
+                self.daemon.handle.set_link_status((links.list_links(), links.list_warnings()));
             }
             let delay = get_system_time().saturating_sub(sent_at);
             match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {

@@ -8,6 +8,7 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::{Clock, get_system_time};
+use crate::link::LinkDescription;
 use crate::metrics::Metrics;
 use crate::model::{ErrorBody, ErrorCode};
 
@@ -16,6 +17,9 @@ const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
 const CALL_QUEUE_LENGTH: usize = 1024;
 /// A subscriber that is this many events behind is disconnected.
 const EVENT_QUEUE_LENGTH: usize = 8192;
+
+/// The links that are up, and the driver's warnings.
+type LinkStatus = (Vec<LinkDescription>, Vec<String>);
 
 pub(super) type ReplySender = oneshot::Sender<Result<Response, ErrorBody>>;
 
@@ -53,15 +57,15 @@ pub(crate) struct NodeHandle {
     pub metrics: Metrics,
     calls: mpsc::Sender<Call>,
     subscribers: Mutex<Vec<mpsc::Sender<Arc<WalletEvent>>>>,
-    link_warnings: watch::Sender<Vec<String>>,
+    link_status: watch::Sender<LinkStatus>,
 }
 
 impl NodeHandle {
     pub(super) fn create() -> (Arc<Self>, mpsc::Receiver<Call>) {
         let (calls, receiver) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        let (subscribers, link_warnings) = Default::default();
-        (Arc::new(Self { clock, metrics, calls, subscribers, link_warnings }), receiver)
+        let (subscribers, link_status) = Default::default();
+        (Arc::new(Self { clock, metrics, calls, subscribers, link_status }), receiver)
     }
 
     /// Passes `request` to the node and waits for its answer.
@@ -92,12 +96,12 @@ impl NodeHandle {
     }
 
     /// Returns what the link driver reported at the last [`Request::GetInfo`].
-    pub fn get_link_warnings(&self) -> Vec<String> {
-        self.link_warnings.borrow().clone()
+    pub fn get_link_status(&self) -> LinkStatus {
+        self.link_status.borrow().clone()
     }
 
-    pub(super) fn set_link_warnings(&self, warnings: Vec<String>) {
-        self.link_warnings.send_replace(warnings);
+    pub(super) fn set_link_status(&self, status: LinkStatus) {
+        self.link_status.send_replace(status);
     }
 
     pub(super) fn publish_event(&self, event: WalletEvent) {

@@ -6,7 +6,7 @@ use meshpay_base::{Address, NodeKind};
 
 use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
-use crate::amount::Amount;
+use crate::amount::{Amount, FeePolicy};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use crate::lock::{ChannelId, Hop, ReleaseCause};
@@ -33,6 +33,11 @@ impl Engine {
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);
+    }
+
+    /// Sets what this node keeps of each lock that it forwards from now on.
+    pub fn set_fees(&mut self, fees: FeePolicy) {
+        self.services.config.fees = fees;
     }
 
     /// Starts the payment of `order`, unless it exists. Returns whether it needs attempts.

@@ -1,0 +1,134 @@
+//! The set-up of a link. Nothing that is not signed changes a link that is up.
+
+use std::net::SocketAddr;
+
+use meshpay_base::{Instant, NodeKind};
+
+use super::{HANDSHAKE_RATE, Neighbor, NeighborKey, NeighborTable};
+use crate::link::datagram::{Datagram, Hello, Sender, Session, hash_hello};
+
+/// The links of a kiosk.
+const MAX_KIOSK_LINK_COUNT: usize = 1024;
+/// The links from which on a phone takes only kiosks and listed neighbors, up to twice as many.
+const MAX_PHONE_LINK_COUNT: usize = 64;
+/// The set-ups that are under way. Each is forgotten after the timeout of a link.
+const MAX_SETUP_COUNT: usize = 2048;
+
+impl NeighborTable {
+    /// `port` is present in a multicast beacon.
+    pub(super) fn handle_beacon(
+        &mut self,
+        now: Instant,
+        mut source: SocketAddr,
+        sender: Sender,
+        port: Option<u16>,
+    ) {
+        source.set_port(port.unwrap_or(source.port()));
+        let is_linked = self
+            .neighbors
+            .get(&(sender.key, sender.is_internet))
+            .is_some_and(|it| it.link.is_some());
+        if port.is_some() && is_linked {
+            return;
+        }
+        if let Some(key) = self.admit_sender(now, source, sender) {
+            self.send_hello(key, source, None, false);
+        }
+    }
+
+    pub(super) fn handle_hello(&mut self, now: Instant, source: SocketAddr, hello: Hello) {
+        let Some(key) = self.admit_sender(now, source, hello.sender) else {
+            return;
+        };
+        let (neighbor, own_key) = (&self.neighbors[&key], self.identity.key());
+        if neighbor.retired_session == Some(hello.session) {
+            return;
+        }
+        let is_proven = hello.proof.is_some_and(|(echo, signature)| {
+            let digest = hash_hello(&hello.sender, &own_key, [hello.session, echo]);
+            echo == neighbor.own_session && hello.sender.key.verify(&digest, &signature)
+        });
+        if is_proven {
+            self.accept_proof(now, source, key, &hello);
+        }
+        if !(is_proven && hello.is_confirmed) {
+            self.send_hello(key, source, Some(hello.session), is_proven);
+        }
+    }
+
+    fn accept_proof(&mut self, now: Instant, source: SocketAddr, key: NeighborKey, hello: &Hello) {
+        let peer_session = self.neighbors[&key].link.as_ref().map(|link| link.peer_session);
+        let is_new = peer_session != Some(hello.session);
+        if is_new {
+            self.end_link(now, key);
+        }
+        let is_listed = self.listed.iter().any(|listed| listed.address == source);
+        let neighbor = self.neighbors.get_mut(&key).expect("the sender is admitted");
+        if is_listed && !neighbor.listed_addresses.contains(&source) {
+            neighbor.listed_addresses.push(source);
+        }
+        if is_new {
+            (neighbor.sender, neighbor.address, neighbor.heard_at) = (hello.sender, source, now);
+            self.start_link(now, key, hello.session);
+        }
+        let link = self.neighbors.get_mut(&key).and_then(|neighbor| neighbor.link.as_mut());
+        link.expect("the link is up").is_confirmed |= hello.is_confirmed;
+    }
+
+    /// Returns the entry of `sender`, which is added if the limits allow it.
+    fn admit_sender(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        sender: Sender,
+    ) -> Option<NeighborKey> {
+        if sender.key == self.identity.key()
+            || !self.handshake_bucket.try_consume(now, HANDSHAKE_RATE, 1)
+        {
+            return None;
+        }
+        let is_listed = self.listed.iter().any(|listed| listed.address == source);
+        let key = (sender.key, sender.is_internet);
+        let max_count = match self.kind {
+            NodeKind::Kiosk => MAX_KIOSK_LINK_COUNT,
+            _ if is_listed || sender.kind == NodeKind::Kiosk => 2 * MAX_PHONE_LINK_COUNT,
+            _ => MAX_PHONE_LINK_COUNT,
+        };
+        let is_linked = self.neighbors.get(&key).is_some_and(|neighbor| neighbor.link.is_some());
+        if !is_linked && self.by_link.len() >= max_count {
+            self.refused_at = Some(now);
+            return None;
+        }
+        if !self.neighbors.contains_key(&key) {
+            if self.neighbors.len() - self.by_link.len() >= MAX_SETUP_COUNT {
+                return None;
+            }
+            let neighbor = Neighbor {
+                sender,
+                address: source,
+                heard_at: now,
+                own_session: rand::random(),
+                link: None,
+                retired_session: None,
+                listed_addresses: Vec::new(),
+            };
+            self.neighbors.insert(key, neighbor);
+        }
+        Some(key)
+    }
+
+    /// Sends this end's session, with the proof for the neighbor's session `echo` if that is known.
+    pub(super) fn send_hello(
+        &mut self,
+        key: NeighborKey,
+        address: SocketAddr,
+        echo: Option<Session>,
+        is_confirmed: bool,
+    ) {
+        let (sender, session) = (self.describe_self(key.1), self.neighbors[&key].own_session);
+        let proof = echo
+            .map(|echo| (echo, self.identity.sign(&hash_hello(&sender, &key.0, [session, echo]))));
+        let hello = Hello { sender, session, proof, is_confirmed };
+        self.datagrams.push_back((address, Datagram::Hello(hello).encode()));
+    }
+}

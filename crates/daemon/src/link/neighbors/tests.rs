@@ -1,0 +1,182 @@
+use super::*;
+use crate::link::datagram::Hello;
+
+const BOTH: [bool; 2] = [true; 2];
+
+fn create_table(seed: u8) -> NeighborTable {
+    NeighborTable::new(Identity::from_seed(&[seed; 32]), NodeKind::Phone, Instant(0))
+}
+
+fn describe_events(table: &mut NeighborTable) -> Vec<&'static str> {
+    let describe = |event| match event {
+        LinkEvent::LinkUp { kind: LinkKind::Radio, .. } => "up",
+        LinkEvent::LinkUp { kind: LinkKind::Internet, .. } => "internet",
+        LinkEvent::LinkDown { .. } => "down",
+        LinkEvent::Frame { .. } => "frame",
+        LinkEvent::Drained { .. } => "drained",
+    };
+    table.events.drain(..).map(describe).collect()
+}
+
+/// Two tables, of which only the first lists the other.
+struct Pair {
+    tables: [NeighborTable; 2],
+    addresses: [SocketAddr; 2],
+    /// What the second table has received.
+    delivered: Vec<Vec<u8>>,
+}
+
+impl Pair {
+    fn new(is_internet: bool) -> Self {
+        let addresses = [7000, 7001].map(|port| ([127, 0, 0, 1], port).into());
+        let mut tables = [1, 2].map(create_table);
+        tables[0].set_listed_addresses(
+            Instant(0),
+            vec![ListedAddress { address: addresses[1], is_internet }],
+        );
+        Self { tables, addresses, delivered: Vec::new() }
+    }
+
+    fn connect() -> Self {
+        let mut pair = Self::new(false);
+        assert_eq!(pair.exchange(0, BOTH), [["up"], ["up"]]);
+        pair
+    }
+
+    /// Exchanges datagrams at `time_s` until none is left, and returns each end's events. End `i` is
+    /// heard only if `is_audible[i]`.
+    fn exchange(&mut self, time_s: u64, is_audible: [bool; 2]) -> [Vec<&'static str>; 2] {
+        let now = Instant(time_s * 1_000_000);
+        for index in (0..20).map(|round| round % 2) {
+            self.tables[index].handle_timeout(now);
+            while let Some((destination, bytes)) = self.tables[index].poll_datagram(now) {
+                if is_audible[index] && destination == self.addresses[1 - index] {
+                    self.tables[1 - index].handle_datagram(now, self.addresses[index], &bytes);
+                    self.delivered.extend((index == 0).then_some(bytes));
+                }
+            }
+        }
+        assert!(
+            self.tables.iter().all(|table| table.datagrams.is_empty()),
+            "the exchange never ends"
+        );
+        self.tables.each_mut().map(describe_events)
+    }
+
+    fn send_frame(&mut self, index: usize) {
+        let link = *self.tables[index].by_link.keys().next().unwrap();
+        self.tables[index].send_frame(link, vec![7], 0);
+    }
+}
+
+#[test]
+fn one_entry_makes_a_link_that_carries_frames() {
+    let mut pair = Pair::connect();
+    pair.send_frame(1);
+    assert_eq!(pair.exchange(1, BOTH), [["frame"], ["drained"]]);
+    assert_eq!(pair.tables[1].list_links()[0].key, pair.tables[0].identity.key());
+    assert_eq!(pair.tables[0].iter_silent_addresses().count(), 0);
+}
+
+#[test]
+fn both_ends_see_a_one_way_outage() {
+    for is_audible in [[true, false], [false, true]] {
+        let mut pair = Pair::connect();
+        let mut events = [Vec::new(), Vec::new()];
+        for time_s in 1..=10 {
+            let is_audible = if time_s < 10 { is_audible } else { BOTH };
+            events
+                .iter_mut()
+                .zip(pair.exchange(time_s, is_audible))
+                .for_each(|(all, new)| all.extend(new));
+        }
+        assert_eq!(events, [["down", "up"], ["down", "up"]]);
+    }
+}
+
+#[test]
+fn peer_sees_a_restart_before_the_timeout_and_keeps_the_kind_of_link() {
+    for (index, is_internet, up) in
+        [(0, false, "up"), (1, false, "up"), (0, true, "internet"), (1, true, "internet")]
+    {
+        let mut pair = Pair::new(is_internet);
+        assert_eq!(pair.exchange(0, BOTH), [[up], [up]]);
+        pair.tables[index].restart_session(Instant(0));
+        let events = pair.exchange(1, BOTH);
+        assert_eq!((&events[index][..], &events[1 - index][..]), (&[up][..], &["down", up][..]));
+    }
+}
+
+#[test]
+fn link_follows_a_neighbor_to_a_new_address() {
+    let mut pair = Pair::connect();
+    pair.addresses[0] = ([127, 0, 0, 2], 9).into();
+    for time_s in 1..=10 {
+        assert!(pair.exchange(time_s, BOTH).iter().all(Vec::is_empty));
+    }
+    pair.send_frame(1);
+    assert_eq!(pair.exchange(11, BOTH), [["frame"], ["drained"]]);
+}
+
+#[test]
+fn replayed_set_up_leaves_the_next_link_alone() {
+    let mut pair = Pair::connect();
+    let recorded = std::mem::take(&mut pair.delivered);
+    pair.tables[0].restart_session(Instant(0));
+    pair.exchange(1, BOTH);
+    for bytes in recorded {
+        pair.tables[1].handle_datagram(Instant(1_000_000), pair.addresses[0], &bytes);
+    }
+    pair.send_frame(0);
+    assert_eq!(pair.exchange(2, BOTH), [["drained"], ["frame"]]);
+}
+
+#[test]
+fn claiming_a_key_neither_makes_nor_ends_a_link() {
+    let (mut pair, impostor) = (Pair::connect(), Identity::from_seed(&[9; 32]));
+    let source = ([127, 0, 0, 9], 9).into();
+    for claimed_seed in [1, 3] {
+        let (table, sender) =
+            (&mut pair.tables[1], create_table(claimed_seed).describe_self(false));
+        table.handle_beacon(Instant(0), source, sender, None);
+        let echo = table.neighbors[&(sender.key, false)].own_session;
+        let digest =
+            crate::link::datagram::hash_hello(&sender, &table.identity.key(), [[5; 8], echo]);
+        let proof = Some((echo, impostor.sign(&digest)));
+        table.handle_hello(
+            Instant(0),
+            source,
+            Hello { sender, session: [5; 8], proof, is_confirmed: true },
+        );
+    }
+    pair.send_frame(1);
+    assert_eq!(pair.exchange(1, BOTH), [["frame"], ["drained"]]);
+}
+
+#[test]
+fn removing_a_listed_address_ends_its_link() {
+    let mut pair = Pair::connect();
+    pair.exchange(1, BOTH);
+    pair.tables[0].set_listed_addresses(Instant(0), Vec::new());
+    let events = (2..=10).flat_map(|time_s| pair.exchange(time_s, BOTH)).flatten();
+    assert_eq!(Vec::from_iter(events), ["down", "down"]);
+}
+
+#[test]
+fn phone_at_its_limit_refuses_phones_and_takes_kiosks() {
+    let mut table = create_table(0);
+    for (seed, kind) in (1..=65).map(|seed| (seed, NodeKind::Phone)).chain([(66, NodeKind::Kiosk)])
+    {
+        let mut pair = Pair::new(false);
+        pair.tables[0] =
+            NeighborTable { listed: pair.tables[0].listed.clone(), kind, ..create_table(seed) };
+        std::mem::swap(&mut pair.tables[1], &mut table);
+        pair.exchange(0, BOTH);
+        std::mem::swap(&mut pair.tables[1], &mut table);
+        assert_eq!(pair.tables[0].has_link(), seed != 65, "{seed}");
+    }
+    assert_eq!(
+        table.list_warnings(),
+        ["Some devices get no link, because this one already has 65."]
+    );
+}

@@ -1,0 +1,142 @@
+//! The neighbors that the configuration lists, and their current addresses.
+
+use std::fmt;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::neighbors::ListedAddress;
+
+/// How often host names are looked up again.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
+/// The addresses that are used of one host name.
+const MAX_HOST_ADDRESS_COUNT: usize = 4;
+
+/// An IP address or a host name, and a port.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Endpoint(String);
+
+impl Endpoint {
+    /// The address, unless this names a host.
+    pub fn to_address(&self) -> Option<SocketAddr> {
+        self.0.parse().ok()
+    }
+}
+
+impl From<SocketAddr> for Endpoint {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl From<Endpoint> for String {
+    fn from(endpoint: Endpoint) -> Self {
+        endpoint.0
+    }
+}
+
+impl FromStr for Endpoint {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_host_name = |host: &str| {
+            (1..=253).contains(&host.len())
+                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+                && host.bytes().any(|byte| byte.is_ascii_alphabetic())
+        };
+        let is_valid = match text.parse::<SocketAddr>() {
+            Ok(address) => !address.ip().is_unspecified() && address.port() != 0,
+            Err(_) => text.rsplit_once(':').is_some_and(|(host, port)| {
+                is_host_name(host) && port.parse::<u16>().is_ok_and(|port| port != 0)
+            }),
+        };
+        is_valid.then(|| Self(text.to_owned())).ok_or_else(|| {
+            format!("{text:?}: expected the neighbor's IP address or host name and its port, such as 192.168.43.12:7500")
+        })
+    }
+}
+
+impl TryFrom<String> for Endpoint {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// An endpoint with the result of its last lookup.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Resolution {
+    pub endpoint: Endpoint,
+    pub is_internet: bool,
+    /// Those of the last lookup that succeeded.
+    addresses: Vec<SocketAddr>,
+    pub error: Option<String>,
+}
+
+impl Resolution {
+    pub fn iter_addresses(&self) -> impl Iterator<Item = ListedAddress> {
+        self.addresses
+            .iter()
+            .map(|&address| ListedAddress { address, is_internet: self.is_internet })
+    }
+
+    fn look_up(&mut self) {
+        match self.endpoint.0.to_socket_addrs() {
+            Ok(addresses) => {
+                (self.addresses, self.error) =
+                    (addresses.take(MAX_HOST_ADDRESS_COUNT).collect(), None);
+                self.addresses.sort();
+            }
+            Err(error) => self.error = Some(error.to_string()),
+        }
+    }
+}
+
+/// Looks host names up on a thread of its own, since a lookup can block for long when the internet is
+/// down. The thread ends after the resolver is dropped.
+pub(super) struct Resolver {
+    pub resolutions: watch::Receiver<Vec<Resolution>>,
+    _stop: mpsc::Sender<()>,
+}
+
+impl Resolver {
+    /// `endpoints` are each paired with whether they are reached over the internet.
+    pub fn start(endpoints: impl Iterator<Item = (Endpoint, bool)>) -> Self {
+        let mut resolutions = Vec::from_iter(endpoints.map(|(endpoint, is_internet)| Resolution {
+            addresses: Vec::from_iter(endpoint.to_address()),
+            endpoint,
+            is_internet,
+            error: None,
+        }));
+        let ((sender, receiver), (stop, stopped)) =
+            (watch::channel(resolutions.clone()), mpsc::channel());
+        if resolutions.iter().any(|resolution| resolution.addresses.is_empty()) {
+            std::thread::spawn(move || {
+                loop {
+                    for index in 0..resolutions.len() {
+                        resolutions[index].look_up();
+                        if *sender.borrow() != resolutions {
+                            sender.send_replace(resolutions.clone());
+                        }
+                    }
+                    if stopped.recv_timeout(LOOKUP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                        return;
+                    }
+                }
+            });
+        }
+        Self { resolutions: receiver, _stop: stop }
+    }
+}
