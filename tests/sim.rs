@@ -234,3 +234,43 @@ fn violation_gives_exit_code_1_and_a_seed_that_replays() {
     run_meshpay(directory.path(), &format!("{fuzz} --out out"), 1);
     run_meshpay(directory.path(), "check out", 1);
 }
+
+/// Returns the chain in which the payer's relay is out of reach from 10 to 30 s and from 60 to 150 s.
+fn write_interrupted_chain(payments: &str, faults: &str) -> TempDir {
+    let directory = write_chain(payments, faults);
+    edit_scenario(&directory, "contacts.csv", "0,200,1,2\n", "");
+    // A relay grants one funder a quarter of its funds.
+    edit_scenario(&directory, "channels.csv", ",1000,", ",4000,");
+    edit_scenario(&directory, "channels.csv", "0,1,4000", "0,1,1000");
+    edit_scenario(
+        &directory,
+        "contacts.csv",
+        "0,200,0,1\n",
+        "0,10,0,1\n30,60,0,1\n30,60,1,2\n150,200,0,1\n",
+    );
+    directory
+}
+
+#[test]
+fn slow_purchase_brings_a_reservation_that_pays_without_relays_after_a_reboot() {
+    let payments = "20,0,4,300,60,invoice\n100,0,4,100,30,invoice\n";
+    let directory = write_interrupted_chain(payments, "70,0,reboot,5,0\n");
+    let columns = ["status", "is_virtual", "on_time", "path"];
+    let expected = ["saved 0 false 0-1-2-3-4", "saved 1 true 0-1-2-3-4"];
+    assert_eq!(simulate_town(&directory, &columns), expected);
+    assert_eq!(read_columns(&directory, "final_channels.csv", &["payout_b"])[3], "400");
+
+    for setting in ["reservations.enabled=false", "reservations.budget_percent=0"] {
+        run_meshpay(directory.path(), &format!("sim town --out out --set {setting}"), 0);
+        assert_eq!(read_columns(&directory, "results.csv", &["status"]), ["saved", "failed"]);
+    }
+}
+
+#[test]
+fn payment_that_needs_the_reserved_money_gets_it_back() {
+    let payments = "20,0,4,100,60,invoice\n50,0,2,850,9,address\n";
+    let directory = write_interrupted_chain(payments, "");
+    assert_eq!(simulate_town(&directory, &["status", "is_virtual"]), ["saved 0", "saved 0"]);
+    let report = std::fs::read_to_string(directory.path().join("out/report.json")).unwrap();
+    assert!(report.contains("\"virtual_channel_count\": 1,"));
+}

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
+use meshpay_node::ReservationOptions;
 use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub struct Config {
     pub mesh: Option<MeshOptions>,
     /// What the node grants other nodes' reservations; `None` as for `mesh`.
     pub funding: Option<FundingLimits>,
+    /// What the wallet reserves by itself; `None` as for `mesh`.
+    pub reservations: Option<ReservationOptions>,
     /// What the HTTP API admits.
     pub api_limits: ApiLimits,
     /// Takes all links from the link emulator.
@@ -145,6 +148,7 @@ impl Default for Config {
             fees: FeePolicy::default(),
             mesh: None,
             funding: None,
+            reservations: None,
             api_limits: ApiLimits::default(),
             emulator: None,
             log: LogConfig::default(),
@@ -193,6 +197,7 @@ impl Config {
         for (key, percent) in [
             ("funding.max_channel_percent", funding.max_channel_percent),
             ("funding.max_funder_percent", funding.max_funder_percent),
+            ("reservations.budget_percent", self.reservations.unwrap_or_default().budget_percent),
         ] {
             require(percent <= 100, key, percent, "expected 0 to 100")?;
         }

@@ -296,6 +296,7 @@ impl<L: LinkDriver> Daemon<L> {
             slot_count: config.lock_slot_count.unwrap_or(RADIO_SLOT_COUNT),
             record_history: self.history_log.is_some(),
             funding: config.funding.unwrap_or_default(),
+            reservations: config.reservations.unwrap_or_default(),
             mesh: config.mesh.clone().unwrap_or_default(),
             ..NodeConfig::default()
         };

@@ -14,6 +14,8 @@ pub use meshpay_protocol::{
     ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait, ProposalView,
 };
 
+use crate::ReservationOptions;
+
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
 /// The shortest timeout of a payment and lifetime of an invoice.
@@ -73,6 +75,9 @@ pub enum Request {
     /// Starts a close, which the node submits when it reaches the ledger: [`Response::Channel`], at
     /// once. For a proposal, withdraws or declines it at the ledger: [`Response::Withdrawn`].
     CloseChannel { id: ChannelId, mode: CloseMode },
+    /// Replaces the settings of the reservation policy until the next boot.
+    /// [`Response::Reservations`].
+    SetReservationOptions(ReservationOptions),
     /// Visits the ledger now. [`Response::Info`].
     VisitLedger,
 }

@@ -7,6 +7,8 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
+use crate::reservation_policy::ReservationOptions;
+
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,6 +24,7 @@ pub struct NodeConfig {
     /// How long after a payment's timeout its payee still waits for the secret, at most a day. By
     /// default five times the timeout, and at least 10 minutes.
     pub grace_period_s: Option<u64>,
+    pub reservations: ReservationOptions,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
     /// The time between two ledger visits while the ledger answers.
@@ -42,6 +45,7 @@ impl Default for NodeConfig {
             slot_count: RADIO_SLOT_COUNT,
             funding: FundingLimits::default(),
             grace_period_s: None,
+            reservations: ReservationOptions::default(),
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,

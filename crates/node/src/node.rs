@@ -24,6 +24,7 @@ use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
 use crate::pathfinding::{MeshRadio, Pathfinder};
+use crate::reservation_policy::PolicyDriver;
 use crate::reservations::Reservations;
 use crate::retransmit::Retransmitter;
 use crate::transport::Transport;
@@ -47,6 +48,7 @@ pub struct Node {
     pub(crate) visits: Visits,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
+    pub(crate) policy_driver: PolicyDriver,
     retransmitter: Retransmitter,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
@@ -110,6 +112,7 @@ impl Node {
         }
         Ok(Self {
             key,
+            policy_driver: PolicyDriver::load(config.reservations, &engine, store, now.monotonic)?,
             transport: Transport::new(identity, engine.boot_nonce()),
             engine,
             mesh,
@@ -243,6 +246,7 @@ impl Node {
             self.waiters.get_next_deadline(),
             self.visits.get_next_deadline(),
             self.get_channel_query_deadline(),
+            self.policy_driver.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -280,6 +284,7 @@ impl Node {
                 .handle_timeout(instant, &MeshRadio { mesh: &self.mesh, now: instant });
             self.run_pathfinder(now, store);
         }
+        self.handle_policy_timeout(now, store);
         self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
         while let Some(outgoing) = self.delayed_acks.poll_expired(instant) {
             self.send(instant, &outgoing);

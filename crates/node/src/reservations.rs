@@ -7,8 +7,8 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, FailureReason, Hop, PaymentId, Refusal, ReleaseCause, ReservationId, ReservationOrder,
-    ReservationPhase, ReservationView, Store,
+    Amount, Engine, FailureReason, Hop, Party, PaymentId, Refusal, ReleaseCause, ReservationId,
+    ReservationOrder, ReservationPhase, ReservationView, Store,
 };
 
 use crate::api::WalletEvent;
@@ -20,17 +20,38 @@ use crate::transport::encode_locator;
 /// The failed reservations that a node still lists, so that a client can learn why.
 const MAX_FAILED_COUNT: usize = 32;
 
+/// The most funding locks of one reservation. Each costs as much radio traffic as a payment, and a
+/// search of hours would otherwise offer dozens to a beneficiary that has no room.
+const MAX_FUNDING_LOCK_COUNT: usize = 4;
+
+/// A reservation whose search is running.
+#[derive(Debug)]
+struct ReservationSearch {
+    order: ReservationOrder,
+    /// Its view while it has no funding lock.
+    view: ReservationView,
+    failed_lock_count: usize,
+}
+
 /// What a node keeps of reservations besides the engine's records. A boot loses it.
 #[derive(Debug, Default)]
 pub(crate) struct Reservations {
-    /// The reservations whose search is running, each with its view while it has no funding lock.
-    searches: BTreeMap<ReservationId, (ReservationOrder, ReservationView)>,
+    searches: BTreeMap<ReservationId, ReservationSearch>,
     failed: VecDeque<ReservationView>,
     /// The searches of the payments that a voucher is expected to pay.
     deferred_searches: BTreeMap<PaymentId, RouteRequest>,
 }
 
 impl Reservations {
+    /// The reservations that this node funds, or looks for a route for.
+    pub fn list_outgoing(&self, engine: &Engine) -> Vec<ReservationView> {
+        let searching = self.searches.values().map(|search| &search.view);
+        let mut views = Vec::from_iter(engine.iter_reservations());
+        let unlocked = searching.filter(|view| views.iter().all(|other| other.id != view.id));
+        views.extend(Vec::from_iter(unlocked.cloned()));
+        views
+    }
+
     /// Forgets the deferred search of the payment `id`, which is no longer pending.
     pub fn cancel_deferred_search(&mut self, id: PaymentId) {
         self.deferred_searches.remove(&id);
@@ -43,16 +64,17 @@ impl Node {
     pub(crate) fn open_reservation(
         &mut self,
         now: Now,
+        id: ReservationId,
         beneficiary: &Contact,
         (capacity, max_fee): (Amount, Amount),
         timeout: Duration,
     ) -> Result<ReservationView, Refusal> {
-        if self.list_outgoing_reservations().len() >= MAX_RESERVATION_COUNT {
+        if self.reservations.list_outgoing(&self.engine).len() >= MAX_RESERVATION_COUNT {
             let limit = MAX_RESERVATION_COUNT;
             return Err(Refusal::LimitReached { subject: "reservations", limit });
         }
         let order = ReservationOrder {
-            id: self.engine.draw_reservation_id(),
+            id,
             beneficiary: beneficiary.key,
             beneficiary_locator: beneficiary.locator.clone(),
             funder_locator: encode_locator(self.mesh.get_locator()),
@@ -71,7 +93,9 @@ impl Node {
             phase: ReservationPhase::Opening,
             path: None,
         };
-        self.reservations.searches.insert(order.id, (order, view.clone()));
+        self.reservations
+            .searches
+            .insert(id, ReservationSearch { order, view: view.clone(), failed_lock_count: 0 });
         let request = RouteRequest {
             payee: beneficiary.key.to_address(),
             hints: beneficiary.hints.clone(),
@@ -100,18 +124,9 @@ impl Node {
         find(self).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
     }
 
-    /// The reservations that this node funds, or looks for a route for.
-    pub(crate) fn list_outgoing_reservations(&self) -> Vec<ReservationView> {
-        let searching = self.reservations.searches.values().map(|(_, view)| view);
-        let mut views = Vec::from_iter(self.engine.iter_reservations());
-        let unlocked = searching.filter(|view| views.iter().all(|other| other.id != view.id));
-        views.extend(Vec::from_iter(unlocked.cloned()));
-        views
-    }
-
     /// The reservations of both roles, and the latest that failed.
     pub(crate) fn list_reservations(&self) -> Vec<ReservationView> {
-        let mut views = self.list_outgoing_reservations();
+        let mut views = self.reservations.list_outgoing(&self.engine);
         views.extend(self.engine.iter_incoming_reservations());
         views.extend(self.reservations.failed.iter().cloned());
         views
@@ -125,7 +140,9 @@ impl Node {
         id: ReservationId,
         route: &[Hop],
     ) {
-        let Some((order, _)) = self.reservations.searches.get(&id).cloned() else { return };
+        let Some(order) = self.reservations.searches.get(&id).map(|it| it.order.clone()) else {
+            return;
+        };
         let result = self.call_engine(now, store, |engine, context| {
             engine.start_reservation(context, &order, route)
         });
@@ -156,9 +173,21 @@ impl Node {
         hop_index: usize,
         cause: ReleaseCause,
     ) {
-        match view.path.as_ref().filter(|_| self.reservations.searches.contains_key(&view.id)) {
-            Some(path) => self.report_failed_route(now, view.id, (&path.nodes, hop_index), cause),
-            None => self.fail_reservation(view, FailureReason::Timeout),
+        let (Some(path), Some(search)) = (&view.path, self.reservations.searches.get_mut(&view.id))
+        else {
+            return self.fail_reservation(view, FailureReason::Timeout);
+        };
+        search.failed_lock_count += 1;
+        let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT;
+        self.report_failed_route(now, view.id, (&path.nodes, hop_index), cause);
+        if is_last {
+            let [sender, receiver] = [hop_index, hop_index + 1].map(|position| match position {
+                0 => Party::Payer,
+                _ if position >= path.nodes.len() => Party::Payee,
+                _ => Party::Relay(path.nodes[position - 1]),
+            });
+            let reason = FailureReason::HopFailed { sender, receiver, cause };
+            self.give_up_reservation(now, view.id, reason);
         }
     }
 
@@ -194,7 +223,7 @@ impl Node {
         route: Option<&[Address]>,
     ) -> Option<ReservationView> {
         self.pathfinder.finish_search(now, SearchSubject::Reservation(id), route);
-        self.reservations.searches.remove(&id).map(|(_, view)| view)
+        self.reservations.searches.remove(&id).map(|search| search.view)
     }
 
     fn fail_reservation(&mut self, view: ReservationView, reason: FailureReason) {
@@ -236,10 +265,7 @@ impl Node {
             Some(reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason));
             }
-            None => {
-                let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-                self.pathfinder.start_search(&radio, SearchSubject::Payment(id), &request);
-            }
+            None => self.start_funded_search(now, store, id, request),
         }
     }
 }

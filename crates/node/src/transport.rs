@@ -20,11 +20,14 @@ use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
+use crate::reservation_policy::Advert;
 
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
 const CHANNEL_QUERY_KIND: u8 = 0x82;
+/// A vendor's advert to a radio neighbor, version 1, in the clear.
+const ADVERT_KIND: u8 = 0x83;
 
 const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
@@ -44,6 +47,7 @@ pub(crate) enum Received<'a> {
         message: Message,
     },
     Routing(&'a [u8]),
+    Advert(Advert),
     /// A copy of a protocol message that this boot has handled.
     Duplicate,
 }
@@ -133,6 +137,9 @@ impl Transport {
         if kind == ROUTING_KIND {
             return Some(Received::Routing(body));
         }
+        if kind == ADVERT_KIND {
+            return decode(body).ok().filter(Advert::is_well_formed).map(Received::Advert);
+        }
         if kind == COMPACT_KIND {
             let session @ PeerSession { sender, boot_nonce, echo } = session?;
             let update = self.sealer.open_update(&session, payload)?;
@@ -170,6 +177,13 @@ pub(crate) fn pack_routing(
         carry: None,
         topic: None,
         payload: [&[ROUTING_KIND], body].concat(),
+    }
+}
+
+pub(crate) fn pack_advert(neighbor: Address, advert: &Advert) -> meshpay_mesh::Message {
+    meshpay_mesh::Message {
+        payload: encode(&(ADVERT_KIND, advert)),
+        ..pack_routing(neighbor, true, &[])
     }
 }
 
@@ -277,7 +291,7 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Routing(_) | Received::Duplicate => None,
+                Received::Routing(_) | Received::Advert(_) | Received::Duplicate => None,
             }
         }
     }

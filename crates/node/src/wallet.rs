@@ -75,6 +75,7 @@ impl Node {
                 let record = self.call_engine(now, store, |engine, context| {
                     engine.create_invoice(context, amount, memo, lifetime)
                 })?;
+                self.observe_sale(now, amount);
                 return self.describe_invoice(now, store, record.id);
             }
             Request::GetInvoice { id } => return self.describe_invoice(now, store, id),
@@ -164,8 +165,9 @@ impl Node {
                 check_amount(amount)?;
                 check_timeout(timeout)?;
                 let amounts = (amount, get_fee_limit(amount, max_fee));
+                let id = self.engine.draw_reservation_id();
                 Response::Reservation(Box::new(
-                    self.open_reservation(now, &payee, amounts, timeout)?,
+                    self.open_reservation(now, id, &payee, amounts, timeout)?,
                 ))
             }
             Request::CloseReservation { id } => {
@@ -173,6 +175,10 @@ impl Node {
                 Response::Reservation(Box::new(view.ok_or(ApiError::UnknownReservation(id))?))
             }
             Request::ListReservations => Response::Reservations(self.list_reservations()),
+            Request::SetReservationOptions(options) => {
+                self.policy_driver.policy.options = options;
+                Response::Reservations(self.list_reservations())
+            }
             Request::VisitLedger => {
                 self.visits.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
                 return Ok(None);
@@ -216,6 +222,7 @@ impl Node {
             let (address, max_fee) =
                 (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
             self.transport.remember_key(address, payee.key);
+            self.observe_payment(now, id, &payee, is_invoice.then_some(amount));
             let search = RouteRequest {
                 payee: address,
                 hints: payee.hints,
@@ -294,9 +301,14 @@ impl Node {
         self.pathfinder.router.get_hints(now, max_byte_count, amount.map(|amount| amount.0), &radio)
     }
 
+    /// This node's static address.
+    pub(crate) fn make_address(&self, now: Instant) -> Contact {
+        let contact = self.make_contact();
+        Contact { hints: self.get_hints(now, get_hint_capacity(&contact), None), ..contact }
+    }
+
     pub(crate) fn get_info(&self, now: Now) -> NodeInfo {
-        let mut contact = self.make_contact();
-        contact.hints = self.get_hints(now.monotonic, get_hint_capacity(&contact), None);
+        let contact = self.make_address(now.monotonic);
         let channels: Vec<_> = self.engine.iter_channels().collect();
         let sum_balances = |filter: fn(ChannelPhase) -> bool| {
             channels.iter().filter(|it| filter(it.phase)).map(|it| it.own_balance).sum()

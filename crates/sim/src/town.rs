@@ -314,7 +314,7 @@ impl<'a> Town<'a> {
         self.add_drain_contacts(pairs);
         self.run_for(self.scenario.settings.get_max_setup_us())?;
         for node in self.iter_nodes() {
-            self.list_reservations(node, None);
+            self.drain_reservations(node);
         }
         self.run_until_quiet()
     }
@@ -350,7 +350,7 @@ impl<'a> Town<'a> {
                     return Ok(busy_nodes);
                 }
                 // A resume may have brought back a reservation that the node had lost.
-                busy_nodes.into_iter().for_each(|node| self.list_reservations(node, None));
+                busy_nodes.into_iter().for_each(|node| self.drain_reservations(node));
             }
         }
     }

@@ -37,6 +37,9 @@ impl Node {
                     PathEstimate::Live { hop_count: 0 | 1, .. }
                 );
                 self.pathfinder.router.handle_reachability_changed(instant);
+                if is_neighbor {
+                    self.send_advert(now, address);
+                }
                 self.retransmitter.handle_reachable(instant, address, is_neighbor)
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
@@ -85,6 +88,7 @@ impl Node {
                 let radio = MeshRadio { mesh: &self.mesh, now: instant };
                 self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
             }
+            Some(Received::Advert(advert)) => self.handle_advert(now, store, source, advert),
             Some(Received::Duplicate) => true,
             None => false,
         };

@@ -54,6 +54,8 @@ pub(crate) enum Key {
     /// A virtual channel at its beneficiary.
     IncomingReservation(ReservationKey),
     FinishedIncomingReservation(ReservationKey),
+    /// What the wallet above the engine stores.
+    Wallet,
 }
 
 impl Key {

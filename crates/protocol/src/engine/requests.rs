@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind};
+use meshpay_base::{Now, Timestamp};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
@@ -108,6 +111,24 @@ impl Engine {
     /// The reservations of other nodes at this one, until their funding lock has ended.
     pub fn iter_incoming_reservations(&self) -> impl Iterator<Item = ReservationView> {
         self.roles.beneficiary.iter_views(&self.channels)
+    }
+
+    /// This node's estimate of the ledger's time.
+    pub fn get_time(&self, now: Now) -> Timestamp {
+        self.services.clock.get_time(now)
+    }
+
+    /// Stores the wallet's one record with the next commit. The engine never reads it.
+    pub fn put_wallet_record(&mut self, record: &impl Serialize) {
+        self.services.outbox.put(Key::Wallet, record);
+    }
+
+    /// The last argument of [`put_wallet_record`](Self::put_wallet_record).
+    pub fn get_wallet_record<T: DeserializeOwned>(
+        &self,
+        store: &dyn Store,
+    ) -> Result<Option<T>, StoreError> {
+        self.services.outbox.get(store, Key::Wallet)
     }
 
     /// The key of `peer`, if it is the other end of a virtual channel.

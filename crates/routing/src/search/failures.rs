@@ -42,10 +42,11 @@ impl Failures {
         let count = position.map_or(0, |position| self.entries.remove(position).count) + 1;
         let factor = match cause {
             ReleaseCause::Unreachable | ReleaseCause::TooManyLocks | ReleaseCause::Expired => 1,
-            ReleaseCause::NoLiquidity | ReleaseCause::FundingLimit => 4,
-            ReleaseCause::UnknownPeer | ReleaseCause::DeadlineTooFar | ReleaseCause::Fee(_) => {
-                1 << 16
-            }
+            ReleaseCause::NoLiquidity => 4,
+            ReleaseCause::UnknownPeer
+            | ReleaseCause::DeadlineTooFar
+            | ReleaseCause::FundingLimit
+            | ReleaseCause::Fee(_) => 1 << 16,
             // A relay restarted or altered the lock, so the same hop can still succeed.
             _ => 0,
         };

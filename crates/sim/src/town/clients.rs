@@ -40,6 +40,8 @@ pub(super) enum Task {
     Pay {
         index: u32,
     },
+    /// Ends the engine's window when an invoice is stored, so that its payer scans it at once.
+    AwaitInvoice,
     /// Fails the payment if its invoice has not come.
     ExpireInvoice {
         index: u32,
@@ -182,6 +184,7 @@ impl Town<'_> {
                 self.send_request(node, Request::GetInfo, Purpose::Address)
             }
             Task::Start { index } => self.start_payment(index),
+            Task::AwaitInvoice => {}
             Task::Pay { index } => self.submit_payment(index),
             Task::ExpireInvoice { index } => {
                 self.abandon_payment(self.engine.get_now_us(), index, "timeout");
@@ -247,6 +250,10 @@ impl Town<'_> {
                 lifetime,
             };
             self.send_request(payment.payee, request, Purpose::Invoice { index });
+            self.tasks.push(
+                now_us + self.scenario.settings.disk.fsync_us.cast_signed(),
+                Task::AwaitInvoice,
+            );
             self.tasks.push(payment.get_deadline_us().cast_signed(), Task::ExpireInvoice { index });
         } else {
             self.abandon_payment(now_us, index, "node_down");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshpay_node::ReservationOptions;
 use meshpay_node::api::Request;
 use meshpay_protocol::{Amount, ReservationPhase, ReservationView};
 use meshpay_scenario::NodeId;
@@ -40,7 +41,7 @@ impl Town<'_> {
                 let purpose = Purpose::Beneficiary { funder: node, amount_cents };
                 self.send_request(peer, Request::GetInfo, purpose);
             }
-            None => self.list_reservations(node, Some(peer)),
+            None => self.list_reservations(node, peer),
         }
     }
 
@@ -50,9 +51,24 @@ impl Town<'_> {
         self.send_request(funder, request, Purpose::Ignored);
     }
 
-    /// Asks `node` for its reservations, in order to close those with `peer`, or all.
-    pub(super) fn list_reservations(&mut self, node: NodeId, peer: Option<NodeId>) {
-        self.send_request(node, Request::ListReservations, Purpose::CloseReservations { peer });
+    /// Keeps the wallet of `node` from opening reservations, and closes those that it has.
+    pub(super) fn drain_reservations(&mut self, node: NodeId) {
+        let options = ReservationOptions {
+            enabled: false,
+            advertise: false,
+            ..ReservationOptions::default()
+        };
+        let purpose = Purpose::CloseReservations { peer: None };
+        self.send_request(node, Request::SetReservationOptions(options), purpose);
+    }
+
+    /// Asks `node` for its reservations, in order to close those with `peer`.
+    fn list_reservations(&mut self, node: NodeId, peer: NodeId) {
+        self.send_request(
+            node,
+            Request::ListReservations,
+            Purpose::CloseReservations { peer: Some(peer) },
+        );
     }
 
     /// Closes the reservation that `node` describes as `view`, if its other end is `expected_peer`.
