@@ -36,6 +36,8 @@ impl Admission for Policy<'_> {
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
         let radio = MeshRadio { mesh: self.mesh, now: self.now };
         let delay = match radio.estimate_path(offer.peer) {
+            // The router has judged the whole route, and may know better from a probe.
+            _ if offer.is_own => Duration::ZERO,
             PathEstimate::Carried { delay } => delay,
             PathEstimate::Unreachable => DEFAULT_CARRY_DELAY,
             _ => Duration::ZERO,

@@ -38,6 +38,10 @@ impl Radio for MeshRadio<'_> {
         }
     }
 
+    fn get_news_age(&self, destination: Address) -> Option<std::time::Duration> {
+        self.mesh.get_news_age(self.now, destination)
+    }
+
     fn filter_nearby_kiosks(&self, kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
         let nearby = self.mesh.list_nearby_kiosks();
         kiosks

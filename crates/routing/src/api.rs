@@ -78,6 +78,11 @@ pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
 
+    /// The age of the freshest news of `destination`, if there is any.
+    fn get_news_age(&self, _destination: Address) -> Option<Duration> {
+        None
+    }
+
     /// Those of `kiosks` that are a few radio links away, through phones.
     fn filter_nearby_kiosks(&self, _kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
         Vec::new()

@@ -22,6 +22,8 @@ pub struct Shared {
     pub table: Table,
     pub cache: Cache,
     pub fee_demands: FeeDemands,
+    /// Whether so many searches run that each can keep only the edges of one route.
+    pub is_crowded: bool,
     /// Limits the edges that this node sends in queries.
     pub query_budget: TokenBucket,
     pub random: ChaCha8Rng,

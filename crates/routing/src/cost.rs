@@ -7,7 +7,7 @@ use meshpay_base::{Address, Instant};
 use crate::Radio;
 use crate::bridges::REPORT_LIFETIME;
 use crate::context::Shared;
-use crate::graph::{Edge, Graph};
+use crate::graph::{Edge, Graph, Vertex};
 use crate::path::{BLOCKED, Costs, add_penalty, find_path};
 use crate::reach::{Reach, estimate_reaches};
 use crate::units::{Delay, Tick};
@@ -20,6 +20,8 @@ const RARE_OUTAGE_LIVE_SHARE: f32 = 0.8;
 const CARRY_BASE_MS: u32 = 40_000;
 /// A carried channel between hubs is usually waiting for a countersignature, and so is a new lock.
 const BUSY_CHANNEL_FACTOR: f32 = 1.8;
+/// A message to a phone that is no hub is carried longer, since few nodes have news of it.
+const PHONE_FACTOR: f32 = 1.0;
 /// The share of the sum of two nodes' latencies that is expected between them.
 const LATENCY_SUM_FACTOR: f32 = 0.7;
 /// Signing, verifying and one commit at the receiver.
@@ -151,6 +153,8 @@ impl CostModel {
         };
         let is_busy = !is_own && vertices.iter().all(|vertex| vertex.is_hub());
         let factor = if is_busy { BUSY_CHANNEL_FACTOR } else { 1.0 };
+        let is_hard_to_find = |vertex: &&Vertex| !vertex.is_hub() && vertex.address != self.own;
+        let factor = factor * if vertices.iter().any(is_hard_to_find) { PHONE_FACTOR } else { 1.0 };
         ((delay_ms + delay_ms.min(CARRY_BASE_MS)) as f32 * factor) as u32
     }
 

@@ -14,6 +14,8 @@ const SILENT_HUB_DELAY_MS: u32 = 120_000;
 const SILENT_PHONE_DELAY_MS: u32 = 30_000;
 /// A hub without news is probably off, so it counts as this many times as far as the median one.
 const SILENT_HUB_FACTOR: u32 = 4;
+/// The delay to a phone that may be live, as a share of the age of its news.
+const NEWS_DELAY_FACTOR: f32 = 0.5;
 /// The hubs from which [`is_mostly_live`] judges.
 const SAMPLE_COUNT: usize = 15;
 
@@ -84,7 +86,12 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> (Vec<
             PathEstimate::Internet => Reach::Live { latency_ms: 0 },
             PathEstimate::Live { latency, .. } => Reach::Live { latency_ms: to_ms(latency) },
             PathEstimate::Carried { delay } => Reach::Carried { delay_ms: to_ms(delay) },
-            PathEstimate::Unknown => Reach::Guessed { delay_ms: guess_ms },
+            PathEstimate::Unknown if vertices[index].is_kiosk() => Reach::Guessed { delay_ms: 0 },
+            PathEstimate::Unknown => {
+                let age = radio.get_news_age(vertices[index].address);
+                let news_ms = age.map(|age| (to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32);
+                Reach::Guessed { delay_ms: news_ms.unwrap_or(u32::MAX).min(guess_ms) }
+            }
             PathEstimate::Unreachable if vertices[index].is_hub() => {
                 Reach::Carried { delay_ms: SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms) }
             }

@@ -58,6 +58,7 @@ impl Router {
             table: Table::new(&config),
             cache: Cache::default(),
             fee_demands: FeeDemands::default(),
+            is_crowded: false,
             query_budget: TokenBucket::default(),
             random: ChaCha8Rng::from_seed(seed),
             outputs: VecDeque::new(),
@@ -317,6 +318,7 @@ impl Router {
         // Searches may take a third of the limit, and the table gives way to them.
         let max_edge_count = self.shared.table.get_channel_limit() / 3;
         let share = (max_edge_count / (self.searches.get_count() + 1)).max(MIN_OVERLAY_EDGE_COUNT);
+        self.shared.is_crowded = share * self.searches.get_count() > max_edge_count;
         let free_count = max_edge_count.saturating_sub(self.searches.get_overlay_edge_count());
         match search.advance(&mut self.shared, now, free_count.max(share), radio) {
             Ok(()) => {

@@ -35,7 +35,7 @@ impl Search {
         })
     }
 
-    /// Ends the search if no own channel can cover the amount, however its open locks resolve.
+    /// Ends a new search if no own channel can cover the amount, however its open locks resolve.
     pub(super) fn check_own_channels(
         &mut self,
         shared: &Shared,
@@ -43,7 +43,7 @@ impl Search {
     ) -> Result<(), FailureReason> {
         let may_cover =
             |own: &ChannelInfo| own.outbound_cents + own.locked_cents >= self.amount_cents;
-        if !self.open_attempts.is_empty() || iter_open_channels(shared).any(may_cover) {
+        if self.attempt_count > 0 || iter_open_channels(shared).any(may_cover) {
             return Ok(());
         }
         let resume_deadline = self.started_at + RESUME_TIMEOUT;
@@ -56,8 +56,11 @@ impl Search {
 
     pub(super) fn diagnose_failure(&self, shared: &Shared, plan: &Plan) -> FailureReason {
         if self.open_attempts.is_empty() {
-            let unaffordable = self.unaffordable.map(|rejected| rejected.reason);
-            if let Some(reason) = self.diagnose_own_channels(shared).or(unaffordable) {
+            // The lock that a relay has just released may still be deducted from the balance.
+            let is_relay_at_fault =
+                self.failures.iter_hops().any(|([from, _], _)| from != shared.config.address);
+            let own_reason = self.diagnose_own_channels(shared).filter(|_| !is_relay_at_fault);
+            if let Some(reason) = own_reason.or(self.unaffordable.map(|rejected| rejected.reason)) {
                 return reason;
             }
         }

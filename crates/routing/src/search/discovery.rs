@@ -93,6 +93,10 @@ impl Search {
             return;
         }
         let (graph, is_connected) = (&plan.graph, plan.is_connected());
+        if self.has_lost_hints && plan.is_live(self.payee) {
+            // Only the payee can replace the hints that this search has lost.
+            return self.send_query(shared, now, graph, self.payee, &[]);
+        }
         let query_count =
             if is_connected { QUERIES_PER_ROUND } else { UNCONNECTED_QUERIES_PER_ROUND };
         let tree_edges = select_tree_edges(plan, path);
@@ -127,7 +131,10 @@ impl Search {
             .discovery
             .neighbor_query
             .is_some_and(|(asked_at, _)| now - asked_at < NEIGHBOR_ANSWER_LIFETIME);
+        // A search that waits among many loses its hints.
+        let may_wait = self.schedule.is_interactive || !shared.is_crowded;
         if !is_recent
+            && may_wait
             && self.is_query_allowed(shared, now)
             && self.ask_neighbor(shared, now, plan, path, radio)
         {

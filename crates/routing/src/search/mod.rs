@@ -39,7 +39,7 @@ const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
 /// Carry delays have a long tail, so many locks take far less than expected.
-const MIN_DELAY_FACTOR: f32 = 0.3;
+const MIN_DELAY_FACTOR: f32 = 0.1;
 /// A hop that failed on a carried route is excluded for at least this share of the route's delay.
 const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
 /// The hedge delay starts after this multiple of the route's expected delay.
@@ -48,6 +48,7 @@ const HEDGE_DELAY_FACTOR: f32 = 1.5;
 const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
 /// How long a search whose routes are all too dear waits for an answer with a cheaper one.
 const UNAFFORDABLE_TIMEOUT: Duration = Duration::from_secs(2);
+const CARRIED_HEDGE_DELAY_FACTOR: f32 = 1.5;
 const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
 
 /// The nodes from the first hop to the payee.
@@ -72,6 +73,8 @@ pub struct Search {
     give_up_at: Instant,
     /// The edges from the payee's hints and from answers.
     overlay: Graph,
+    /// Whether `overlay` gave way to other searches since the last answer.
+    has_lost_hints: bool,
     open_attempts: Vec<Attempt>,
     max_open_attempt_count: usize,
     attempt_count: u32,
@@ -116,6 +119,7 @@ impl Search {
             schedule,
             give_up_at: now + schedule.give_up_delay,
             overlay: hints,
+            has_lost_hints: false,
             open_attempts: Vec::new(),
             max_open_attempt_count: request.max_open_attempt_count,
             attempt_count: 0,
@@ -187,13 +191,14 @@ impl Search {
         answer: &Graph,
         is_burst: bool,
     ) {
-        if is_burst && self.is_deferrable() {
+        if is_burst && self.is_deferrable() && !shared.is_crowded {
             let spread = Duration::from_secs(shared.config.options.burst_spread_seconds)
                 .min((self.give_up_at - now) / 4);
             self.deferred_until = now + spread.mul_f64(shared.random.random());
             self.idle_since = self.deferred_until;
         }
         self.overlay.merge(answer);
+        self.has_lost_hints = false;
         self.discovery.handle_answer();
     }
 
@@ -450,8 +455,11 @@ impl Search {
         } else {
             let is_urgent =
                 self.schedule.is_interactive && self.carry_delay.is_zero() && plan.is_poor(&path);
-            let hedge_factor =
-                if is_urgent { POOR_PATH_HEDGE_DELAY_FACTOR } else { HEDGE_DELAY_FACTOR };
+            let hedge_factor = match () {
+                () if !self.carry_delay.is_zero() => CARRIED_HEDGE_DELAY_FACTOR,
+                () if is_urgent => POOR_PATH_HEDGE_DELAY_FACTOR,
+                () => HEDGE_DELAY_FACTOR,
+            };
             plan.penalize_route(&route);
             self.start_attempt(shared, now, hops, delay, hedge_factor);
         }
@@ -466,8 +474,15 @@ impl Search {
     ) -> Option<(Vec<path::Hop>, Vec<Hop>)> {
         let (path, hops) = self.find_affordable_path(shared, now, plan)?;
         let min_delay = plan.get_carry_delay(&path).mul_f32(MIN_DELAY_FACTOR);
-        if now + min_delay < self.give_up_at {
+        let is_stuck = self.timeout <= MAX_INTERACTIVE_TIMEOUT
+            && plan.model.is_outage_rare()
+            && plan.find_carried_hop(&path) == Some(0);
+        if !is_stuck && now + min_delay < self.give_up_at {
             return Some((path, hops));
+        }
+        // The mesh may not know of a live path that exists.
+        if self.schedule.is_interactive {
+            self.probes.start_rounds(now);
         }
         let mut costs = plan.costs.clone();
         plan.block_vertices(&mut costs, |reach| !reach.may_be_live());

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, NodeKind};
 
 use super::failures::penalize_vertex;
 use super::{Search, iter_hops};
 use crate::Radio;
 use crate::context::Shared;
 use crate::cost::CostModel;
-use crate::graph::{Edge, Graph};
+use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::{BLOCKED, Costs, Hop, PathTree, find_diverse_edges, find_path};
 use crate::query::{Direction, select_access_edges};
 use crate::reach::Reach;
+use crate::units::{Delay, Liquidity, Tick};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
@@ -22,6 +23,8 @@ const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
 const UNCONFIRMED_PENALTY_MS: u32 = 100;
 /// The same for the last hop to the payee of a new invoice, which omits its depleted channels.
 const UNCONFIRMED_LAST_HOP_PENALTY_MS: u32 = 1000;
+/// With fewer edges left, a search asks its payee for them again before it asks anyone else.
+const MIN_HINT_EDGE_COUNT: usize = 3;
 const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths whose edges a search prefers to keep.
 const KEPT_PATH_COUNT: usize = 8;
@@ -159,7 +162,8 @@ impl Plan {
 impl Search {
     pub(super) fn create_plan(&self, shared: &Shared, now: Instant, radio: &dyn Radio) -> Plan {
         let address = shared.config.address;
-        let graph = shared.create_snapshot(&self.overlay, now, radio);
+        let mut graph = shared.create_snapshot(&self.overlay, now, radio);
+        self.add_last_route(&mut graph, shared.get_tick(now));
         let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
         let model = CostModel::for_payment(&graph, ends, shared, now, radio);
         let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
@@ -234,7 +238,7 @@ impl Search {
         self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
     }
 
-    /// Drops at least a quarter of the overlay, keeping the last route and then the best ways in.
+    /// Drops at least a quarter of the overlay, keeping the payee's best ways in.
     pub fn shrink_overlay(&mut self) {
         let edge_count = 3 * self.overlay.get_edge_count() / 4;
         let ways_in = select_access_edges(
@@ -244,11 +248,19 @@ impl Search {
             self.amount_cents,
             edge_count,
         );
-        let hops = self.last_route.windows(2).rev();
-        let mut kept: Vec<usize> =
-            hops.filter_map(|hop| Some(self.overlay.find_edge(hop[0], hop[1])?.0)).collect();
-        let others: Vec<usize> = ways_in.into_iter().filter(|edge| !kept.contains(edge)).collect();
-        kept.extend(others);
-        self.overlay = self.overlay.select_edges(kept.into_iter().take(edge_count));
+        self.has_lost_hints = ways_in.len() < MIN_HINT_EDGE_COUNT;
+        self.overlay = self.overlay.select_edges(ways_in);
+    }
+
+    /// Adds the hops of the chosen route that `graph` has lost, as just able to carry the amount.
+    fn add_last_route(&self, graph: &mut Graph, now: Tick) {
+        let liquidity = [Liquidity::from_cents(self.amount_cents); 2];
+        for hop in self.last_route.windows(2) {
+            if graph.find_edge(hop[0], hop[1]).is_none() {
+                let [from, to] = [0, 1].map(|side| Vertex::new(hop[side], NodeKind::Phone));
+                let state = EdgeState { liquidity, delay: Delay::UNKNOWN };
+                graph.merge(&Graph::from_star(from, vec![(to, state)], now));
+            }
+        }
     }
 }

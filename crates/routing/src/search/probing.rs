@@ -15,6 +15,8 @@ use crate::context::Shared;
 use crate::path::Hop;
 use crate::wire::{Message, Probe};
 
+/// No probe goes to a node whose news is older. Younger news may only be late in spreading.
+const MAX_PROBED_DELAY_MS: u32 = 600_000;
 const MAX_PROBE_COUNT: usize = 48;
 /// The probes in flight, by the number of unlocated relays on the best unused route.
 const INTERACTIVE_PROBE_COUNTS: [usize; 3] = [3, 4, 8];
@@ -57,6 +59,13 @@ pub struct Probes {
 impl Probes {
     pub fn schedule_round(&mut self, time: Instant) {
         self.next_round_at = Some(time);
+    }
+
+    /// Makes the first round due, unless one has run.
+    pub fn start_rounds(&mut self, now: Instant) {
+        if self.sent_count == 0 {
+            self.next_round_at.get_or_insert(now);
+        }
     }
 
     pub fn handle_attempt_started(&mut self, arrival_at: Instant) {
@@ -142,7 +151,9 @@ impl Search {
     fn run_probe_round(&mut self, shared: &mut Shared, now: Instant, plan: &Plan) {
         self.probes.entries.retain(|probe| probe.is_current(now) || probe.round_trip.is_none());
         let mut costs = plan.costs.clone();
-        plan.block_vertices(&mut costs, |reach| !reach.may_be_live());
+        plan.block_vertices(&mut costs, |reach| {
+            reach.get_carry_ms() > MAX_PROBED_DELAY_MS && !reach.may_be_live()
+        });
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let counts = if self.schedule.is_interactive {
             INTERACTIVE_PROBE_COUNTS
