@@ -37,6 +37,14 @@ fn open_and_pay(world: &mut World) {
     world.deliver_all();
 }
 
+/// A payment across two relays is saved, and the beneficiary's redeem is in flight.
+fn open_long_and_pay(world: &mut World) {
+    world.reserve(LONG_PATH, CAPACITY);
+    world.deliver_all();
+    world.pay_by_voucher([0, 3], 7, None);
+    world.deliver_matching(|packet| !packet.is_channel_message());
+}
+
 fn open_with_invoice(world: &mut World) {
     world.create_invoice(2, 3);
     open_scattered(world);
@@ -104,12 +112,7 @@ fn list_honest_models() -> Vec<Model> {
             })
             .with_script(&[Pay(&[1, 2], 20)]),
         Model::new("two-relays", 4, 1, &[DiskLoss(&[1, 2])])
-            .with_preparation(|world| {
-                world.reserve(LONG_PATH, CAPACITY);
-                world.deliver_all();
-                world.pay_by_voucher([0, 3], 7, None);
-                world.deliver_matching(|packet| !packet.is_channel_message());
-            })
+            .with_preparation(open_long_and_pay)
             .with_script(&[CloseReservation(3)]),
         Model::new("expiry", 3, 0, &[Clock, Reboot, DiskLoss(&[0, 2])])
             .with_preparation(open_scattered)
@@ -160,6 +163,22 @@ fn list_ledger_models() -> Vec<Model> {
         Model::new("close-while-funding", 3, 0, &[DiskLoss(&[0, 1, 2])])
             .with_script(&[Reserve(PATH, CAPACITY), FIRST])
             .with_script(&[Close { ends: [0, 1], force: true }, Visit(0)]),
+        // The beneficiary may consent to the payout before the funding lock arrives.
+        Model::new("idle-close-while-funding", 3, 0, &[Reboot, DiskLoss(&[1, 2])])
+            .with_script(&[Reserve(PATH, CAPACITY), FIRST])
+            .with_script(&[Close { ends: [2, 1], force: true }, Visit(2), Visit(1)]),
+        // The restored beneficiary has forgotten its close and its consent.
+        Model::new("funding-after-consent", 3, 0, &[Reboot, DiskLoss(&[2])])
+            .with_preparation(|world| {
+                world.back_up(2);
+                world.close_channel(2, 1, true);
+                world.visit_ledger(2);
+                world.drop_packets();
+                world.restore(2);
+                world.deliver_all();
+            })
+            .with_script(&[Reserve(PATH, CAPACITY), FIRST])
+            .with_script(&[Visit(1), Visit(2)]),
         Model::new("funding-claim-expiry", 3, 0, &[Reboot, DiskLoss(&[0, 1])])
             .with_preparation(|world| {
                 open_and_pay(world);
@@ -200,6 +219,27 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.make_dishonest(2);
             })
             .with_script(&[PassVisitInterval]),
+        // The colluding ends hold their claim back until around its expiry.
+        create_model("late-claim", 1, &[Forgery])
+            .with_preparation(|world| {
+                open_and_pay(world);
+                world.make_dishonest(0);
+                world.make_dishonest(2);
+                (0..2).for_each(|_| world.pass_visit_interval());
+                world.drop_packets();
+            })
+            .with_script(&[const { PassVisitInterval }; 3]),
+        // In the last two, the node that loses its disk is no peer of the dishonest one.
+        Model::new("wipe-behind-a-dishonest-relay", 4, 1, &[Forgery, DiskLoss(&[3])])
+            .with_preparation(|world| {
+                open_long_and_pay(world);
+                world.make_dishonest(1);
+            }),
+        Model::new("wipe-behind-a-dishonest-funder", 4, 1, &[Forgery, DiskLoss(&[2])])
+            .with_preparation(|world| {
+                open_long_and_pay(world);
+                world.make_dishonest(0);
+            }),
     ]
 }
 
