@@ -58,6 +58,8 @@ pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
 pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
 /// How long after the expiry a beneficiary ends a funding lock without its funder's request (V7).
 pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(30 * DAY_S);
+/// How long after it first saw a funding lock a beneficiary waits for that request at least.
+pub const MIN_CLOSE_REQUEST_WAIT: Duration = Duration::from_secs(14 * DAY_S);
 /// How long a party has to answer a unilateral close (L2).
 pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
 /// What the dispute window is longer by if it starts while its submitter resolves locks (L8).

@@ -73,8 +73,7 @@ impl World {
         self.check_invariants()?;
         // A payee waits for the secret only for the grace period (P11).
         let are_secrets_in_time = self.elapsed < HOLD_DURATION;
-        let is_excused =
-            Vec::from_iter(self.iter_nodes().map(|it| self.may_have_ended_unasked(it)));
+        self.faults_end.get_or_insert(self.elapsed);
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
@@ -95,7 +94,7 @@ impl World {
             self.complete_channel_lists()?;
         }
         self.check_invariants()?;
-        self.check_outcomes(are_secrets_in_time, &is_excused)
+        self.check_outcomes(are_secrets_in_time)
     }
 
     /// Heals, and returns each node's gain in cents. Panics if a promise is broken.
@@ -191,6 +190,7 @@ impl World {
             let sale_count = self.count_sales(index);
             let is_paid = sale_count > 0 || payment.shown.contains(&Status::Saved);
             let is_failed = payment.shown.contains(&Status::Failed);
+            let is_failed = is_failed && !self.may_have_ended_unasked(payment.payee);
             require(!(is_paid && is_failed), Violation::FailedButPaid(index))?;
             let is_refused_by_clock = payment.causes.contains(&ReleaseCause::DeadlineTooFar);
             let is_excused = self.elapsed > 7 * DAY || !self.are_all_honest();
@@ -221,12 +221,8 @@ impl World {
         Ok(())
     }
 
-    /// What must hold after healing. `is_excused` names the nodes that may have lost a claim.
-    fn check_outcomes(
-        &self,
-        are_secrets_in_time: bool,
-        is_excused: &[bool],
-    ) -> Result<(), Violation> {
+    /// What must hold after healing.
+    fn check_outcomes(&self, are_secrets_in_time: bool) -> Result<(), Violation> {
         for (ends, channel) in self.iter_honest_ends() {
             let is_open = channel.phase == ChannelPhase::Open;
             let is_closed = matches!(channel.phase, ChannelPhase::Closed { .. });
@@ -237,7 +233,7 @@ impl World {
             require(is_closed || own == other, Violation::Diverged(ends))?;
         }
         for node in self.iter_nodes().filter(|node| self.is_honest(*node)) {
-            self.check_balance(node, is_excused)?;
+            self.check_balance(node)?;
             self.check_invoice(node)?;
         }
         let mut payments = self.observations.payments.iter().enumerate();
@@ -300,7 +296,7 @@ impl World {
 
     /// A node has at least what its sales and saved payments explain. If all are honest it also has
     /// no more than that and its relay fees.
-    fn check_balance(&self, node: NodeIndex, is_excused: &[bool]) -> Result<(), Violation> {
+    fn check_balance(&self, node: NodeIndex) -> Result<(), Violation> {
         let key = self.get_identity(node).key();
         let sales = self.observations.sales.values().filter(|terms| terms.payee == key);
         let mut min_gain = sales.map(|terms| terms.amount.0 as i64).sum::<i64>();
@@ -316,8 +312,10 @@ impl World {
             }
         }
         let gain = self.compute_gain(node);
-        let is_explained = (gain >= min_gain || is_excused[node])
-            && (gain <= max_gain || !self.are_all_honest() || is_excused.contains(&true));
+        let is_explained = (gain >= min_gain || self.may_have_ended_unasked(node))
+            && (gain <= max_gain
+                || !self.are_all_honest()
+                || self.iter_nodes().any(|other| self.may_have_ended_unasked(other)));
         require(is_explained, Violation::WrongBalance { node, gain })
     }
 }

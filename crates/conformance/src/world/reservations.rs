@@ -100,7 +100,7 @@ impl World {
     /// ended a lock without the funder's claim (V7).
     pub(super) fn may_have_ended_unasked(&self, node: NodeIndex) -> bool {
         self.hosts[node].has_lost_disk
-            && self.elapsed >= LIFETIME + UNREQUESTED_END_DELAY
+            && self.faults_end.unwrap_or(self.elapsed) >= LIFETIME + UNREQUESTED_END_DELAY
             && self.is_beneficiary(node)
     }
 

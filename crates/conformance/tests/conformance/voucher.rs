@@ -1,6 +1,8 @@
 //! The two ends of a virtual channel: V2 to V5, V7 and V10. Payment `a` is 1 cent, and `b` is 2.
 
-use meshpay_conformance::{Forgery, HOLD_DURATION, Kind, Packet, Setup, Status, World};
+use meshpay_conformance::{
+    DAY, Forgery, HOLD_DURATION, Kind, LIFETIME, Packet, Setup, Status, World,
+};
 use meshpay_protocol::message::{FunderRequest, VoucherCommit};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{FundingLimits, InvoiceId, InvoiceStatus, Message, ReservationPhase};
@@ -361,4 +363,21 @@ fn reservation_expires_and_returns_what_is_unspent() {
     world.pass_expiry();
     world.deliver_all();
     assert_eq!((get_phase(&world, 0), world.compute_gain(FUNDER)), (None, -4));
+}
+
+#[test]
+fn beneficiary_that_recovers_its_lock_late_waits_for_the_close_request() {
+    let mut world = create_open(3);
+    save_voucher(&mut world, 4);
+    world.drop_packets();
+    world.wipe(BENEFICIARY);
+    // The close request arrives throughout, but the relay is away until 40 days after the expiry.
+    for _ in 0..2 {
+        world.advance_time(20 * DAY + LIFETIME);
+        world.visit_with_honest_nodes();
+        world.run_until_stable(is_direct).unwrap();
+    }
+    world.exchange(RELAY, BENEFICIARY);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(BENEFICIARY), 4);
 }

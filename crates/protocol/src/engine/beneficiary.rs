@@ -5,7 +5,7 @@ mod vouchers;
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel_set::{ChannelSet, KnownFundingLock};
@@ -16,7 +16,9 @@ use super::{Effect, Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
 use crate::keys::NodeKey;
-use crate::limits::UNREQUESTED_END_DELAY;
+use crate::limits::{
+    CLAIM_PERIOD, MIN_CLOSE_REQUEST_WAIT, OFF_LEDGER_MARGIN, UNREQUESTED_END_DELAY,
+};
 use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, HighestClaim, Message, VoucherOffer,
@@ -37,6 +39,8 @@ struct IncomingReservation {
     funder_locator: Vec<u8>,
     /// The channel on which the first funding lock arrived.
     last_hop: ChannelId,
+    /// The ledger's time from which the locks end without the funder's request (V7).
+    unrequested_end_time: Timestamp,
     /// It only advances, and at most to [`BeneficiaryStatus::Closed`].
     status: BeneficiaryStatus,
     /// The highest claim.
@@ -116,7 +120,7 @@ impl IncomingReservation {
         let is_gone = locks.peek().is_none() && scope.channels.get(self.last_hop).is_some();
         let is_closing = locks.any(|known| !scope.channels[known.location.channel].accepts_locks());
         drop(locks);
-        if is_gone || expiry + UNREQUESTED_END_DELAY <= clock.get_signed_time() {
+        if is_gone || self.unrequested_end_time <= clock.get_signed_time() {
             self.advance_status(BeneficiaryStatus::Closed);
         } else if is_closing || expiry <= clock.get_time(scope.now) {
             self.advance_status(BeneficiaryStatus::CloseRequested);
@@ -227,6 +231,7 @@ impl Beneficiary {
             condition,
             funder_locator,
             last_hop: location.channel,
+            unrequested_end_time: choose_unrequested_end_time(scope, &condition),
             status: BeneficiaryStatus::Accepted,
             claim: None,
             holds: Vec::new(),
@@ -342,4 +347,12 @@ impl Beneficiary {
 fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &FundingCondition) -> bool {
     scope.check_expiry(condition).is_ok()
         && !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location)
+}
+
+/// A node that lost its disk may find a lock long after its expiry, and could not take the funder's
+/// claim before. It waits for that claim, as long as it could still file one (L5).
+fn choose_unrequested_end_time(scope: &Scope<'_>, condition: &FundingCondition) -> Timestamp {
+    let delays = [UNREQUESTED_END_DELAY, CLAIM_PERIOD - OFF_LEDGER_MARGIN];
+    let [earliest, latest] = delays.map(|delay| condition.expiry + delay);
+    (scope.services.clock.get_time(scope.now) + MIN_CLOSE_REQUEST_WAIT).clamp(earliest, latest)
 }
