@@ -31,11 +31,13 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
     let is_saved = payment.find_answer(PaymentStatus::Saved).is_some();
     let is_paid =
         has_status(Paid) || payment.paid.is_some() || (is_saved && run.is_honest(request.payer));
-    let is_changed = statuses.array_windows().any(|&[(time, status), (next_time, next_status)]| {
-        matches!(status, Paid | Expired | Cancelled)
-            && next_status != status
-            && !has_lost_disk(time, next_time)
-    });
+    let is_changed = statuses.iter().zip(statuses.iter().skip(1)).any(
+        |(&(time, status), &(next_time, next_status))| {
+            matches!(status, Paid | Expired | Cancelled)
+                && next_status != status
+                && !has_lost_disk(time, next_time)
+        },
+    );
     // Only the channel peers can tell a restarted payee that its disk is current, and a voucher
     // leaves no trace on a channel.
     let payee = run.get_node(request.payee);
