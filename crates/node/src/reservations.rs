@@ -148,7 +148,12 @@ impl Node {
         });
         if let Err(cause) = result {
             let nodes = Vec::from_iter(route.iter().map(|hop| hop.node));
-            self.report_failed_route(now.monotonic, id, (&nodes, 0), cause);
+            self.report_failed_route(
+                now.monotonic,
+                SearchSubject::Reservation(id),
+                (&nodes, 0),
+                cause,
+            );
         }
     }
 
@@ -179,7 +184,12 @@ impl Node {
         };
         search.failed_lock_count += 1;
         let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT;
-        self.report_failed_route(now, view.id, (&path.nodes, hop_index), cause);
+        self.report_failed_route(
+            now,
+            SearchSubject::Reservation(view.id),
+            (&path.nodes, hop_index),
+            cause,
+        );
         if is_last {
             let [sender, receiver] = [hop_index, hop_index + 1].map(|position| match position {
                 0 => Party::Payer,
@@ -198,22 +208,6 @@ impl Node {
             self.finish_reservation_search(now, view.id, route);
         }
         self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(view)));
-    }
-
-    fn report_failed_route(
-        &mut self,
-        now: Instant,
-        id: ReservationId,
-        failure: (&[Address], usize),
-        cause: ReleaseCause,
-    ) {
-        let radio = MeshRadio { mesh: &self.mesh, now };
-        self.pathfinder.handle_attempt_failed(
-            &radio,
-            SearchSubject::Reservation(id),
-            failure,
-            cause,
-        );
     }
 
     fn finish_reservation_search(

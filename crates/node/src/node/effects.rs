@@ -1,7 +1,7 @@
 //! Carries out the engine's effects and the router's steps.
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_protocol::{ChannelPhase, Effect, Payment, PaymentStatus, Store};
+use meshpay_protocol::{ChannelPhase, Effect, Payment, PaymentStatus, ReleaseCause, Store};
 
 use super::Node;
 use crate::api::{Response, WalletEvent};
@@ -67,13 +67,8 @@ impl Node {
                 }
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, route, hop_index, cause } => {
-                    let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                    self.pathfinder.handle_attempt_failed(
-                        &radio,
-                        SearchSubject::Payment(id),
-                        (&route, hop_index),
-                        cause,
-                    );
+                    let subject = SearchSubject::Payment(id);
+                    self.report_failed_route(instant, subject, (&route, hop_index), cause)
                 }
                 Effect::VoucherFailed { id, cause } => {
                     self.handle_failed_voucher(now, store, id, cause)
@@ -111,6 +106,20 @@ impl Node {
             self.outputs
                 .push_back(Output::Reply { id, result: Ok(Response::Payment(payment.clone())) });
         }
+    }
+
+    /// Tells the router that the node before `route[hop_index]` released a lock of `subject`.
+    pub(crate) fn report_failed_route(
+        &mut self,
+        now: Instant,
+        subject: SearchSubject,
+        (route, hop_index): (&[Address], usize),
+        cause: ReleaseCause,
+    ) {
+        // The retry needs the refunded balance, whose own effect comes later.
+        self.announce_channel(now, route[0]);
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        self.pathfinder.handle_attempt_failed(&radio, subject, (route, hop_index), cause);
     }
 
     fn announce_channel(&mut self, now: Instant, peer: Address) {

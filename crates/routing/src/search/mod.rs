@@ -215,7 +215,7 @@ impl Search {
             return;
         };
         let attempt = self.open_attempts.remove(position);
-        self.hedge_at = now;
+        (self.hedge_at, self.idle_since) = (now, now);
         let is_late = cause == ReleaseCause::Expired
             && self.started_at + self.timeout - now <= CLOCK_ERROR_MARGIN;
         if is_late {
