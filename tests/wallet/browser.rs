@@ -81,9 +81,12 @@ impl Browser {
     }
 
     pub async fn click_label(&self, label: &str) {
-        let control = self.find_control(label).await;
-        self.scroll_to_element(&control).await;
-        control.click().await.unwrap();
+        self.click_element(self.find_control(label).await).await;
+    }
+
+    pub async fn click_element(&self, element: Element) {
+        self.scroll_to_element(&element).await;
+        element.click().await.unwrap();
     }
 
     /// Centers `element`, because WebDriver leaves it under the fixed navigation bar.

@@ -163,11 +163,10 @@ async fn till_is_checking_after_a_restart_with_a_late_link_and_then_paid() {
     browser.wait_for_text("Requests that are not final").await;
     browser.capture_view("till-requests").await;
     browser
-        .find_element("//button[not(@disabled)][contains(., 'Checking')]")
-        .await
-        .click()
-        .await
-        .unwrap();
+        .click_element(
+            browser.find_element("//button[not(@disabled)][contains(., 'Checking')]").await,
+        )
+        .await;
     browser.wait_for_text("A payment may be under way").await;
     link.set_delay(Duration::ZERO);
     browser.wait_for_text("Paid").await;

@@ -73,7 +73,9 @@ async fn till_shows_payments_to_the_address_and_warns_of_full_channels() {
     vendor.run_json(&["payee", "add", "Lucia", &payer.get_address()]);
     let browser = Browser::open_wallet(vendor).await;
     browser.click_label("Receive").await;
-    browser.find_element("//summary[starts-with(., 'Your address')]").await.click().await.unwrap();
+    browser
+        .click_element(browser.find_element("//summary[starts-with(., 'Your address')]").await)
+        .await;
     let address = browser.scan_code("till-address").await;
     for amount in ["20.00", "25.00", "30.00"] {
         payer.run_json(&["pay", &address, amount]);

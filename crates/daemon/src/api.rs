@@ -1,14 +1,10 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
 mod connections;
-mod invoices;
+mod handlers;
 mod listener;
 mod page;
-mod payees;
-mod refunds;
-mod reservations;
 mod routes;
-mod takings;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -20,15 +16,15 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use meshpay_base::{Rate, TokenBucket};
+use meshpay_base::{Instant, Rate, TokenBucket};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
 use self::connections::Authentication;
 pub(crate) use self::listener::bind_api;
+use crate::clock::get_boot_time;
 use crate::model::{ErrorBody, ErrorCode};
-use crate::runtime::NodeHandle;
-use crate::{AddressBook, ApiLimits, Home};
+use crate::{ApiLimits, Wallet};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
 /// For the head of a request, for its body, between the requests of a connection, and for a client
@@ -38,29 +34,25 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Serves the API until the future is dropped, which closes every connection.
 pub(crate) async fn serve_api(
     listener: TcpListener,
-    handle: Arc<NodeHandle>,
-    home: Home,
+    wallet: Wallet,
     token: String,
     limits: ApiLimits,
 ) -> Infallible {
-    let router = build_router(handle, &home, token, limits);
+    let router = build_router(wallet, token, limits);
     connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
         .await
 }
 
-fn build_router(handle: Arc<NodeHandle>, home: &Home, token: String, limits: ApiLimits) -> Router {
+fn build_router(wallet: Wallet, token: String, limits: ApiLimits) -> Router {
     let admission = Arc::new(Admission {
         token,
         max_requests_per_s: limits.max_requests_per_s.get(),
         bucket: Mutex::default(),
-        handle: handle.clone(),
     });
     routes::build_routes()
-        .merge(takings::build_routes())
-        .merge(payees::build_routes(AddressBook::new(home)))
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .merge(page::build_routes())
-        .with_state(handle)
+        .with_state(wallet)
         .layer(middleware::map_response(finish_response))
 }
 
@@ -68,15 +60,13 @@ struct Admission {
     token: String,
     max_requests_per_s: u32,
     bucket: Mutex<TokenBucket>,
-    handle: Arc<NodeHandle>,
 }
 
 impl Admission {
     /// Admits one second of requests as a burst, of which the bucket lends the last.
     fn check_rate(&self) -> Result<(), ErrorBody> {
         let limit = self.max_requests_per_s;
-        let (now, rate) =
-            (self.handle.clock.get_now().monotonic, Rate::per_second(limit, limit - 1));
+        let (now, rate) = (Instant(0) + get_boot_time(), Rate::per_second(limit, limit - 1));
         if self.bucket.lock().unwrap_or_else(PoisonError::into_inner).try_consume(now, rate, 1) {
             return Ok(());
         }
@@ -91,7 +81,7 @@ async fn admit_request(
     State(admission): State<Arc<Admission>>,
     request: Request,
     next: Next,
-) -> Result<Response, ErrorBody> {
+) -> Result<Response, ErrorResponse> {
     let (head, body) = request.into_parts();
     let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
     let is_authorized =
@@ -102,7 +92,7 @@ async fn admit_request(
     if !is_authorized {
         let message =
             "expected the header `Authorization: Bearer TOKEN`, with the token in api.token";
-        return Err(ErrorBody::new(ErrorCode::Unauthorized, message));
+        return Err(ErrorBody::new(ErrorCode::Unauthorized, message).into());
     }
     if let Some(authentication) = head.extensions.get::<Authentication>() {
         authentication.confirm();
@@ -141,7 +131,7 @@ async fn finish_response(mut response: Response) -> Response {
             }
             _ => (ErrorCode::InvalidRequest, String::from_utf8_lossy(&text)),
         };
-        response = ErrorBody::new(code, message).into_response();
+        response = ErrorResponse(ErrorBody::new(code, message)).into_response();
     }
     let headers = response.headers_mut();
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -149,9 +139,20 @@ async fn finish_response(mut response: Response) -> Response {
     response
 }
 
-impl IntoResponse for ErrorBody {
+/// An error as an HTTP response.
+#[derive(Clone)]
+struct ErrorResponse(ErrorBody);
+
+impl From<ErrorBody> for ErrorResponse {
+    fn from(error: ErrorBody) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
-        let status = match self.code {
+        let Self(error) = self;
+        let status = match error.code {
             ErrorCode::InvalidRequest | ErrorCode::Expired => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
             ErrorCode::NotFound | ErrorCode::Unrecorded => StatusCode::NOT_FOUND,
@@ -162,8 +163,8 @@ impl IntoResponse for ErrorBody {
             ErrorCode::LedgerUnreachable => StatusCode::BAD_GATEWAY,
             ErrorCode::Unavailable | ErrorCode::Interrupted => StatusCode::SERVICE_UNAVAILABLE,
         };
-        let challenge = (self.code == ErrorCode::Unauthorized)
+        let challenge = (error.code == ErrorCode::Unauthorized)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (status, challenge, axum::Extension(self.code), Json(self)).into_response()
+        (status, challenge, axum::Extension(error.code), Json(error)).into_response()
     }
 }

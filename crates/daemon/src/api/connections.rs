@@ -16,7 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
-use super::IO_TIMEOUT;
+use super::{ErrorResponse, IO_TIMEOUT};
 use crate::model::{ErrorBody, ErrorCode};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -76,7 +76,7 @@ pub(super) async fn serve_connections(
             accepted_count += 1;
         } else if rejections.len() < MAX_REJECTED_CONNECTION_COUNT {
             let message = format!("api_limits.max_connection_count = {max_count} is reached");
-            let error = ErrorBody::new(ErrorCode::LimitReached, message);
+            let error = ErrorResponse(ErrorBody::new(ErrorCode::LimitReached, message));
             let service = TowerToHyperService::new(Router::new().fallback(async || error));
             let stream = wrap_stream(stream);
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));

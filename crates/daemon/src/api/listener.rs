@@ -8,9 +8,7 @@ use std::ops::Range;
 use tokio::net::TcpListener;
 
 use crate::Home;
-use crate::files::{read_optional_value, write_durably};
 
-const PORT_FILE: &str = "api.port";
 /// Below the ports of outgoing connections, which could take one while the node is down.
 const PORTS: Range<u16> = 20_000..32_768;
 const PORT_ATTEMPT_COUNT: usize = 16;
@@ -23,9 +21,8 @@ pub(crate) async fn bind_api(
     if address.port() != 0 {
         return Ok((TcpListener::bind(address).await?, address));
     }
-    let path = home.get_directory().join(PORT_FILE);
     // An unreadable file only costs the page its connection.
-    let previous_port: Option<u16> = read_optional_value(&path).ok().flatten();
+    let previous_port = home.read_api_port().ok().flatten();
     let random_ports = (0..PORT_ATTEMPT_COUNT).map(|_| rand::random_range(PORTS));
     let ports = previous_port.into_iter().chain(random_ports).chain([0]);
     let candidates: Vec<_> = ports.map(|port| SocketAddr::new(address.ip(), port)).collect();
@@ -35,7 +32,7 @@ pub(crate) async fn bind_api(
         if let Some(previous_port) = previous_port {
             tracing::warn!(previous_port, "the API's port is taken; run `meshpay wallet` again");
         }
-        if let Err(cause) = write_durably(&path, format!("{}\n", address.port()).as_bytes()) {
+        if let Err(cause) = home.write_api_port(address.port()) {
             tracing::warn!(%cause, "the API's port will change at the next start");
         }
     }

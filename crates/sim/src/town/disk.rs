@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_daemon::{DatabaseError, RedbStore};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::{MemoryStore, Store, WriteBatch};
+use meshpay_runtime::{DatabaseError, RedbStore};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};

@@ -1,0 +1,291 @@
+//! The handlers of the API. Their doc comments are the text of the OpenAPI document.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::response::sse::{self, KeepAlive, Sse};
+use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
+
+use super::ErrorResponse;
+use crate::model::*;
+use crate::{Wallet, qr};
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Answer<T> = Result<Json<T>, ErrorResponse>;
+
+/// Returns the node's address, funds, warnings and counters.
+#[utoipa::path(get, path = "/v1/info", responses((status = OK, description = "The node", body = Info)))]
+pub(super) async fn get_info(State(wallet): State<Wallet>) -> Answer<Info> {
+    Ok(Json(wallet.get_info().await?))
+}
+
+/// Visits the ledger now: opens agreed channels, submits closes and reads the account.
+#[utoipa::path(post, path = "/v1/ledger/visit",
+    responses((status = OK, description = "The node after the visit", body = Info)))]
+pub(super) async fn visit_ledger(State(wallet): State<Wallet>) -> Answer<Info> {
+    Ok(Json(wallet.visit_ledger().await?))
+}
+
+/// Pays an invoice or an address.
+///
+/// The answer comes at the status `wait`, or at the deadline. A failed payment is an answer, not
+/// an error. After a lost connection, send the same request with `is_repeat`.
+#[utoipa::path(post, path = "/v1/payments",
+    responses((status = OK, description = "The payment", body = Payment)))]
+pub(super) async fn create_payment(
+    State(wallet): State<Wallet>,
+    Json(request): Json<PayRequest>,
+) -> Answer<Payment> {
+    Ok(Json(wallet.create_payment(request).await?))
+}
+
+/// Returns the payments that are not final.
+#[utoipa::path(get, path = "/v1/payments",
+    responses((status = OK, description = "The payments", body = Vec<Payment>)))]
+pub(super) async fn list_active_payments(State(wallet): State<Wallet>) -> Answer<Vec<Payment>> {
+    Ok(Json(wallet.list_active_payments().await?))
+}
+
+/// Returns a payment, optionally once it is decided or final.
+#[utoipa::path(get, path = "/v1/payments/{id}",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{32}$"), WaitQuery),
+    responses((status = OK, description = "The payment", body = Payment)))]
+pub(super) async fn get_payment(
+    State(wallet): State<Wallet>,
+    Path(id): Path<PaymentId>,
+    Query(query): Query<WaitQuery>,
+) -> Answer<Payment> {
+    Ok(Json(wallet.get_payment(id, query).await?))
+}
+
+/// Fails a payment that is still pending. Any other status stays as it is.
+#[utoipa::path(post, path = "/v1/payments/{id}/cancel",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{32}$")),
+    responses((status = OK, description = "The payment", body = Payment)))]
+pub(super) async fn cancel_payment(
+    State(wallet): State<Wallet>,
+    Path(id): Path<PaymentId>,
+) -> Answer<Payment> {
+    Ok(Json(wallet.cancel_payment(id).await?))
+}
+
+/// Decodes an invoice or an address without paying it.
+#[utoipa::path(post, path = "/v1/decode",
+    responses((status = OK, description = "The content", body = Target)))]
+pub(super) async fn decode_target(
+    State(wallet): State<Wallet>,
+    Json(request): Json<TextRequest>,
+) -> Answer<Target> {
+    Ok(Json(wallet.decode_target(request).await?))
+}
+
+/// Returns one page of the history, newest first.
+#[utoipa::path(get, path = "/v1/history", params(HistoryQuery),
+    responses((status = OK, description = "The page", body = HistoryPage)))]
+pub(super) async fn list_history(
+    State(wallet): State<Wallet>,
+    Query(query): Query<HistoryQuery>,
+) -> Answer<HistoryPage> {
+    Ok(Json(wallet.list_history(query).await?))
+}
+
+/// Returns all channels with their open locks, and then the proposals as of the last ledger visit.
+#[utoipa::path(get, path = "/v1/channels",
+    responses((status = OK, description = "The channels", body = Vec<Channel>)))]
+pub(super) async fn list_channels(State(wallet): State<Wallet>) -> Answer<Vec<Channel>> {
+    Ok(Json(wallet.list_channels().await?))
+}
+
+/// Agrees to a channel at the ledger. It opens when both ends have agreed.
+#[utoipa::path(post, path = "/v1/channels",
+    responses((status = OK, description = "The open or proposed channel", body = OpenChannelResponse)))]
+pub(super) async fn open_channel(
+    State(wallet): State<Wallet>,
+    Json(request): Json<OpenChannelRequest>,
+) -> Answer<OpenChannelResponse> {
+    Ok(Json(wallet.open_channel(request).await?))
+}
+
+/// Agrees to a peer's proposal at the ledger, which opens the channel.
+#[utoipa::path(post, path = "/v1/channels/{id}/accept",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The open channel", body = OpenChannelResponse)))]
+pub(super) async fn accept_proposal(
+    State(wallet): State<Wallet>,
+    Path(id): Path<ChannelId>,
+) -> Answer<OpenChannelResponse> {
+    Ok(Json(wallet.accept_proposal(id).await?))
+}
+
+/// Starts to close a channel. The node submits the close when it reaches the ledger.
+///
+/// For a proposal, withdraws or declines it, which needs the ledger now.
+#[utoipa::path(post, path = "/v1/channels/{id}/close",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The channel", body = Channel)))]
+pub(super) async fn close_channel(
+    State(wallet): State<Wallet>,
+    Path(id): Path<ChannelId>,
+    Json(request): Json<CloseChannelRequest>,
+) -> Answer<Channel> {
+    Ok(Json(wallet.close_channel(id, request).await?))
+}
+
+/// Creates an invoice.
+#[utoipa::path(post, path = "/v1/invoices",
+    responses((status = OK, description = "The open invoice", body = Invoice)))]
+pub(super) async fn create_invoice(
+    State(wallet): State<Wallet>,
+    Json(request): Json<InvoiceRequest>,
+) -> Answer<Invoice> {
+    Ok(Json(wallet.create_invoice(request).await?))
+}
+
+/// Returns an invoice, optionally once it is neither open nor checking.
+#[utoipa::path(get, path = "/v1/invoices/{id}",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$"), WaitQuery),
+    responses((status = OK, description = "The invoice", body = Invoice)))]
+pub(super) async fn get_invoice(
+    State(wallet): State<Wallet>,
+    Path(id): Path<InvoiceId>,
+    Query(query): Query<WaitQuery>,
+) -> Answer<Invoice> {
+    Ok(Json(wallet.get_invoice(id, query).await?))
+}
+
+/// Returns one page of the invoices, newest first.
+#[utoipa::path(get, path = "/v1/invoices", params(InvoiceQuery),
+    responses((status = OK, description = "The page", body = InvoicePage)))]
+pub(super) async fn list_invoices(
+    State(wallet): State<Wallet>,
+    Query(query): Query<InvoiceQuery>,
+) -> Answer<InvoicePage> {
+    Ok(Json(wallet.list_invoices(query).await?))
+}
+
+/// Makes an invoice take no new payment.
+///
+/// The answer is `checking` while a payment is under way, which may still pay it. A final status
+/// stays as it is.
+#[utoipa::path(post, path = "/v1/invoices/{id}/cancel",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The invoice", body = Invoice)))]
+pub(super) async fn cancel_invoice(
+    State(wallet): State<Wallet>,
+    Path(id): Path<InvoiceId>,
+) -> Answer<Invoice> {
+    Ok(Json(wallet.cancel_invoice(id).await?))
+}
+
+/// Returns the saved payees, sorted by name.
+#[utoipa::path(get, path = "/v1/payees",
+    responses((status = OK, description = "The payees", body = Vec<Payee>)))]
+pub(super) async fn list_payees(State(wallet): State<Wallet>) -> Answer<Vec<Payee>> {
+    Ok(Json(wallet.list_payees().await?))
+}
+
+/// Saves an address under a name, or renames the payee with the same key.
+#[utoipa::path(post, path = "/v1/payees",
+    responses((status = OK, description = "The payee", body = Payee)))]
+pub(super) async fn save_payee(
+    State(wallet): State<Wallet>,
+    Json(request): Json<PayeeRequest>,
+) -> Answer<Payee> {
+    Ok(Json(wallet.save_payee(request).await?))
+}
+
+/// Removes the payee with this public key, if there is one.
+#[utoipa::path(delete, path = "/v1/payees/{key}",
+    params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = OK, description = "The remaining payees", body = Vec<Payee>)))]
+pub(super) async fn remove_payee(
+    State(wallet): State<Wallet>,
+    Path(key): Path<NodeKey>,
+) -> Answer<Vec<Payee>> {
+    Ok(Json(wallet.remove_payee(key).await?))
+}
+
+/// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
+///
+/// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The
+/// `id` stays the same until that payment has failed, so one payment is refunded at most once.
+#[utoipa::path(post, path = "/v1/refunds",
+    responses((status = OK, description = "The refund", body = Refund)))]
+pub(super) async fn prepare_refund(
+    State(wallet): State<Wallet>,
+    Json(request): Json<TextRequest>,
+) -> Answer<Refund> {
+    Ok(Json(wallet.prepare_refund(request).await?))
+}
+
+/// Returns the reservations of this node and at this node, and the latest that failed.
+#[utoipa::path(get, path = "/v1/reservations",
+    responses((status = OK, description = "The reservations", body = Vec<Reservation>)))]
+pub(super) async fn list_reservations(State(wallet): State<Wallet>) -> Answer<Vec<Reservation>> {
+    Ok(Json(wallet.list_reservations().await?))
+}
+
+/// Starts to reserve money at a payee. Payments to it then use the reservation by themselves.
+#[utoipa::path(post, path = "/v1/reservations",
+    responses((status = OK, description = "The reservation, still opening", body = Reservation)))]
+pub(super) async fn open_reservation(
+    State(wallet): State<Wallet>,
+    Json(request): Json<ReservationRequest>,
+) -> Answer<Reservation> {
+    Ok(Json(wallet.open_reservation(request).await?))
+}
+
+/// Starts to return the unspent money of a reservation to its payer. Either end may ask.
+#[utoipa::path(post, path = "/v1/reservations/{id}/close",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The reservation", body = Reservation)))]
+pub(super) async fn close_reservation(
+    State(wallet): State<Wallet>,
+    Path(id): Path<ReservationId>,
+) -> Answer<Reservation> {
+    Ok(Json(wallet.close_reservation(id).await?))
+}
+
+/// Returns the count and the sum of the payments to this node, and warns if its channels are filling.
+#[utoipa::path(get, path = "/v1/takings", params(TakingsQuery),
+    responses((status = OK, description = "The takings", body = Takings)))]
+pub(super) async fn get_takings(
+    State(wallet): State<Wallet>,
+    Query(query): Query<TakingsQuery>,
+) -> Answer<Takings> {
+    Ok(Json(wallet.get_takings(query).await?))
+}
+
+/// Streams every later event as server-sent events.
+///
+/// The stream ends instead of skipping an event. After it ends, subscribe again and then read the
+/// history.
+#[utoipa::path(get, path = "/v1/events",
+    responses((status = OK, description = "The events", body = Event, content_type = "text/event-stream")))]
+pub(super) async fn stream_events(State(wallet): State<Wallet>) -> impl IntoResponse {
+    let mut events = wallet.subscribe_events();
+    let stream = futures_util::stream::poll_fn(move |context| {
+        events.poll_event(context).map(|event| event.map(|it| sse::Event::default().json_data(it)))
+    });
+    Sse::new(stream).keep_alive(KeepAlive::default())
+}
+
+/// Renders an invoice, an address or a receipt as a QR code.
+#[utoipa::path(post, path = "/v1/qr",
+    responses((status = OK, description = "The image", body = String, content_type = "image/svg+xml")))]
+pub(super) async fn render_qr_code(
+    Json(body): Json<TextRequest>,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let image =
+        qr::render_svg(&body.text).map_err(|it| ErrorBody::new(ErrorCode::InvalidRequest, it))?;
+    Ok(([(header::CONTENT_TYPE, "image/svg+xml")], image))
+}
+
+/// Returns the Prometheus metrics, also while the node is stopped by a storage failure.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, description = "The metrics", body = String, content_type = "application/openmetrics-text")))]
+pub(super) async fn get_metrics(State(wallet): State<Wallet>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], wallet.encode_metrics().await)
+}

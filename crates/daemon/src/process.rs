@@ -1,0 +1,100 @@
+//! Runs a node with its HTTP API until a signal stops it.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::link::LinkDriver;
+use crate::{Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, Wallet, api};
+
+struct Signals {
+    interrupt: Signal,
+    terminate: Signal,
+    hangup: Signal,
+}
+
+impl Signals {
+    fn install() -> io::Result<Self> {
+        // With a handler, a write past the file size limit fails instead of killing the process.
+        drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+            hangup: signal(SignalKind::hangup())?,
+        })
+    }
+
+    /// Stops the node on SIGINT or SIGTERM, and reloads its settings on SIGHUP.
+    async fn forward_to_node(mut self, home: &Home, wallet: &Wallet) -> Infallible {
+        loop {
+            tokio::select! {
+                _ = self.interrupt.recv() => wallet.stop_node(),
+                _ = self.terminate.recv() => wallet.stop_node(),
+                _ = self.hangup.recv() => reload_settings(home, wallet),
+            }
+        }
+    }
+}
+
+fn reload_settings(home: &Home, wallet: &Wallet) {
+    match home.read_clock_offset() {
+        Ok(offset_s) => wallet.set_clock_offset(offset_s),
+        Err(cause) => tracing::warn!(%cause, "kept the previous clock offset"),
+    }
+    match home.read_config() {
+        Ok(config) => wallet.reload_config(config),
+        Err(cause) => tracing::warn!(%cause, "kept the previous configuration"),
+    }
+}
+
+/// Runs the node of `home` with the links that `config` names, until SIGINT or SIGTERM.
+pub async fn run_node(home: Home, config: Config) -> Result<(), RunError> {
+    let runtime = NodeRuntime::open(home.clone(), config.clone(), None)?;
+    let links = runtime.bind_links()?;
+    serve_node(runtime, &home, &config, links, RedbStore::open_file).await
+}
+
+/// Like [`run_node`], with the caller's links and storage. `open_store` gets the store's path at
+/// every boot; [`RedbStore::open_file`] is the usual choice.
+pub async fn run_node_with_drivers(
+    home: Home,
+    config: Config,
+    links: impl LinkDriver,
+    open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+) -> Result<(), RunError> {
+    let runtime = NodeRuntime::open(home.clone(), config.clone(), None)?;
+    serve_node(runtime, &home, &config, links, open_store).await
+}
+
+async fn serve_node(
+    mut runtime: NodeRuntime,
+    home: &Home,
+    config: &Config,
+    links: impl LinkDriver,
+    open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
+) -> Result<(), RunError> {
+    home.remove_api_address()?;
+    let signals = Signals::install().map_err(RunError::Signal)?;
+    let (token, wallet, node) = (home.read_token()?, runtime.get_wallet(), runtime.get_address());
+    let wrap_error =
+        |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
+    let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;
+    let server = tokio::spawn(api::serve_api(listener, wallet.clone(), token, config.api_limits));
+    let announce = || {
+        home.write_api_address(address)?;
+        tracing::info!(%node, api = %address, "node started");
+        Ok(())
+    };
+    let result = tokio::select! {
+        result = runtime.run(links, open_store, announce) => result,
+        never = signals.forward_to_node(home, &wallet) => match never {},
+    };
+    let removal = home.remove_api_address();
+    server.abort();
+    // The port is free only once the task has ended.
+    server.await.ok();
+    tracing::info!("node stopped");
+    result.and(removal.map_err(RunError::Home))
+}

@@ -1,0 +1,100 @@
+//! Private files and directories: bounded reads, atomic replacement and locks.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use meshpay_ledger::directory;
+pub(crate) use meshpay_ledger::directory::sync_parent_directory;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
+
+use crate::HomeError;
+
+/// The largest file that is read from a home directory.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+/// How long to wait for the lock of a process that is exiting, or of a client that probes it.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Exclusive use of a directory, until the value is dropped or the process ends.
+#[derive(Debug)]
+pub(crate) struct DirectoryLock {
+    _directory: File,
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
+    directory::create_private_directory(path).map_err(HomeError::wrap_io(path))
+}
+
+/// Locks the directory itself, which needs no free space and leaves no stale file. The
+/// standard library's locks fail on Android before Rust 1.98.
+pub(crate) fn lock_directory(path: &Path) -> Result<DirectoryLock, HomeError> {
+    let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
+    let start = Instant::now();
+    loop {
+        match flock(&directory, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => return Ok(DirectoryLock { _directory: directory }),
+            Err(Errno::WOULDBLOCK) if start.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(LOCK_TIMEOUT / 100);
+            }
+            Err(Errno::WOULDBLOCK) => return Err(HomeError::InUse(path.to_owned())),
+            Err(cause) => return Err(HomeError::wrap_io(path)(cause.into())),
+        }
+    }
+}
+
+pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, HomeError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(HomeError::wrap_io(path))?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(HomeError::wrap_invalid(path)(format!("exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, HomeError> {
+    String::from_utf8(read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
+}
+
+/// Returns `None` if the file does not exist.
+pub(crate) fn read_optional_text(path: &Path) -> Result<Option<String>, HomeError> {
+    match read_text(path) {
+        Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn read_optional_value<T: FromStr<Err: ToString>>(
+    path: &Path,
+) -> Result<Option<T>, HomeError> {
+    let value = read_optional_text(path)?.map(|text| text.trim().parse()).transpose();
+    value.map_err(HomeError::wrap_invalid(path))
+}
+
+/// Replaces `path` atomically with a file of mode 600, and syncs it and its directory.
+pub(crate) fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
+    replace_file(path, content, true)
+}
+
+pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
+    let temporary_path = path.with_added_extension("tmp");
+    let result = create_private_file(&temporary_path).and_then(|mut file| {
+        file.write_all(content)?;
+        if is_durable {
+            file.sync_all()?;
+        }
+        fs::rename(&temporary_path, path)?;
+        if is_durable { sync_parent_directory(path) } else { Ok(()) }
+    });
+    result.map_err(HomeError::wrap_io(path))
+}
+
+/// Creates or truncates a file of mode 600.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+}

@@ -1,0 +1,42 @@
+//! One meshpay node for a program to embed: its home directory, store and links, and a typed handle
+//! for every wallet operation. It installs no signal handler and serves no HTTP.
+//!
+//! [`EmbeddedNode`] runs a node on a thread of its own. [`NodeRuntime`] runs one in the caller's
+//! tokio runtime. Both give a [`Wallet`]. `docs/embedding.md` is the manual.
+
+#[cfg(feature = "uniffi")]
+mod bindings;
+pub mod clock;
+mod config;
+mod embedded;
+mod files;
+mod history_log;
+mod home;
+pub mod link;
+mod metrics;
+pub mod model;
+mod payees;
+mod phrase;
+mod runtime;
+mod store;
+mod wallet;
+
+pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
+pub use embedded::EmbeddedNode;
+pub use history_log::HistoryLine;
+pub use home::{Home, HomeError, Seed, read_channel_list};
+pub use payees::{AddressBook, PayeeError};
+pub use phrase::{PhraseError, decode_recovery_phrase, encode_recovery_phrase};
+pub use runtime::{NodeRuntime, RunError};
+pub use store::{DatabaseError, RedbStore};
+pub use wallet::{Answer, Events, Wallet};
+
+#[cfg(feature = "uniffi")]
+uniffi::setup_scaffolding!("meshpay");
+
+/// A fixed seed, and the case count of `PROPTEST_CASES`.
+#[cfg(test)]
+fn get_proptest_config() -> proptest::test_runner::Config {
+    let rng_seed = proptest::test_runner::RngSeed::Fixed(1);
+    proptest::test_runner::Config { rng_seed, failure_persistence: None, ..Default::default() }
+}

@@ -1,0 +1,46 @@
+//! The arguments and results of wallet operations, which are also the JSON bodies of the HTTP API.
+//! They are a stable format of their own, converted from the
+//! node's types. Amounts are cents, and times are seconds since the Unix epoch.
+
+mod channel;
+mod failure;
+mod history;
+mod invoice;
+mod node;
+mod payee;
+mod payment;
+mod refund;
+mod reservation;
+mod takings;
+
+pub use channel::{
+    Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
+    OpenChannelResponse,
+};
+pub use failure::{Failure, FailureParty};
+pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
+pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
+pub use meshpay_node::api::HistoryState;
+pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
+pub use payee::{Payee, PayeeRequest};
+pub use payment::{
+    PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
+};
+pub use refund::{Refund, derive_payment_id};
+pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
+pub use takings::{Takings, TakingsInterval, TakingsQuery};
+
+/// Formats cents as units with two decimals, such as `-2.50`.
+pub fn format_amount(cents: impl Into<i128>) -> String {
+    let cents = cents.into();
+    let sign = if cents < 0 { "-" } else { "" };
+    format!("{sign}{}.{:02}", cents.unsigned_abs() / 100, cents.unsigned_abs() % 100)
+}
+
+/// Returns the name that a fieldless enum variant has in JSON.
+pub fn get_variant_name(variant: impl serde::Serialize) -> String {
+    serde_json::to_value(variant)
+        .ok()
+        .and_then(|it| it.as_str().map(str::to_owned))
+        .unwrap_or_default()
+}

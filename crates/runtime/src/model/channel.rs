@@ -1,0 +1,311 @@
+//! Channels and their locks.
+
+use meshpay_base::{Address, NodeKind};
+use meshpay_node::api;
+use meshpay_protocol::ledger::ProposalRefusal;
+use meshpay_protocol::limits::MAX_AUTOMATIC_CHANNEL_COUNT;
+use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The stage of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelPhase {
+    /// One end has agreed at the ledger. No money has moved.
+    Proposed,
+    /// The proposal was withdrawn or declined just now. It is not listed any more.
+    Withdrawn,
+    /// The peer has not answered since the node started, so the balances may be old.
+    Resuming,
+    /// Usable.
+    Open,
+    /// A close is requested; the channel takes no new payment.
+    Closing,
+    /// A unilateral close is in its dispute window.
+    Disputed,
+    /// The ledger has paid out.
+    Closed,
+}
+
+/// A channel as this node sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Channel {
+    #[schema(value_type = String)]
+    pub id: ChannelId,
+    /// The peer's short address.
+    #[schema(value_type = String)]
+    pub peer: Address,
+    #[schema(value_type = String)]
+    pub peer_key: NodeKey,
+    /// `phone` or `kiosk`.
+    #[schema(value_type = String)]
+    pub peer_kind: NodeKind,
+    pub phase: ChannelPhase,
+    /// The number of the channel's state.
+    pub version: u64,
+    /// Excludes open locks. It is 0 in a proposal, and the payout once the channel is closed.
+    pub own_balance_cents: u64,
+    /// Excludes open locks.
+    pub peer_balance_cents: u64,
+    /// Whether this node waits for the peer's countersignature.
+    pub is_pending: bool,
+    pub locks: Vec<Lock>,
+    /// The end of the dispute window of a disputed channel.
+    pub dispute_ends_at: Option<u64>,
+    /// What the ledger has paid this node for a closed channel.
+    pub own_payout_cents: Option<u64>,
+    /// What the ledger has paid the peer for a closed channel.
+    pub peer_payout_cents: Option<u64>,
+    /// The terms of a proposed channel.
+    pub proposal: Option<Proposal>,
+    /// What the phase means and what the channel waits for, for display.
+    pub explanation: String,
+}
+
+/// The terms of a channel that only one end has agreed to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Proposal {
+    /// Whether this node made the proposal.
+    pub is_outgoing: bool,
+    pub own_deposit_cents: u64,
+    pub peer_deposit_cents: u64,
+    /// `declined`, `channel_limit`, `wrong_kind` or `insufficient_balance`.
+    #[schema(value_type = Option<String>)]
+    pub refusal: Option<ProposalRefusal>,
+}
+
+impl Channel {
+    pub(crate) fn describe_withdrawn(view: api::ProposalView) -> Self {
+        let verb = if view.is_outgoing { "withdrawn" } else { "declined" };
+        let explanation = format!("The proposal is {verb}. No money has moved.");
+        Self { phase: ChannelPhase::Withdrawn, explanation, ..view.into() }
+    }
+}
+
+impl From<api::ProposalView> for Channel {
+    fn from(view: api::ProposalView) -> Self {
+        let api::ProposalView { id, is_outgoing, own_deposit, peer, refusal, .. } = view;
+        let (own_deposit_cents, peer_deposit_cents) = (own_deposit.0, peer.deposit.0);
+        let proposal = Proposal { is_outgoing, own_deposit_cents, peer_deposit_cents, refusal };
+        Self {
+            id,
+            peer: peer.key.to_address(),
+            peer_key: peer.key,
+            peer_kind: peer.kind,
+            phase: ChannelPhase::Proposed,
+            version: 0,
+            own_balance_cents: 0,
+            peer_balance_cents: 0,
+            is_pending: false,
+            locks: Vec::new(),
+            dispute_ends_at: None,
+            own_payout_cents: None,
+            peer_payout_cents: None,
+            explanation: explain_proposal(&proposal),
+            proposal: Some(proposal),
+        }
+    }
+}
+
+fn explain_proposal(proposal: &Proposal) -> String {
+    let (proposer, recipient) =
+        if proposal.is_outgoing { ("your", "the peer") } else { ("the peer's", "this device") };
+    match proposal.refusal {
+        None if proposal.is_outgoing => {
+            "Waits for the peer to accept at the ledger. Your deposit stays in your account until \
+             then, and you can withdraw the proposal."
+                .into()
+        }
+        None => "Waits for you to accept or decline. Accepting moves both deposits.".into(),
+        Some(ProposalRefusal::Declined) => format!("Refused: {recipient} declined it."),
+        Some(ProposalRefusal::ChannelLimit) => format!(
+            "Refused: {recipient} has {MAX_AUTOMATIC_CHANNEL_COUNT} channels and accepts no more by \
+             itself. Its owner can still accept."
+        ),
+        Some(ProposalRefusal::WrongKind) => format!(
+            "Refused: {recipient} has changed between phone and kiosk. Propose again with its \
+             current address."
+        ),
+        Some(ProposalRefusal::InsufficientBalance) => {
+            format!("Cannot open: {proposer} account no longer holds the deposit.")
+        }
+    }
+}
+
+fn explain_phase(view: &api::ChannelView) -> &'static str {
+    match view.phase {
+        api::ChannelPhase::Resuming => {
+            "The peer has not answered since this device started, so the amounts may be old."
+        }
+        api::ChannelPhase::Open => "Open.",
+        api::ChannelPhase::Closing => {
+            "Closing. The ledger pays out once the peer has agreed, directly or at the ledger."
+        }
+        api::ChannelPhase::Disputed { .. } => {
+            "Closing. The ledger pays out once both ends have agreed there, or else when the \
+             dispute window ends."
+        }
+        api::ChannelPhase::Closed { .. } if view.locks.len() + view.funding.lock_count > 0 => {
+            "Closed. The ledger has paid out all but the locked funds."
+        }
+        api::ChannelPhase::Closed { .. } => "Closed and paid out at the ledger.",
+    }
+}
+
+impl From<api::ChannelView> for Channel {
+    fn from(view: api::ChannelView) -> Self {
+        let (phase, dispute_ends_at, payouts) = match view.phase {
+            api::ChannelPhase::Resuming => (ChannelPhase::Resuming, None, None),
+            api::ChannelPhase::Open => (ChannelPhase::Open, None, None),
+            api::ChannelPhase::Closing => (ChannelPhase::Closing, None, None),
+            api::ChannelPhase::Disputed { ends_at } => {
+                (ChannelPhase::Disputed, Some(ends_at.0), None)
+            }
+            api::ChannelPhase::Closed { own_payout, peer_payout } => {
+                (ChannelPhase::Closed, None, Some((own_payout.0, peer_payout.0)))
+            }
+        };
+        let (own_payout_cents, peer_payout_cents) = payouts.unzip();
+        let peer = view.peer.to_address();
+        Self {
+            id: view.id,
+            peer,
+            peer_key: view.peer,
+            peer_kind: view.peer_kind,
+            phase,
+            version: view.version,
+            own_balance_cents: own_payout_cents.unwrap_or(view.own_balance.0),
+            peer_balance_cents: peer_payout_cents.unwrap_or(view.peer_balance.0),
+            is_pending: view.is_pending,
+            locks: view.locks.iter().map(|lock| Lock::describe(lock, peer)).collect(),
+            dispute_ends_at,
+            own_payout_cents,
+            peer_payout_cents,
+            proposal: None,
+            explanation: explain_phase(&view).into(),
+        }
+    }
+}
+
+/// What an open lock waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum LockWait {
+    /// An exchange with the channel peer.
+    Peer,
+    /// The node that this one forwarded the payment to.
+    NextHop,
+    /// The payer's decision.
+    Payer,
+    /// The ledger.
+    Ledger,
+}
+
+/// Funds that a channel holds for a payment in flight.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Lock {
+    /// Whether the funds are this node's.
+    pub is_outgoing: bool,
+    pub amount_cents: u64,
+    /// The payment's deadline. No clock refunds a lock.
+    pub deadline: u64,
+    pub waits_for: LockWait,
+    /// What the lock waits for, for display.
+    pub explanation: String,
+}
+
+impl Lock {
+    fn describe(lock: &api::LockView, peer: Address) -> Self {
+        let (waits_for, explanation) = match lock.wait {
+            api::LockWait::Peer => (
+                LockWait::Peer,
+                format!(
+                    "Waits for {peer} to confirm that the payment was paid or refunded. Keep this \
+                     device on and near other devices."
+                ),
+            ),
+            api::LockWait::NextHop(next) => (
+                LockWait::NextHop,
+                format!("This device relayed the payment, and waits for the outcome from {next}."),
+            ),
+            api::LockWait::Payer => {
+                (LockWait::Payer, "Waits for the payer to confirm or cancel the payment.".into())
+            }
+            api::LockWait::Ledger => (
+                LockWait::Ledger,
+                "Waits at the ledger, which pays or refunds this amount once its receiver knows the \
+                 outcome, and at the latest 90 days after the payment's deadline."
+                    .into(),
+            ),
+        };
+        let (is_outgoing, amount_cents) = (lock.is_outgoing, lock.amount.0);
+        Self { is_outgoing, amount_cents, deadline: lock.deadline.0, waits_for, explanation }
+    }
+}
+
+/// A request to open a channel. It needs the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct OpenChannelRequest {
+    /// The peer's address (`mpa1...`).
+    pub peer: String,
+    /// What this node moves from its ledger account into the channel.
+    pub deposit_cents: u64,
+    /// What the peer moves. Unless it is 0, the peer must accept the proposal.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub peer_deposit_cents: u64,
+}
+
+impl From<OpenChannelRequest> for api::Request {
+    fn from(request: OpenChannelRequest) -> Self {
+        Self::OpenChannel {
+            peer: request.peer,
+            deposit: Amount(request.deposit_cents),
+            peer_deposit: Amount(request.peer_deposit_cents),
+        }
+    }
+}
+
+/// The result of agreeing to a channel.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct OpenChannelResponse {
+    #[schema(value_type = String)]
+    pub id: ChannelId,
+    /// Null while the ledger waits for the peer's agreement.
+    pub channel: Option<Channel>,
+}
+
+/// A request to close a channel.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct CloseChannelRequest {
+    /// Closes even if the peer never agrees: the ledger then pays after the dispute window of 30 days.
+    /// It is refused for a channel that has not resumed, whose stored state may be old.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub force: bool,
+    /// With `force`, closes a channel that has not resumed too.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub accept_risk: bool,
+}
+
+impl From<CloseChannelRequest> for api::CloseMode {
+    fn from(CloseChannelRequest { force, accept_risk }: CloseChannelRequest) -> Self {
+        match (force, accept_risk) {
+            (false, _) => Self::Cooperative,
+            (true, false) => Self::Forced,
+            (true, true) => Self::ForcedAtRisk,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The entries of the address book.
+
+use meshpay_base::Address;
+use meshpay_protocol::NodeKey;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{ErrorBody, ErrorCode};
+use crate::PayeeError;
+
+/// A request to save a payee.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct PayeeRequest {
+    /// 1 to 40 characters. No other payee may have it, in any letter case.
+    pub name: String,
+    /// The payee's address (`mpa1...`).
+    pub address: String,
+}
+
+/// A saved payee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Payee {
+    pub name: String,
+    /// What to pay (`mpa1...`).
+    pub address: String,
+    #[schema(value_type = String)]
+    pub short_address: Address,
+    /// The payee's public key.
+    #[schema(value_type = String)]
+    pub key: NodeKey,
+}
+
+impl Payee {
+    /// Compares the names without regard to letter case.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.name.to_lowercase() == name.trim().to_lowercase()
+    }
+}
+
+impl From<PayeeError> for ErrorBody {
+    fn from(error: PayeeError) -> Self {
+        let code = match error {
+            PayeeError::InvalidName(_) | PayeeError::InvalidAddress(_) => ErrorCode::InvalidRequest,
+            PayeeError::DuplicateName(_) => ErrorCode::Conflict,
+            PayeeError::LimitReached => ErrorCode::LimitReached,
+            PayeeError::Home(_) => ErrorCode::Unavailable,
+        };
+        Self::new(code, error)
+    }
+}

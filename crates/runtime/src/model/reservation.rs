@@ -1,0 +1,116 @@
+//! Money that a payer has set aside for one payee, which it can pay with no relay in reach.
+
+use std::time::Duration;
+
+use meshpay_base::Address;
+use meshpay_node::api;
+use meshpay_protocol::{self as protocol, Amount, NodeKey, ReservationId, ReservationView};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Failure, PayRequest};
+
+/// A request to reserve money at a payee.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct ReservationRequest {
+    /// The payee's address (`mpa1...`), or one of its invoices (`mpi1...`).
+    pub target: String,
+    pub amount_cents: u64,
+    /// The most that relays get if all of it is spent; by default as for a payment.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub max_fee_cents: Option<u64>,
+    /// How long routes are tried; 30,000 by default.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub timeout_ms: Option<u64>,
+}
+
+impl From<ReservationRequest> for api::Request {
+    fn from(request: ReservationRequest) -> Self {
+        Self::OpenReservation {
+            target: request.target,
+            amount: Amount(request.amount_cents),
+            max_fee: request.max_fee_cents.map(Amount),
+            timeout: Duration::from_millis(
+                request.timeout_ms.unwrap_or(PayRequest::DEFAULT_TIMEOUT_MS),
+            ),
+        }
+    }
+}
+
+/// The stage of a reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum ReservationPhase {
+    /// The payee has not accepted it yet.
+    Opening,
+    /// It takes payments.
+    Open,
+    /// It takes no payment, and the unspent money is on its way back.
+    Closing,
+    /// Final: the unspent money is back.
+    Closed,
+    /// Final: it never opened.
+    Failed,
+}
+
+/// A reservation as one of its ends sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Reservation {
+    #[schema(value_type = String)]
+    pub id: ReservationId,
+    /// Whether the money is this node's.
+    pub is_outgoing: bool,
+    /// The other end's short address.
+    #[schema(value_type = String)]
+    pub peer: Address,
+    #[schema(value_type = String)]
+    pub peer_key: NodeKey,
+    pub phase: ReservationPhase,
+    /// What was reserved.
+    pub amount_cents: u64,
+    /// What has been paid from it.
+    pub paid_cents: u64,
+    /// What can still be paid from it; 0 unless it is open.
+    pub available_cents: u64,
+    /// The part of `paid_cents` that this node's own channel does not show yet.
+    pub unredeemed_cents: u64,
+    /// What relays get if all of it is spent. Null at the payee, and until a route is found.
+    pub fee_cents: Option<u64>,
+    /// When it closes by itself.
+    pub expires_at: u64,
+    /// Why a failed reservation failed.
+    pub failure: Option<Failure>,
+}
+
+impl From<&ReservationView> for Reservation {
+    fn from(view: &ReservationView) -> Self {
+        use protocol::ReservationPhase as Source;
+        let (phase, failure) = match view.phase {
+            Source::Opening => (ReservationPhase::Opening, None),
+            Source::Open => (ReservationPhase::Open, None),
+            Source::Closing => (ReservationPhase::Closing, None),
+            Source::Closed => (ReservationPhase::Closed, None),
+            Source::Failed(reason) => {
+                (ReservationPhase::Failed, Some(Failure::new(reason, view.capacity)))
+            }
+        };
+        Self {
+            id: view.id,
+            is_outgoing: view.is_outgoing,
+            peer: view.peer.to_address(),
+            peer_key: view.peer,
+            phase,
+            amount_cents: view.capacity.0,
+            paid_cents: view.paid.0,
+            available_cents: view.get_available().0,
+            unredeemed_cents: view.paid.saturating_sub(view.redeemed).0,
+            fee_cents: view.path.as_ref().map(|path| path.fee.0),
+            expires_at: view.expiry.0,
+            failure,
+        }
+    }
+}

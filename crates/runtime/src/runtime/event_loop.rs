@@ -1,0 +1,253 @@
+//! Drives one boot of the node. Commits run on a second thread, so frames keep flowing during a
+//! slow sync; the node itself holds back whatever depends on them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use meshpay_node::api::{Request, WalletEvent};
+use meshpay_node::{Input, Node, Output, RequestId};
+use meshpay_protocol::ledger::{Signed, Visit};
+use meshpay_protocol::{PaymentStatus, WriteBatch};
+use tokio::task::JoinSet;
+
+use super::handle::{Call, ReplySender, deduct_delay};
+use super::{Fault, NodeRuntime};
+use crate::RedbStore;
+use crate::clock::get_system_time;
+use crate::link::{LinkDriver, LinkEvent};
+use crate::model::{ErrorBody, ErrorCode};
+
+/// Requests that the node has not answered, including those whose client has disconnected.
+const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
+
+pub(super) struct EventLoop<'a, L> {
+    runtime: &'a mut NodeRuntime,
+    links: &'a mut L,
+    node: Node,
+    store: Arc<RedbStore>,
+    /// At most one commit and one ledger visit.
+    tasks: JoinSet<Result<Input, Fault>>,
+    replies: HashMap<RequestId, ReplySender>,
+    request_count: u64,
+}
+
+impl<'a, L: LinkDriver> EventLoop<'a, L> {
+    pub fn new(
+        runtime: &'a mut NodeRuntime,
+        links: &'a mut L,
+        node: Node,
+        store: RedbStore,
+    ) -> Self {
+        let (store, tasks, replies) = (Arc::new(store), JoinSet::new(), HashMap::new());
+        Self { runtime, links, node, store, tasks, replies, request_count: 0 }
+    }
+
+    /// Runs until a stop command or a fault. On return no commit is in progress.
+    pub async fn run(mut self) -> Result<(), Fault> {
+        let result = self.handle_inputs().await;
+        self.tasks.shutdown().await;
+        self.runtime.handle.disconnect_subscribers();
+        if let Err(Fault::Device(cause)) = &result {
+            let message = format!("the node's storage failed during the request: {cause}");
+            for reply in self.replies.into_values() {
+                reply.send(Err(ErrorBody::new(ErrorCode::Interrupted, &message))).ok();
+            }
+        }
+        result
+    }
+
+    async fn handle_inputs(&mut self) -> Result<(), Fault> {
+        loop {
+            self.drain_queues()?;
+            // Under a flood of datagrams no branch below is ever pending.
+            tokio::task::coop::consume_budget().await;
+            let NodeRuntime { calls, commands, timer, .. } = &mut *self.runtime;
+            tokio::select! {
+                () = self.links.wait_for_activity() => {}
+                () = timer.sleep_until(self.node.get_next_deadline()) => {
+                    self.give_input(Input::Timeout)?;
+                }
+                Some(call) = calls.recv() => self.handle_calls(call)?,
+                Some(joined) = self.tasks.join_next() => {
+                    let result = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
+                    self.give_input(result?)?;
+                }
+                Some(command) = commands.recv() => {
+                    if self.runtime.handle_command(command, self.links).is_break() {
+                        return Ok(());
+                    }
+                    self.give_input(Input::Fees(self.runtime.config.fees))?;
+                }
+            }
+        }
+    }
+
+    /// Passes link events in and outputs out until neither is left.
+    fn drain_queues(&mut self) -> Result<(), Fault> {
+        self.give_link_events()?;
+        loop {
+            let now = self.runtime.handle.clock.get_now();
+            let output = self.node.poll_output(now, &*self.store);
+            match output.map_err(|error| Fault::from_store_error(&self.runtime.home, error))? {
+                Some(output) => self.handle_output(output),
+                None if self.give_link_events()? > 0 => {}
+                None => break,
+            }
+        }
+        self.links.flush();
+        Ok(())
+    }
+
+    /// Returns the number of events.
+    fn give_link_events(&mut self) -> Result<usize, Fault> {
+        let mut event_count = 0;
+        while let Some(event) = self.links.poll_event() {
+            event_count += 1;
+            self.give_input(match event {
+                LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps } => {
+                    Input::LinkUp { link, kind, mtu_bytes, rate_bps }
+                }
+                LinkEvent::LinkDown { link } => Input::LinkDown { link },
+                LinkEvent::Drained { link, frame_count } => {
+                    Input::LinkDrained { link, frame_count }
+                }
+                LinkEvent::Frame { link, bytes } => {
+                    self.runtime.handle.metrics.received_bytes.inc_by(bytes.len() as u64);
+                    Input::Frame { link, bytes }
+                }
+            })?;
+        }
+        Ok(event_count)
+    }
+
+    fn give_input(&mut self, input: Input) -> Result<(), Fault> {
+        let now = self.runtime.handle.clock.get_now();
+        let result = self.node.handle_input(now, input, &*self.store);
+        result.map_err(|error| Fault::from_store_error(&self.runtime.home, error))
+    }
+
+    /// Handles `first` and every queued call, so that they share one commit.
+    fn handle_calls(&mut self, first: Call) -> Result<(), Fault> {
+        let mut next = Some(first);
+        while let Some(Call { mut request, sent_at, reply }) = next {
+            if matches!(request, Request::GetInfo) {
+                let links = &self.links;
+                self.runtime.handle.set_link_status((links.list_links(), links.list_warnings()));
+            }
+            let delay = get_system_time().saturating_sub(sent_at);
+            match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
+                Ok(id) => {
+                    self.replies.insert(id, reply);
+                    self.give_input(Input::Request { id, request })?;
+                }
+                Err(error) => drop(reply.send(Err(error))),
+            }
+            next = self.runtime.calls.try_recv().ok();
+        }
+        Ok(())
+    }
+
+    fn allocate_request_id(&mut self) -> Result<RequestId, ErrorBody> {
+        if self.replies.len() >= MAX_OPEN_REQUEST_COUNT {
+            let message = format!("the limit of {MAX_OPEN_REQUEST_COUNT} open requests is reached");
+            return Err(ErrorBody::new(ErrorCode::LimitReached, message));
+        }
+        self.request_count += 1;
+        Ok(RequestId(self.request_count))
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Frame { link, bytes, payment_byte_count } => {
+                self.runtime.handle.metrics.sent_bytes.inc_by(bytes.len() as u64);
+                self.links.send_frame(link, bytes, payment_byte_count);
+            }
+            Output::Commit(batch) => self.start_commit(batch),
+            Output::Ledger(visit) => self.start_ledger_visit(visit),
+            Output::Reply { id, result } => {
+                if let Some(reply) = self.replies.remove(&id) {
+                    // The client may have disconnected.
+                    reply.send(result.map_err(ErrorBody::from)).ok();
+                }
+            }
+            Output::Wallet(event) => {
+                log_event(&event);
+                self.runtime.handle.metrics.count_event(&event);
+                self.runtime.handle.publish_event(event);
+            }
+            Output::History(event) => {
+                if let Some(log) = &mut self.runtime.history_log {
+                    log.append(event);
+                }
+            }
+        }
+    }
+
+    fn start_commit(&mut self, batch: WriteBatch) {
+        let (home, handle) = (self.runtime.home.clone(), self.runtime.handle.clone());
+        let store = self.store.clone();
+        self.tasks.spawn_blocking(move || {
+            let start = Instant::now();
+            if let Some(channel_list) = &batch.channel_list {
+                home.write_channel_list(channel_list)?;
+            }
+            if !batch.records.is_empty() {
+                store.commit(&batch).map_err(|error| Fault::from_database_error(&home, error))?;
+            }
+            handle.metrics.commit_duration.observe(start.elapsed().as_secs_f64());
+            Ok(Input::Committed)
+        });
+    }
+
+    fn start_ledger_visit(&mut self, visit: Box<Signed<Visit>>) {
+        let ledger = self.runtime.config.ledger;
+        self.tasks.spawn(async move {
+            let result = match ledger {
+                Some(address) => meshpay_ledger::Client::new(address)
+                    .visit(*visit)
+                    .await
+                    .map_err(|it| it.to_string()),
+                None => Err("config.toml sets no `ledger` address".to_owned()),
+            };
+            if let Err(cause) = &result {
+                tracing::debug!(%cause, "ledger visit failed");
+            }
+            Ok(Input::Ledger(result))
+        });
+    }
+}
+
+fn log_event(event: &WalletEvent) {
+    match event {
+        WalletEvent::Payment(payment) if payment.status.is_final() => {
+            let reason = match payment.status {
+                PaymentStatus::Failed(reason) => Some(reason.as_str()),
+                _ => None,
+            };
+            tracing::info!(
+                payment = %payment.order.id,
+                status = payment.status.as_str(),
+                reason,
+                payee = %payment.order.payee.to_address(),
+                amount_cents = payment.order.amount.0,
+                "payment finished"
+            );
+        }
+        WalletEvent::Payment(payment) => {
+            let status = payment.status.as_str();
+            tracing::debug!(payment = %payment.order.id, status, "payment in progress");
+        }
+        WalletEvent::Reservation(view) => {
+            let (phase, peer) = (view.phase.as_str(), view.peer.to_address());
+            tracing::debug!(reservation = %view.id, phase, %peer, "reservation changed");
+        }
+        WalletEvent::Invoice(_) => {}
+        WalletEvent::Received(receipt) => tracing::info!(
+            payment = %receipt.terms.payment_id,
+            payer = %receipt.terms.payer.to_address(),
+            amount_cents = receipt.terms.amount.0,
+            "payment received"
+        ),
+    }
+}

@@ -1,0 +1,80 @@
+//! Payments of this node.
+
+use std::time::Duration;
+
+use meshpay_node::api::{ApiError, Request, Response};
+use meshpay_protocol::{PaymentId, text};
+
+use super::{Answer, Wallet, call_node};
+use crate::clock::get_system_time;
+use crate::model::{PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery};
+
+/// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
+const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
+
+impl Wallet {
+    /// Pays an invoice or an address.
+    ///
+    /// The answer comes at the status `wait`, or at the deadline. A failed payment is an answer, not
+    /// an error. After a lost connection, send the same request with `is_repeat`.
+    pub async fn create_payment(&self, request: PayRequest) -> Answer<Payment> {
+        let sent_at = request.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
+        match self.handle.call_node_since(Request::Pay(request.into()), sent_at).await? {
+            Response::Payment(payment) => Ok(self.add_locked_funds((&*payment).into()).await),
+            other => unreachable!("expected a payment, got {other:?}"),
+        }
+    }
+
+    /// Returns the payments that are not final.
+    pub async fn list_active_payments(&self) -> Answer<Vec<Payment>> {
+        let payments = call_node!(self, Request::ListActivePayments, Response::Payments);
+        Ok(payments.iter().map(Payment::from).collect())
+    }
+
+    /// Returns a payment, optionally once it is decided or final.
+    pub async fn get_payment(&self, id: PaymentId, query: WaitQuery) -> Answer<Payment> {
+        let (deadline, wait) = (self.compute_deadline(query)?, query.wait.unwrap_or(Wait::None));
+        loop {
+            let timeout = MAX_NODE_WAIT.min(deadline - self.handle.clock.get_instant());
+            let request = Request::GetPayment { id, wait: wait.into(), timeout };
+            let payment = Payment::from(&*call_node!(self, request, Response::Payment));
+            let is_met = match payment.status {
+                PaymentStatus::Saved | PaymentStatus::Failed | PaymentStatus::Unknown => true,
+                PaymentStatus::Committed => wait != Wait::Final,
+                PaymentStatus::Pending | PaymentStatus::Recovering => false,
+            };
+            if is_met || deadline <= self.handle.clock.get_instant() {
+                return Ok(self.add_locked_funds(payment).await);
+            }
+        }
+    }
+
+    /// Fails a payment that is still pending. Any other status stays as it is.
+    pub async fn cancel_payment(&self, id: PaymentId) -> Answer<Payment> {
+        let payment = call_node!(self, Request::CancelPayment { id }, Response::Payment);
+        Ok(self.add_locked_funds((&*payment).into()).await)
+    }
+
+    /// Decodes an invoice or an address without paying it.
+    pub async fn decode_target(&self, request: TextRequest) -> Answer<Target> {
+        let mut target =
+            Target::from(request.text.parse::<text::Target>().map_err(ApiError::from)?);
+        if target.amount_cents.is_some() {
+            let request = Request::FindInvoicePayment { invoice: request.text };
+            target.payment =
+                call_node!(self, request, Response::Payments).first().map(Payment::from);
+        }
+        Ok(target)
+    }
+
+    /// Adds what a failed `payment` still has locked. An error here must not hide the payment's result.
+    async fn add_locked_funds(&self, mut payment: Payment) -> Payment {
+        if let Some(failure) = &mut payment.failure
+            && let Ok(Response::LockedFunds(locked)) =
+                self.handle.call_node(Request::GetLockedFunds { id: payment.id }).await
+        {
+            failure.set_locked_funds(locked);
+        }
+        payment
+    }
+}

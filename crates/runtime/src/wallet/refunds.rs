@@ -1,0 +1,54 @@
+//! Prepares the payment that returns a received one.
+
+use meshpay_base::NodeKind;
+use meshpay_node::api::{HistoryState, Request, Response, Wait};
+use meshpay_protocol::text::Contact;
+use meshpay_protocol::{PaymentStatus, Receipt};
+
+use super::{Answer, Wallet, call_node};
+use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id};
+
+impl Wallet {
+    /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
+    ///
+    /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to [`create_payment`](Self::create_payment). The
+    /// `id` stays the same until that payment has failed, so one payment is refunded at most once.
+    pub async fn prepare_refund(&self, request: TextRequest) -> Answer<Refund> {
+        let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
+        let receipt: Receipt =
+            request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
+        let info = call_node!(self, Request::GetInfo, Response::Info);
+        if receipt.terms.payee != info.key || !receipt.verify() {
+            return Err(reject(
+                "only a payment that this wallet has received can be refunded".into(),
+            ));
+        }
+        let (key, subject) = (receipt.terms.payer, receipt.terms.payment_id.to_string());
+        let mut failure_count = 0;
+        let (id, payment) = loop {
+            let id = derive_payment_id("refund", key, failure_count, &subject);
+            let request = Request::GetPayment { id, wait: Wait::None, timeout: Default::default() };
+            match self.handle.call_node(request).await {
+                Ok(Response::Payment(it)) if matches!(it.status, PaymentStatus::Failed(_)) => {
+                    failure_count += 1;
+                }
+                Ok(Response::Payment(payment)) => break (id, Some((&*payment).into())),
+                Ok(other) => unreachable!("expected a payment, got {other:?}"),
+                Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
+                    break (id, None);
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let warning =
+            "This wallet has lost history, so it cannot tell whether it has refunded this payment.";
+        let is_in_doubt = payment.is_none() && info.history == HistoryState::Lost;
+        let warnings = Vec::from_iter(is_in_doubt.then(|| warning.to_owned()));
+        // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
+        let contact =
+            Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
+        let (amount_cents, memo) =
+            (receipt.terms.amount.0, format!("Refund of payment {subject:.8}"));
+        Ok(Refund { id, target: contact.to_string(), amount_cents, memo, payment, warnings })
+    }
+}
