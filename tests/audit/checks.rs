@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use meshpay_daemon::model::{ChannelPhase, Event, InvoiceStatus, Payment, PaymentStatus};
 
 use crate::receipt::verify_receipt;
-use crate::record::{FaultKind, Order, PaymentId, Record, Sample, Subscription};
+use crate::record::{Call, FaultKind, Order, PaymentId, Record, Sample, Subscription};
 
 /// An answer is late if its node answered this many consecutive requests for its channels between
 /// the deadline and that answer. On an idle machine they take 0.2 s. Unlike a fixed tolerance, this
@@ -17,7 +17,8 @@ const REQUEST_DELAY_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
-    /// `saved` and `failed` never change, and `committed` is paid unless a disk is lost.
+    /// `saved` and `failed` never change, and `committed` is paid unless a disk is lost or the
+    /// invoice is cancelled.
     Finality,
     /// A saved payment has one receipt, signed by its payee, with the terms of the request.
     Receipt,
@@ -27,9 +28,10 @@ pub enum Check {
     ExitCode,
     /// A first request is decided by its deadline, and is not paid by a later decision.
     Deadline,
-    /// Wrong clocks stop no payment.
+    /// Wrong clocks, an absent payer and, with a reservation, absent relays stop no payment.
     Availability,
-    /// An invoice is paid once, and shows `paid` exactly if a payment of it is saved.
+    /// An invoice is paid once, and shows `paid` exactly if a payment of it is saved. One that was
+    /// shown as expired or cancelled is never paid, and none is left `checking`.
     Invoice,
     /// The event stream reports only saved payments as received, and skips or repeats none.
     Events,
@@ -42,6 +44,8 @@ pub enum Check {
     Version,
     /// The fee is the sum of the relays' fees, and at most the payer's maximum.
     Fee,
+    /// A reservation shows no more as paid than its saved payments, or than its amount.
+    Reservation,
     /// Each ledger account ends with its deposits plus its saved payments and fees.
     Conservation,
     /// The exported history lists each payment once, and explains the balance.
@@ -108,7 +112,9 @@ fn is_final(status: PaymentStatus) -> bool {
 fn check_statuses(record: &Record, order: &Order, views: &[&Payment], findings: &mut Findings) {
     let has_status = |status| views.iter().any(|view| view.status == status);
     let is_payable = has_status(PaymentStatus::Saved)
-        || (has_status(PaymentStatus::Committed) && !record.has_lost_disk(order.payer));
+        || (has_status(PaymentStatus::Committed)
+            && !record.has_lost_disk(order.payer)
+            && !order.invoice_index.is_some_and(|index| record.invoices[index].is_cancelled));
     let mut is_met = !(is_payable && has_status(PaymentStatus::Failed));
     let answers = order.calls.iter().filter_map(|call| Some((call, call.result.as_ref().ok()?)));
     for (earlier, _) in answers.clone().filter(|(_, answer)| is_final(answer.status)) {
@@ -123,9 +129,7 @@ fn check_statuses(record: &Record, order: &Order, views: &[&Payment], findings: 
         });
     }
     findings.require(Check::Finality, is_met, || describe_order(order));
-    let last_answer = order.calls.last().and_then(|call| call.result.as_ref().ok());
-    let is_finished = last_answer.is_some_and(|answer| is_final(answer.status));
-    findings.require(Check::Progress, is_finished, || describe_order(order));
+    findings.require(Check::Progress, order.is_finished(), || describe_order(order));
 }
 
 fn check_receipts(record: &Record, order: &Order, views: &[&Payment], findings: &mut Findings) {
@@ -194,15 +198,35 @@ fn check_invoices(record: &Record, findings: &mut Findings) {
     for order in record.orders.iter().filter(|order| order.is_saved()) {
         order.invoice_index.inspect(|&index| payment_ids[index].push(order.request.id));
     }
+    let is_duplicate = |call: &Call| call.result.as_ref().is_err_and(|error| error.is_duplicate);
+    for order in record.orders.iter().filter(|order| order.calls.iter().any(is_duplicate)) {
+        let is_met = !order.is_saved()
+            && order.invoice_index.is_some_and(|index| !payment_ids[index].is_empty());
+        findings.require(Check::Rejection, is_met, || describe_order(order));
+    }
     for (till, payment_ids) in record.invoices.iter().zip(payment_ids) {
         let mut paid_views = till.views.iter().filter(|view| view.status == InvoiceStatus::Paid);
         let is_backed = paid_views.all(|view| {
             view.receipt.as_ref().is_some_and(|receipt| payment_ids.contains(&receipt.payment_id))
         });
-        let is_shown = payment_ids.is_empty()
-            || till.views.last().unwrap().status == InvoiceStatus::Paid
-            || record.has_lost_disk(till.payee);
-        findings.require(Check::Invoice, payment_ids.len() <= 1 && is_backed && is_shown, || {
+        let has_status = |status| till.views.iter().any(|view| view.status == status);
+        let unpaid_count = [InvoiceStatus::Expired, InvoiceStatus::Cancelled]
+            .into_iter()
+            .filter(|&it| has_status(it))
+            .count();
+        let (last_status, has_lost_disk) =
+            (till.views.last().unwrap().status, record.has_lost_disk(till.payee));
+        // A payee that has lost its disk may have no record left to read.
+        let is_shown = has_lost_disk
+            || match last_status {
+                InvoiceStatus::Paid => true,
+                InvoiceStatus::Checking => false,
+                InvoiceStatus::Expired | InvoiceStatus::Cancelled => unpaid_count == 1,
+                _ => unpaid_count == 0 && payment_ids.is_empty(),
+            };
+        let max_payment_count = usize::from(unpaid_count == 0);
+        let is_met = payment_ids.len() <= max_payment_count && is_backed && is_shown;
+        findings.require(Check::Invoice, is_met, || {
             let statuses: Vec<_> = till.views.iter().map(|view| view.status).collect();
             let (id, payee) = (till.views[0].id, till.payee);
             format!("invoice {id} of {payee} showed {statuses:?}; saved: {payment_ids:?}")

@@ -13,7 +13,9 @@ use crate::faults::sleep_randomly;
 use crate::network::Network;
 use crate::process::{TIMEOUT, create_command};
 use crate::record::{Call, CallError, Order, Sample, Subscription, Till};
+use crate::reservations::list_reservations;
 
+const DUPLICATE_TEXT: &str = "has already paid the invoice";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Sends `request` for the order at `index`, and disconnects after `timeout`. Returns whether the
@@ -30,6 +32,7 @@ async fn call_payer(
     let result = client.pay(&request).await.map_err(|error| CallError {
         message: error.to_string(),
         is_ambiguous: error.is_ambiguous(),
+        is_duplicate: error.to_string().contains(DUPLICATE_TEXT),
     });
     let is_ambiguous = result.as_ref().is_err_and(|error| error.is_ambiguous);
     let mut record = network.lock_record();
@@ -53,6 +56,7 @@ async fn run_pay_command(network: &Network, index: usize) -> bool {
     let result = serde_json::from_slice(&output.stdout).map_err(|_| CallError {
         message: String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
         is_ambiguous,
+        is_duplicate: false,
     });
     let call = Call { start, end: network.get_time(), exit_code: Some(exit_code), result };
     network.lock_record().orders[index].calls.push(call);
@@ -67,13 +71,23 @@ pub async fn repeat_order(network: &Network, index: usize, wait_ms: u64) -> bool
     call_payer(network, index, request, TIMEOUT).await
 }
 
-/// Reads the invoice at `index` from its payee.
-pub async fn read_invoice(network: &Network, index: usize) {
-    let Till { payee, views } = network.lock_record().invoices[index].clone();
-    let client = &network.nodes[payee].client;
-    if let Ok(view) = client.wait_for_invoice(views[0].id, Duration::ZERO).await {
+/// Reads the invoice at `index` from its payee, once it is final or after `timeout`.
+pub async fn read_invoice(network: &Network, index: usize, timeout: Duration) {
+    let Till { payee, views, .. } = network.lock_record().invoices[index].clone();
+    if let Ok(view) = network.nodes[payee].client.wait_for_invoice(views[0].id, timeout).await {
         network.lock_record().invoices[index].views.push(view);
     }
+}
+
+/// Cancels the invoice at `index` after `delay`, and waits a little for its outcome.
+async fn cancel_invoice(network: Arc<Network>, index: usize, delay: Duration) {
+    tokio::time::sleep(delay).await;
+    let Till { payee, views, .. } = network.lock_record().invoices[index].clone();
+    network.lock_record().invoices[index].is_cancelled = true;
+    if let Ok(view) = network.nodes[payee].client.cancel_invoice(views[0].id).await {
+        network.lock_record().invoices[index].views.push(view);
+    }
+    read_invoice(&network, index, Duration::from_secs(3)).await;
 }
 
 /// Asks `payee` for an invoice, and returns its index if the answer comes within `timeout`.
@@ -89,7 +103,7 @@ pub async fn create_invoice(
     let client = network.nodes[payee].client.clone().with_timeout(timeout);
     let invoice = client.create_invoice(&request).await.ok()?;
     let mut record = network.lock_record();
-    record.invoices.push(Till { payee, views: vec![invoice] });
+    record.invoices.push(Till { payee, views: vec![invoice], is_cancelled: false });
     Some(record.invoices.len() - 1)
 }
 
@@ -117,7 +131,7 @@ pub async fn pay_order(
     }
     if let Some(invoice_index) = invoice_index {
         let network = network.clone();
-        tokio::spawn(async move { read_invoice(&network, invoice_index).await });
+        tokio::spawn(async move { read_invoice(&network, invoice_index, Duration::ZERO).await });
     }
     index
 }
@@ -160,9 +174,13 @@ impl Payer {
     }
 
     async fn create_order(&mut self) -> Option<Order> {
-        let payee = *self.payees.choose(&mut self.rng).unwrap();
-        let max_cents = if self.rng.random_bool(0.1) { 4_000 } else { 600 };
-        let amount_cents = self.rng.random_range(50..max_cents);
+        // A third of the payments are small and go to the payee at which the node reserves money.
+        let (payee, max_cents) = match self.rng.random_range(0..15) {
+            0..5 => (self.payees[0], 120),
+            5 => (*self.payees.choose(&mut self.rng).unwrap(), 4_000),
+            _ => (*self.payees.choose(&mut self.rng).unwrap(), 600),
+        };
+        let amount_cents = self.rng.random_range(max_cents / 12..max_cents);
         let invoice_index = match self.rng.random_range(0..10) {
             0..4 => None,
             4..8 => Some(self.create_invoice(payee, amount_cents).await?),
@@ -197,7 +215,13 @@ impl Payer {
 
     async fn create_invoice(&mut self, payee: usize, amount_cents: u64) -> Option<usize> {
         let lifetime_s = if self.rng.random_bool(0.1) { 1 } else { 60 };
-        create_invoice(&self.network, payee, amount_cents, lifetime_s, Duration::from_secs(1)).await
+        let timeout = Duration::from_secs(1);
+        let index = create_invoice(&self.network, payee, amount_cents, lifetime_s, timeout).await?;
+        if self.rng.random_bool(0.15) {
+            let delay = Duration::from_millis(self.rng.random_range(0..200));
+            tokio::spawn(cancel_invoice(self.network.clone(), index, delay));
+        }
+        Some(index)
     }
 
     /// Pays by command or through the API, where it may disconnect at once.
@@ -230,13 +254,19 @@ pub async fn follow_events(network: Arc<Network>, node: usize) {
     }
 }
 
-/// Records the channels of `node`, forever.
+/// Records the channels and the reservations of `node`, forever.
 pub async fn sample_channels(network: Arc<Network>, node: usize) {
     loop {
         let start = network.get_time();
         if let Ok(channels) = network.nodes[node].client.list_channels().await {
-            let mut record = network.lock_record();
-            record.samples.push(Sample { node, start, end: network.get_time(), channels });
+            let has_funding_lock = channels.iter().any(|channel| channel.funding_lock_count > 0);
+            {
+                let mut record = network.lock_record();
+                record.samples.push(Sample { node, start, end: network.get_time(), channels });
+            }
+            if has_funding_lock {
+                list_reservations(&network, node).await;
+            }
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -2,27 +2,48 @@
 
 use std::sync::Arc;
 
-use meshpay_daemon::model::{PayRequest, Wait};
+use meshpay_daemon::Config;
+use meshpay_daemon::model::{ChannelPhase, PayRequest, ReservationPhase, Wait};
+use meshpay_protocol::NodeKey;
+use rustix::process::Signal;
 use tokio::task::JoinSet;
 
 use crate::clients::{create_invoice, pay_order};
 use crate::faults::{EPOCH_OFFSET_S, WEEK_S, correct_clock};
-use crate::network::{NODE_COUNT, Network};
+use crate::network::{NODE_COUNT, Network, list_peers};
 use crate::process::TIMEOUT;
 use crate::record::Order;
+use crate::reservations::{list_reservations, open_reservation};
 
 const AMOUNT_CENTS: u64 = 20;
 
-/// Pays an invoice or the address of `payee`, and records that the payment must be saved.
-async fn expect_payment(network: Arc<Network>, payer: usize, payee: usize, has_invoice: bool) {
-    let mut target = network.nodes[payee].address.clone();
-    let mut invoice_index = None;
-    if has_invoice {
-        let index = create_invoice(&network, payee, AMOUNT_CENTS, TIMEOUT.as_secs(), TIMEOUT).await;
-        let index = index.expect("a running node creates an invoice");
-        target = network.lock_record().invoices[index].views[0].text.clone().unwrap();
-        invoice_index = Some(index);
-    }
+/// Phones that share a link but no channel.
+const CUSTOMER: usize = 4;
+const VENDOR: usize = 5;
+const OTHER_CUSTOMER: usize = 6;
+
+pub async fn run_drills(network: &Arc<Network>) {
+    pay_with_wrong_clocks(network).await;
+    abandon_payment(network).await;
+    pay_without_relays(network).await;
+}
+
+async fn create_till_invoice(network: &Network, payee: usize) -> Option<usize> {
+    let index = create_invoice(network, payee, AMOUNT_CENTS, TIMEOUT.as_secs(), TIMEOUT).await;
+    Some(index.expect("a running node creates an invoice"))
+}
+
+/// Returns an order for the invoice at `invoice_index` or the address of `payee`, which must be
+/// saved.
+fn build_order(
+    network: &Network,
+    [payer, payee]: [usize; 2],
+    invoice_index: Option<usize>,
+) -> Order {
+    let target = match invoice_index {
+        Some(index) => network.lock_record().invoices[index].views[0].text.clone().unwrap(),
+        None => network.nodes[payee].address.clone(),
+    };
     let id = format!("{:032x}", rand::random::<u128>());
     let request = PayRequest {
         amount_cents: Some(AMOUNT_CENTS),
@@ -32,25 +53,98 @@ async fn expect_payment(network: Arc<Network>, payer: usize, payee: usize, has_i
         ..PayRequest::new(id.parse().unwrap(), target)
     };
     let (amount_cents, calls) = (AMOUNT_CENTS, Vec::new());
-    let order =
-        Order { payer, payee, amount_cents, invoice_index, request, must_succeed: true, calls };
-    pay_order(&network, order, false, TIMEOUT).await;
+    Order { payer, payee, amount_cents, invoice_index, request, must_succeed: true, calls }
+}
+
+async fn expect_payment(network: Arc<Network>, ends: [usize; 2], has_invoice: bool) {
+    let invoice_index =
+        if has_invoice { create_till_invoice(&network, ends[1]).await } else { None };
+    pay_order(&network, build_order(&network, ends, invoice_index), false, TIMEOUT).await;
+}
+
+async fn restart_node(network: &Network, index: usize) {
+    let node = &network.nodes[index];
+    network.kill_service(&node.service);
+    node.service.start();
+    network.expect_progress(&format!("node {index} has started"), || node.is_running()).await;
+}
+
+/// Returns whether `node` answers, and has no lock or pending state except with `peer_keys`.
+async fn is_unlocked(network: &Network, node: usize, peer_keys: &[NodeKey]) -> bool {
+    network.nodes[node].client.list_channels().await.is_ok_and(|channels| {
+        let mut channels = channels.iter().filter(|it| !peer_keys.contains(&it.peer_key));
+        channels.all(|it| it.phase == ChannelPhase::Open && it.locks.is_empty() && !it.is_pending)
+    })
+}
+
+/// Kills a payer between its lock and its secret. While it stays away, every hop but its own must
+/// come free, and another customer must be able to pay the same invoice.
+async fn abandon_payment(network: &Arc<Network>) {
+    let (payer, payee) = (&network.nodes[CUSTOMER], &network.nodes[VENDOR]);
+    let config = payer.home.read_config().unwrap();
+    payer.home.write_config(&Config { grace_period_s: Some(1), ..config.clone() }).unwrap();
+    restart_node(network, CUSTOMER).await;
+    payer.home.write_config(&config).unwrap();
+    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+    let payer_keys = [payer.client.get_info().await.unwrap().key];
+    let relay = list_peers(VENDOR)[0];
+    network.expect_progress("the relay is idle", || is_unlocked(network, relay, &[])).await;
+
+    let invoice_index = create_till_invoice(network, VENDOR).await;
+    let mut order = build_order(network, [CUSTOMER, VENDOR], invoice_index);
+    (order.must_succeed, order.request.timeout_ms) = (false, Some(6_000));
+    let payee_key = payee.client.get_info().await.unwrap().key;
+    payee.service.stop().await;
+    let shared_network = network.clone();
+    let call = tokio::spawn(async move { pay_order(&shared_network, order, false, TIMEOUT).await });
+    let has_last_lock = || async {
+        let channels = network.nodes[relay].client.list_channels().await.unwrap_or_default();
+        channels.iter().any(|channel| channel.peer_key == payee_key && !channel.locks.is_empty())
+    };
+    network.expect_progress("the relay has signed the last lock", has_last_lock).await;
+    network.kill_service(&payer.service);
+    payee.service.send_signal(Signal::CONT);
+    for node in (0..NODE_COUNT).rev().filter(|&node| node != CUSTOMER) {
+        let description = format!("node {node} holds no lock but that of the absent payer");
+        network.expect_progress(&description, || is_unlocked(network, node, &payer_keys)).await;
+    }
+    let order = build_order(network, [OTHER_CUSTOMER, VENDOR], invoice_index);
+    pay_order(network, order, false, TIMEOUT).await;
+    restart_node(network, CUSTOMER).await;
+    call.await.unwrap();
+}
+
+/// Reserves money, kills every other node, restarts both ends, and pays over their direct link.
+async fn pay_without_relays(network: &Arc<Network>) {
+    let is_reserved = || async {
+        let views = list_reservations(network, CUSTOMER).await.unwrap_or_default();
+        if views.is_empty() {
+            open_reservation(network, CUSTOMER, VENDOR, 10 * AMOUNT_CENTS).await;
+        }
+        views.iter().any(|view| view.phase == ReservationPhase::Open)
+    };
+    network.expect_progress("a reservation is open", is_reserved).await;
+    let others = (0..NODE_COUNT).filter(|node| ![CUSTOMER, VENDOR].contains(node));
+    others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
+    for node in [CUSTOMER, VENDOR] {
+        restart_node(network, node).await;
+        expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+    }
+    for node in others {
+        restart_node(network, node).await;
+    }
 }
 
 /// Boots every node a week ahead, a week behind or at 1970, with the ledger down, and has each pay
 /// another.
-pub async fn pay_with_wrong_clocks(network: &Arc<Network>) {
+async fn pay_with_wrong_clocks(network: &Arc<Network>) {
     network.kill_service(&network.ledger);
     let offsets_s = [WEEK_S, -WEEK_S, EPOCH_OFFSET_S].into_iter().cycle();
-    for (node, offset_s) in network.nodes.iter().zip(offsets_s) {
-        node.home.write_clock_offset(offset_s).unwrap();
-        network.kill_service(&node.service);
-        node.service.start();
-        network
-            .expect_progress("a node with a wrong clock has started", || node.is_running())
-            .await;
+    for (index, offset_s) in (0..NODE_COUNT).zip(offsets_s) {
+        network.nodes[index].home.write_clock_offset(offset_s).unwrap();
+        restart_node(network, index).await;
     }
-    let pay = |payer| expect_payment(network.clone(), payer, (payer + 5) % NODE_COUNT, payer < 5);
+    let pay = |payer| expect_payment(network.clone(), [payer, (payer + 5) % NODE_COUNT], payer < 5);
     JoinSet::from_iter((0..NODE_COUNT).map(pay)).join_all().await;
     let correct = |index| {
         let network = network.clone();

@@ -73,7 +73,7 @@ impl Injector {
         let node = &network.nodes[self.index];
         match kind {
             FaultKind::Pause => {
-                node.service.send_signal(Signal::STOP);
+                node.service.stop().await;
                 let duration_ms = self.rng.random_range(10..5_000);
                 self.record_isolation(sleep(Duration::from_millis(duration_ms))).await;
                 node.service.send_signal(Signal::CONT);
@@ -84,7 +84,7 @@ impl Injector {
                 self.record_isolation(async {
                     // Payments that start now are undecided when the process stops.
                     sleep(Duration::from_millis(500)).await;
-                    node.service.send_signal(Signal::STOP);
+                    node.service.stop().await;
                     sleep(Duration::from_millis(1_000 * duration_s + 100)).await;
                     node.service.delay_monotonic_clock(duration_s);
                 })

@@ -44,17 +44,73 @@ fn compute_fee_cents(relay: usize, outgoing_cents: u64) -> u64 {
     get_base_fee_cents(relay) + outgoing_cents * FEE_RATE_PPM / 1_000_000
 }
 
-/// Returns each relay of `view` with its fee, from the payee backwards.
-fn list_relay_fees(record: &Record, view: &Payment) -> Vec<(usize, u64)> {
-    let mut outgoing_cents = view.amount_cents;
-    let relays = view.path.iter().rev().skip(1).map(|address| {
-        let relay =
-            record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
-        let fee_cents = compute_fee_cents(relay, outgoing_cents);
-        outgoing_cents += fee_cents;
-        (relay, fee_cents)
-    });
-    relays.collect()
+/// Returns each node of the path of `view`, from the payee backwards, with the amount of its
+/// incoming lock if the payee's is `amount_cents`.
+fn list_locks(record: &Record, view: &Payment, amount_cents: u64) -> Vec<(usize, u64)> {
+    let mut locks: Vec<(usize, u64)> = Vec::new();
+    for address in view.path.iter().rev() {
+        let node = record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
+        let add_fee = |&(_, cents): &(usize, u64)| cents + compute_fee_cents(node, cents);
+        locks.push((node, locks.last().map_or(amount_cents, add_fee)));
+    }
+    locks
+}
+
+/// Saved payments that share their locks: one payment along a route, or all on one reservation.
+struct Transfer<'a> {
+    payer: usize,
+    /// The amount of the last lock.
+    capacity_cents: u64,
+    views: Vec<&'a Payment>,
+}
+
+impl Transfer<'_> {
+    fn sum_amounts(&self) -> u64 {
+        self.views.iter().map(|view| view.amount_cents).sum()
+    }
+
+    /// Returns each relay with its fee. A lock pays the share of its amount that has been spent,
+    /// rounded down.
+    fn list_relay_fees(&self, record: &Record) -> Vec<(usize, u64)> {
+        let locks = list_locks(record, self.views[0], self.capacity_cents);
+        let compute_payout = |cents| cents * self.sum_amounts() / self.capacity_cents;
+        let hops = locks.iter().zip(&locks[1..]);
+        hops.map(|(&(_, outgoing), &(relay, incoming))| {
+            (relay, compute_payout(incoming) - compute_payout(outgoing))
+        })
+        .collect()
+    }
+}
+
+/// Groups the saved payments by their locks, and lists those whose path no client saw.
+fn list_transfers<'a>(
+    record: &'a Record,
+    views: &HashMap<PaymentId, Vec<&'a Payment>>,
+    findings: &mut Findings,
+) -> (HashMap<String, Transfer<'a>>, Vec<&'a Order>) {
+    let (mut transfers, mut unknown_orders) = (HashMap::new(), Vec::new());
+    for order in record.orders.iter().filter(|order| order.is_saved()) {
+        let id = order.request.id;
+        let Some(&view) = views[&id.0].iter().find(|view| !view.path.is_empty()) else {
+            let is_met = record.has_lost_disk(order.payer);
+            findings.require(Check::Fee, is_met, || format!("payment {id} has no path"));
+            unknown_orders.push(order);
+            continue;
+        };
+        let is_capped = view.fee_cents.is_some() && view.fee_cents <= order.request.max_fee_cents;
+        findings.require(Check::Fee, is_capped, || format!("{view:?} for {:?}", order.request));
+        let name = view.reservation_id.map_or(id.to_string(), |id| id.to_string());
+        let reservation = record.reservations.get(&name);
+        findings.require(
+            Check::Reservation,
+            reservation.is_some() == view.reservation_id.is_some(),
+            || format!("no end listed the reservation of {view:?}"),
+        );
+        let capacity_cents = reservation.map_or(view.amount_cents, |it| it.amount_cents);
+        let transfer = Transfer { payer: order.payer, capacity_cents, views: Vec::new() };
+        transfers.entry(name).or_insert(transfer).views.push(view);
+    }
+    (transfers, unknown_orders)
 }
 
 /// Computes each node's account from the saved payments alone. The result is exact, except for the
@@ -71,27 +127,38 @@ fn check_conservation(
     for order in record.orders.iter().filter(|order| order.is_saved()) {
         expected[order.payer] -= order.amount_cents as i64;
         expected[order.payee] += order.amount_cents as i64;
+    }
+    let (transfers, unknown_orders) = list_transfers(record, views, findings);
+    for order in &unknown_orders {
         let max_fee_cents = order.request.max_fee_cents.unwrap();
-        let Some(view) = views[&order.request.id.0].iter().find(|view| !view.path.is_empty())
-        else {
-            findings.require(Check::Fee, record.has_lost_disk(order.payer), || {
-                format!("payment {} has no path", order.request.id)
-            });
-            slacks[order.payer][0] += max_fee_cents as i64;
-            for relay in (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1) {
-                let max_cents = order.amount_cents + max_fee_cents;
-                slacks[relay][1] += compute_fee_cents(relay, max_cents) as i64;
-            }
-            continue;
-        };
-        let fees = list_relay_fees(record, view);
-        let fee_cents = fees.iter().map(|&(_, cents)| cents).sum();
-        let is_met = view.fee_cents == Some(fee_cents) && fee_cents <= max_fee_cents;
-        findings.require(Check::Fee, is_met, || {
-            format!("{view:?}: expected fees {fees:?}, at most {max_fee_cents}")
+        slacks[order.payer][0] += max_fee_cents as i64;
+        // On a reservation, it also moves the rounding of the other payments by a cent.
+        for relay in (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1) {
+            slacks[relay][0] += 1;
+            slacks[relay][1] +=
+                1 + compute_fee_cents(relay, order.amount_cents + max_fee_cents) as i64;
+        }
+    }
+    for transfer in transfers.values() {
+        let fees = transfer.list_relay_fees(record);
+        let fee_cents: u64 = fees.iter().map(|&(_, cents)| cents).sum();
+        let shown_cents: u64 = transfer.views.iter().filter_map(|view| view.fee_cents).sum();
+        let unknown_count = unknown_orders.iter().filter(|it| it.payer == transfer.payer).count();
+        let tolerance = if transfer.views[0].reservation_id.is_some() { unknown_count } else { 0 };
+        findings.require(Check::Fee, shown_cents.abs_diff(fee_cents) <= tolerance as u64, || {
+            format!("fees of {shown_cents} cents; expected {fees:?} for {:?}", transfer.views)
         });
-        expected[order.payer] -= fee_cents as i64;
+        expected[transfer.payer] -= fee_cents as i64;
         fees.iter().for_each(|&(relay, cents)| expected[relay] += cents as i64);
+    }
+    let unknown_cents: u64 = unknown_orders.iter().map(|order| order.amount_cents).sum();
+    for (name, reservation) in &record.reservations {
+        let saved_cents = transfers.get(name).map_or(0, Transfer::sum_amounts);
+        let is_met = reservation.paid_cents <= saved_cents + unknown_cents
+            && saved_cents <= reservation.amount_cents;
+        findings.require(Check::Reservation, is_met, || {
+            format!("{saved_cents} cents are saved on {reservation:?}")
+        });
     }
     let accounts = record.accounts.iter().map(|it| it.info.balance.account_cents as i64);
     for (node, actual) in accounts.clone().enumerate() {
@@ -110,7 +177,10 @@ fn check_totals(record: &Record, findings: &mut Findings) {
     for sample in &record.samples {
         for channel in sample.channels.iter().filter(|it| it.phase != ChannelPhase::Closed) {
             let locked_cents: u64 = channel.locks.iter().map(|lock| lock.amount_cents).sum();
-            let total_cents = channel.own_balance_cents + channel.peer_balance_cents + locked_cents;
+            let total_cents = channel.own_balance_cents
+                + channel.peer_balance_cents
+                + channel.reserved_cents
+                + locked_cents;
             findings.require(Check::Agreement, total_cents == 2 * DEPOSIT_CENTS, || {
                 format!("node {} shows a total of {total_cents}: {channel:?}", sample.node)
             });
@@ -161,7 +231,7 @@ fn check_statement(record: &Record, node: usize, findings: &mut Findings) {
             "received" => take_amount("received") == Some(row.change_cents),
             "relay_fee" => row.change_cents > 0,
             "adjustment" => !is_complete,
-            kind => kind != "locked",
+            kind => !["locked", "reserved", "relayed", "unredeemed"].contains(&kind),
         };
         findings.require(Check::Statement, is_met, || format!("node {node} lists {row:?}"));
     }

@@ -1,6 +1,6 @@
 //! Shows that each check can fail: one change to a passing record must make it report.
 
-use meshpay_daemon::model::{ChannelPhase, Event, Payment, PaymentStatus};
+use meshpay_daemon::model::{ChannelPhase, Event, Invoice, InvoiceStatus, Payment, PaymentStatus};
 
 use crate::checks::{Check, LATE_SAMPLE_COUNT, check_record};
 use crate::record::{Account, CallError, Isolation, Order, Record, Time};
@@ -10,6 +10,7 @@ fn find_order(record: &mut Record) -> &mut Order {
     let index = record.orders.iter().position(|order| {
         order.is_saved()
             && !order.must_succeed
+            && order.iter_answers().all(|answer| answer.reservation_id.is_none())
             && order.invoice_index.is_some()
             && order.calls[0].result.as_ref().is_ok_and(|answer| answer.path.len() > 1)
             && order.calls[0].exit_code.is_none()
@@ -63,6 +64,18 @@ fn hide_paid_invoice(record: &mut Record) {
     record.invoices[index].views.truncate(1);
 }
 
+/// Makes the till of a paid invoice show `status`, first or last.
+fn show_invoice_status(record: &mut Record, status: InvoiceStatus, is_last: bool) {
+    let index = find_order(record).invoice_index.unwrap();
+    let views = &mut record.invoices[index].views;
+    let view = Invoice { status, ..views[0].clone() };
+    views.insert(if is_last { views.len() } else { 1 }, view);
+}
+
+fn overstate_reservations(record: &mut Record) {
+    record.reservations.values_mut().for_each(|view| view.paid_cents = u64::MAX);
+}
+
 fn skip_event(record: &mut Record) {
     let is_received = |event: &Event| matches!(event, Event::Received { .. });
     let index = record.subscriptions.iter().position(|it| {
@@ -113,14 +126,15 @@ fn move_one_cent(record: &mut Record) {
 
 type Mutation = fn(&mut Record);
 
-const MUTATIONS: [(Check, Mutation); 26] = [
+const MUTATIONS: [(Check, Mutation); 31] = [
     (Check::Finality, reverse_status),
     (Check::Finality, forget_result),
     (Check::Receipt, |it| find_answer(it, true).receipt = None),
     (Check::Receipt, corrupt_signatures),
     (Check::Receipt, |it| find_order(it).amount_cents += 1),
     (Check::Rejection, |it| {
-        let error = CallError { message: "expired".into(), is_ambiguous: false };
+        let error =
+            CallError { message: "expired".into(), is_ambiguous: false, is_duplicate: false };
         find_order(it).calls[0].result = Err(error);
     }),
     (Check::Deadline, |it| find_answer(it, false).status = PaymentStatus::Pending),
@@ -131,6 +145,11 @@ const MUTATIONS: [(Check, Mutation); 26] = [
     (Check::Progress, close_without_request),
     (Check::Invoice, pay_invoice_twice),
     (Check::Invoice, hide_paid_invoice),
+    (Check::Invoice, |it| show_invoice_status(it, InvoiceStatus::Expired, false)),
+    (Check::Invoice, |it| show_invoice_status(it, InvoiceStatus::Cancelled, false)),
+    (Check::Invoice, |it| show_invoice_status(it, InvoiceStatus::Checking, true)),
+    (Check::Reservation, overstate_reservations),
+    (Check::Reservation, |it| it.reservations.values_mut().for_each(|view| view.amount_cents = 1)),
     (Check::Events, skip_event),
     (Check::Events, report_unpaid_payment),
     (Check::Progress, |it| find_answer(it, true).status = PaymentStatus::Committed),

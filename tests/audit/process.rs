@@ -6,7 +6,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, kill_process, prlimit, waitid,
+};
 
 /// Bounds every wait, so that a defect fails the audit instead of hanging it.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
@@ -86,6 +88,20 @@ impl Service {
     pub fn send_signal(&self, signal: Signal) {
         if let Some(child) = &*self.child.lock().unwrap() {
             kill_process(Pid::from_child(child), signal).unwrap();
+        }
+    }
+
+    /// Sends SIGSTOP and waits until every thread has stopped. A thread that waits for the disk can
+    /// delay that for seconds, while the others run on.
+    pub async fn stop(&self) {
+        self.send_signal(Signal::STOP);
+        let options = WaitIdOptions::STOPPED
+            | WaitIdOptions::EXITED
+            | WaitIdOptions::NOHANG
+            | WaitIdOptions::NOWAIT;
+        let pid = Pid::from_child(self.child.lock().unwrap().as_ref().unwrap());
+        while waitid(WaitId::Pid(pid), options).unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_daemon::model::{Channel, Event, Info, Invoice, PayRequest, Payment, PaymentStatus};
+use meshpay_daemon::model::{
+    Channel, Event, Info, Invoice, PayRequest, Payment, PaymentStatus, Reservation,
+};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since the start of the run, on the audit's monotonic clock.
@@ -66,6 +68,8 @@ pub struct CallError {
     pub message: String,
     /// Whether the documentation says that the request may have taken effect.
     pub is_ambiguous: bool,
+    /// Whether the node refused it because another payment of its wallet has paid the invoice.
+    pub is_duplicate: bool,
 }
 
 /// One payment that a client asked for.
@@ -96,6 +100,14 @@ impl Order {
         self.has_status(PaymentStatus::Saved)
     }
 
+    /// Whether the last call got an answer that never changes.
+    pub fn is_finished(&self) -> bool {
+        match &self.calls.last().unwrap().result {
+            Ok(answer) => matches!(answer.status, PaymentStatus::Saved | PaymentStatus::Failed),
+            Err(error) => error.is_duplicate,
+        }
+    }
+
     pub fn get_deadline(&self) -> Time {
         self.calls[0].start + self.request.get_timeout().as_micros() as u64
     }
@@ -106,6 +118,8 @@ impl Order {
 pub struct Till {
     pub payee: usize,
     pub views: Vec<Invoice>,
+    /// Whether the till asked to cancel it.
+    pub is_cancelled: bool,
 }
 
 /// The events of one subscription.
@@ -154,6 +168,8 @@ pub struct Record {
     pub subscriptions: Vec<Subscription>,
     /// In the order of their ends.
     pub samples: Vec<Sample>,
+    /// By reservation id, the view with the highest `paid_cents` that either end gave.
+    pub reservations: BTreeMap<String, Reservation>,
     /// By node index.
     pub accounts: Vec<Account>,
     /// Waits that timed out after healing, and processes that exited by themselves.
@@ -198,9 +214,14 @@ impl Record {
         let calls = self.orders.iter().flat_map(|order| &order.calls);
         let lateness = self.orders.iter().filter_map(|order| self.get_lateness_us(order));
         let count_orders = |status| self.orders.iter().filter(|it| it.has_status(status)).count();
+        let is_virtual =
+            |it: &&Order| it.is_saved() && it.iter_answers().any(|it| it.reservation_id.is_some());
         serde_json::json!({
             "payments": self.orders.len(),
             "results": results,
+            "saved_on_reservations": self.orders.iter().filter(is_virtual).count(),
+            "reservations": self.reservations.len(),
+            "cancelled_invoices": self.invoices.iter().filter(|till| till.is_cancelled).count(),
             "pay_calls": calls.clone().count(),
             "pay_commands": calls.filter(|call| call.exit_code.is_some()).count(),
             "recovering": count_orders(PaymentStatus::Recovering),

@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshpay_daemon::model::{Channel, ChannelPhase, PaymentStatus};
+use meshpay_daemon::model::{Channel, ChannelPhase};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
 use crate::clients::{Payer, follow_events, read_invoice, repeat_order, sample_channels};
-use crate::drills::pay_with_wrong_clocks;
+use crate::drills::run_drills;
 use crate::faults::{Injector, inject_ledger_faults, sleep_randomly};
 use crate::network::{KIOSK_COUNT, NODE_COUNT, Network, list_peers};
 use crate::process::{run_command, wait_until};
 use crate::record::{Account, FaultKind, Record};
+use crate::reservations::{close_reservations, renew_reservations};
 
 const DAY: Duration = Duration::from_secs(86_400);
 /// The load goes on until this many payments are saved, so that a slow machine audits some too.
@@ -67,7 +68,9 @@ pub async fn run_audit(options: Options, directory: &Path) -> Record {
         observers.spawn(follow_events(network.clone(), node));
         observers.spawn(sample_channels(network.clone(), node));
     }
-    pay_with_wrong_clocks(&network).await;
+    if options.round_count > 0 {
+        run_drills(&network).await;
+    }
     apply_load(&network, options, close).await;
     let healed_channels = heal_network(&network, close).await;
     query_final_statuses(&network).await;
@@ -95,8 +98,12 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
     for index in 0..NODE_COUNT {
         let is_loser = losers.contains(&index);
         let is_payee = |other: &usize| *other != index && !(is_loser && losers.contains(other));
+        let mut payees: Vec<_> = (0..NODE_COUNT).filter(is_payee).collect();
+        payees.shuffle(&mut fork_rng());
+        let ends = [index, payees[0]];
+        payers.spawn(renew_reservations(network.clone(), ends, fork_rng(), is_stopped.clone()));
         for _ in 0..options.clients_per_node {
-            let payees = (0..NODE_COUNT).filter(is_payee).collect();
+            let payees = payees.clone();
             let (network, is_stopped) = (network.clone(), is_stopped.clone());
             payers.spawn(
                 Payer {
@@ -190,31 +197,49 @@ async fn end_dispute_window(network: &Network) {
     }
 }
 
+/// Closes every reservation, and waits until each node has all its channels and `is_done` holds for
+/// them.
+async fn wait_for_channels(
+    network: &Network,
+    close: Close,
+    description: &str,
+    is_done: impl Fn(&Channel) -> bool,
+) {
+    let is_met = || async {
+        if close != Close::None {
+            visit_ledger(network).await;
+        }
+        for node in 0..NODE_COUNT {
+            close_reservations(network, node, |_| true).await;
+        }
+        let lists = list_all_channels(network).await;
+        let mut nodes = lists.iter().enumerate();
+        nodes.all(|(node, list)| list.len() == list_peers(node).len() && list.iter().all(&is_done))
+            && lists == list_all_channels(network).await
+    };
+    network.expect_progress(description, is_met).await;
+}
+
 /// Waits until no lock or pending state is left, and returns each node's channels.
 async fn heal_network(network: &Network, close: Close) -> Vec<Vec<Channel>> {
     let start = Instant::now();
-    match close {
-        Close::None => network.kill_service(&network.ledger),
-        Close::Cooperative => {}
-        Close::Forced => end_dispute_window(network).await,
-    }
     let is_idle = |channel: &Channel| {
         matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Closed)
             && !channel.is_pending
             && channel.locks.is_empty()
+            && channel.funding_lock_count == 0
     };
-    network
-        .expect_progress("all channels are idle", || async {
-            if close != Close::None {
-                visit_ledger(network).await;
-            }
-            let lists = list_all_channels(network).await;
-            let mut nodes = lists.iter().enumerate();
-            nodes.all(|(node, list)| {
-                list.len() == list_peers(node).len() && list.iter().all(is_idle)
-            }) && lists == list_all_channels(network).await
-        })
-        .await;
+    match close {
+        Close::None => network.kill_service(&network.ledger),
+        Close::Cooperative => {}
+        Close::Forced => {
+            let is_done = |it: &Channel| it.phase == ChannelPhase::Disputed || is_idle(it);
+            wait_for_channels(network, close, "only the disputed channel holds locks", is_done)
+                .await;
+            end_dispute_window(network).await;
+        }
+    }
+    wait_for_channels(network, close, "all channels are idle", is_idle).await;
     network.lock_record().healing_duration = start.elapsed();
     list_all_channels(network).await
 }
@@ -232,18 +257,14 @@ async fn query_final_statuses(network: &Arc<Network>) {
             for index in (first_index..order_count).step_by(QUERY_TASK_COUNT) {
                 let is_final = wait_until(|| async {
                     repeat_order(&network, index, 5_000).await;
-                    let record = network.lock_record();
-                    let result = &record.orders[index].calls.last().unwrap().result;
-                    result.as_ref().is_ok_and(|it| {
-                        matches!(it.status, PaymentStatus::Saved | PaymentStatus::Failed)
-                    })
+                    network.lock_record().orders[index].is_finished()
                 });
                 if !is_final.await {
                     return;
                 }
             }
             for index in (first_index..invoice_count).step_by(QUERY_TASK_COUNT) {
-                read_invoice(&network, index).await;
+                read_invoice(&network, index, Duration::ZERO).await;
             }
         });
     }

@@ -98,6 +98,24 @@ fn suspended_payer_loses_its_links_and_commits_nothing_after_its_deadline() {
 }
 
 #[test]
+fn reservation_pays_with_every_relay_off_and_is_closed_in_the_drain() {
+    let payments = "1,0,4,100,60,invoice\n18,0,4,100,60,invoice\n";
+    let faults = "15,1,reboot,600,\n15,2,empty_disk,600,\n15,3,reboot,600,\n";
+    let town = Town::create(21, payments, faults);
+    let mut runner = town.start_command(RUN);
+    town.wait_for_text("out/processes/node-logs/0.jsonl", "settled");
+    let address = town.start_command("address --home out/processes/homes/4").read_line("mpa");
+    let open = format!("reservation open mpa{address} 5.00 --home out/processes/homes/0");
+    town.start_command(&open).expect_exit(0);
+    runner.expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "is_virtual"), ["0", "1"]);
+    assert_eq!(town.read_column("results.csv", "path"), ["0-1-2-3-4"; 2]);
+    assert_eq!(town.read_column("final_channels.csv", "open_lock_count"), ["0"; 4]);
+    assert_eq!(town.read_column("final_channels.csv", "payout_b")[3], "5200");
+    assert!(town.read_history().contains(&Entry::Contact { node_a: 0, node_b: 4, end: None }));
+}
+
+#[test]
 fn client_repeats_its_request_after_the_payer_restarts() {
     // The payee is frozen, so the payment is undecided when its payer dies.
     let town = Town::create(10, "2,0,4,100,60,address\n", "1,4,pause,7,\n6,0,reboot,1,\n");

@@ -85,6 +85,8 @@ pub(crate) enum Request {
     GetActivity,
     /// `BTreeMap<NodeId, Vec<Channel>>`, of the nodes that answer.
     ListChannels,
+    /// Closes every reservation. `Vec<(NodeId, NodeKey)>`: the two ends of each that is not final.
+    CloseReservations,
     /// Starts a cooperative close of every open channel. `usize`: the nodes that have a channel
     /// whose close is not yet signed by both ends.
     StartCloses,

@@ -7,6 +7,7 @@ use anyhow::Result;
 use meshpay_daemon::model::Channel;
 use meshpay_emulator::process::Command;
 use meshpay_history::{Entry, Record, Time};
+use meshpay_protocol::NodeKey;
 use meshpay_scenario::{NodeId, SECOND_US};
 use meshpay_sim::plan::DRAIN_QUIET_US;
 use tokio::time::sleep;
@@ -78,6 +79,22 @@ impl Cluster {
         Ok(())
     }
 
+    /// Closes every virtual channel, and gives its two ends a contact. Returns how many ends are
+    /// left.
+    async fn close_reservations(&mut self) -> Result<usize> {
+        let lists: Vec<Vec<(NodeId, NodeKey)>> =
+            self.shares.call_all(&Request::CloseReservations).await?;
+        let (ends, nodes) = (lists.concat(), self.index_nodes());
+        let pairs = ends.iter().filter_map(|(node, key)| Some((*node, *nodes.get(key)?)));
+        let pairs = self.drain_pairs.add_pairs(pairs);
+        self.add_contacts(&pairs).await?;
+        Ok(ends.len())
+    }
+
+    fn index_nodes(&self) -> BTreeMap<NodeKey, NodeId> {
+        self.ledger.town.nodes.iter().map(|(identity, _)| identity.key()).zip(0..).collect()
+    }
+
     async fn wait_for_capacity(&self) -> Result<()> {
         for _ in 0..MAX_BATCH_INTERVAL_COUNT {
             sleep(CONTACT_BATCH_INTERVAL).await;
@@ -88,13 +105,14 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until no payment is open, no channel is busy and no node commits, or until nothing has
-    /// been saved for 30 s. Each poll passes the counts of open payments and of busy
+    /// Closes the virtual channels, and waits until no payment is open, no channel is busy and no
+    /// node commits, or until nothing has been saved or closed for 30 s. Each poll passes the counts of open payments and of busy
     /// channel ends to `report`.
     pub async fn finish_drain(&mut self, mut report: impl FnMut(Time, usize, usize)) -> Result<()> {
         let (mut activity_watch, mut saved_watch) = (Watch::new(), Watch::new());
         loop {
             self.emulator.check_process()?;
+            let reservation_count = self.close_reservations().await?;
             let progress = self.get_full_progress().await?;
             let activities: Vec<Activity> = self.shares.call_all(&Request::GetActivity).await?;
             let busy_count = activities.iter().map(|activity| activity.busy_count).sum();
@@ -102,7 +120,8 @@ impl Cluster {
             report(now, progress.open_payments.len(), busy_count);
             let is_idle = progress.open_payments.is_empty() && busy_count == 0;
             if activity_watch.update_value(now, (is_idle, activities)) >= DRAIN_QUIET_US && is_idle
-                || saved_watch.update_value(now, progress.saved_count) >= SAVE_TIMEOUT_US
+                || saved_watch.update_value(now, (progress.saved_count, reservation_count))
+                    >= SAVE_TIMEOUT_US
             {
                 return Ok(());
             }
@@ -158,8 +177,7 @@ impl Cluster {
     }
 
     async fn record_final_views(&mut self) -> Result<()> {
-        let identities = self.ledger.town.nodes.iter().map(|(identity, _)| identity.key());
-        let nodes: BTreeMap<_, NodeId> = identities.zip(0..).collect();
+        let nodes = self.index_nodes();
         let lists: Vec<BTreeMap<NodeId, Vec<Channel>>> =
             self.shares.call_all(&Request::ListChannels).await?;
         for (node, channels) in lists.into_iter().flatten() {
@@ -170,7 +188,7 @@ impl Cluster {
                     peer,
                     own_balance: channel.own_balance_cents,
                     peer_balance: channel.peer_balance_cents,
-                    open_lock_count: channel.locks.len() as u32,
+                    open_lock_count: (channel.locks.len() + channel.funding_lock_count) as u32,
                 });
             }
         }

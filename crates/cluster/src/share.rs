@@ -279,6 +279,7 @@ impl Share {
             }
             Request::GetActivity => encode_response(Ok(site?.get_activity().await)),
             Request::ListChannels => encode_response(Ok(site?.list_channels().await)),
+            Request::CloseReservations => encode_response(Ok(site?.close_reservations().await)),
             Request::StartCloses => encode_response(Ok(site?.start_closes().await)),
             Request::SubmitCloses => encode_response(Ok(site?.submit_closes().await)),
             Request::ReadRecords { node } => encode_response(run?.read_records(node)),

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::ClientError;
-use meshpay_daemon::model::{Channel, ChannelPhase};
+use meshpay_daemon::model::{Channel, ChannelPhase, ReservationPhase};
 use meshpay_history::{Entry, Time};
+use meshpay_protocol::NodeKey;
 use meshpay_scenario::{Method, NodeId};
 use meshpay_sim::plan::SAMPLE_INTERVAL_US;
 
@@ -66,6 +67,26 @@ impl Site {
             .await
     }
 
+    /// Closes the reservations that are not closing yet. Returns the two ends of each that is not
+    /// final.
+    pub(super) async fn close_reservations(&self) -> Vec<(NodeId, NodeKey)> {
+        let lists = self.survey_nodes(CONCURRENCY, |node| async move {
+            let mut peers = Vec::new();
+            for reservation in node.client.list_reservations().await? {
+                match reservation.phase {
+                    ReservationPhase::Closed | ReservationPhase::Failed => continue,
+                    ReservationPhase::Closing => {}
+                    ReservationPhase::Opening | ReservationPhase::Open => {
+                        node.client.close_reservation(reservation.id).await?;
+                    }
+                }
+                peers.push((node.id, reservation.peer_key));
+            }
+            Ok(peers)
+        });
+        lists.await.into_values().flatten().collect()
+    }
+
     /// Returns how many nodes do not answer `call` with `true`.
     async fn count_unfinished_nodes<F: Future<Output = Result<bool, ClientError>>>(
         &self,
@@ -85,6 +106,7 @@ impl Site {
                 !matches!(channel.phase, ChannelPhase::Resuming | ChannelPhase::Open)
                     && !channel.is_pending
                     && channel.locks.is_empty()
+                    && channel.funding_lock_count == 0
             }))
         })
         .await

@@ -53,6 +53,10 @@ pub struct Channel {
     /// Whether this node waits for the peer's countersignature.
     pub is_pending: bool,
     pub locks: Vec<Lock>,
+    /// The open funding locks of reservations, which are not in `locks`.
+    pub funding_lock_count: usize,
+    /// What those funding locks hold, in both directions. It is in neither balance.
+    pub reserved_cents: u64,
     /// The end of the dispute window of a disputed channel.
     pub dispute_ends_at: Option<u64>,
     /// What the ledger has paid this node for a closed channel.
@@ -102,6 +106,8 @@ impl From<api::ProposalView> for Channel {
             peer_balance_cents: 0,
             is_pending: false,
             locks: Vec::new(),
+            funding_lock_count: 0,
+            reserved_cents: 0,
             dispute_ends_at: None,
             own_payout_cents: None,
             peer_payout_cents: None,
@@ -182,6 +188,8 @@ impl From<api::ChannelView> for Channel {
             peer_balance_cents: peer_payout_cents.unwrap_or(view.peer_balance.0),
             is_pending: view.is_pending,
             locks: view.locks.iter().map(|lock| Lock::describe(lock, peer)).collect(),
+            funding_lock_count: view.funding.lock_count,
+            reserved_cents: view.funding.outgoing_amount.0 + view.funding.incoming_amount.0,
             dispute_ends_at,
             own_payout_cents,
             peer_payout_cents,
