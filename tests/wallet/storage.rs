@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use futures_util::{StreamExt, stream};
+use meshpay_protocol::limits::RETAINED_INVOICE_COUNT;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 
 use crate::api::send_request;
@@ -150,4 +152,27 @@ fn foreign_store_and_corrupt_channel_list_are_refused() {
     fs::write(&path, original).unwrap();
     node.start();
     assert_eq!(node.run(&["status", &invoice_id, "--json"]).parse_json()["amount_cents"], 100);
+}
+
+#[tokio::test]
+async fn expired_invoices_are_deleted_and_paid_ones_kept() {
+    let mut network = Network::start_line(2);
+    let (paid_id, invoice) = network.nodes[1].create_invoice("1.00", "");
+    network.nodes[0].run_json(&["pay", &invoice]);
+    let node = &mut network.nodes[1];
+    let unpaid_ids = [(); 2].map(|()| node.create_invoice("1.00", "").0);
+    node.kill();
+    node.edit_config(|config| config.api_limits.max_requests_per_s = std::num::NonZeroU32::MAX);
+    node.start();
+    let get_status = |id: &str| node.run(&["status", id, "--json"]).parse_json()["status"].clone();
+    wait_until("the invoices have expired", || {
+        unpaid_ids.iter().all(|id| get_status(id) == "expired")
+    });
+
+    let client = meshpay_daemon::Client::from_home(&node.home);
+    let request = serde_json::from_str(r#"{"amount_cents": 1}"#).unwrap();
+    let requests = stream::iter(1..RETAINED_INVOICE_COUNT).map(|_| client.create_invoice(&request));
+    requests.buffer_unordered(64).for_each(async |invoice| drop(invoice.unwrap())).await;
+    assert_eq!(get_status(&paid_id), "paid");
+    assert_eq!(unpaid_ids.map(|id| get_status(&id)), [serde_json::Value::Null, "expired".into()]);
 }

@@ -37,6 +37,13 @@ impl<T: Into<ApiError>> From<T> for Failure {
     }
 }
 
+fn convert_request_error(error: RequestError) -> Failure {
+    match error {
+        RequestError::Refused(refusal) => refusal.into(),
+        RequestError::Store(error) => Failure::Store(error),
+    }
+}
+
 /// `Ok(None)` means that the reply comes later.
 type Outcome = Result<Option<Response>, Failure>;
 
@@ -72,9 +79,11 @@ impl Node {
                 check_memo(&memo)?;
                 check_timeout(lifetime)?;
                 self.mesh.announce_location(now.monotonic);
-                let record = self.call_engine(now, store, |engine, context| {
-                    engine.create_invoice(context, amount, memo, lifetime)
-                })?;
+                let record = self
+                    .call_engine(now, store, |engine, context| {
+                        engine.create_invoice(context, amount, memo, lifetime)
+                    })
+                    .map_err(convert_request_error)?;
                 self.observe_sale(now, amount);
                 return self.describe_invoice(now, store, record.id);
             }
@@ -214,10 +223,7 @@ impl Node {
         let started = self.call_engine(now, store, |engine, context| {
             engine.start_payment(context, order, timeout, request.id_use)
         });
-        let needs_attempts = started.map_err(|error| match error {
-            RequestError::Refused(refusal) => refusal.into(),
-            RequestError::Store(error) => Failure::Store(error),
-        })?;
+        let needs_attempts = started.map_err(convert_request_error)?;
         if needs_attempts {
             let (address, max_fee) =
                 (payee.key.to_address(), get_fee_limit(amount, request.max_fee));

@@ -45,6 +45,9 @@ pub const MAX_RESERVATION_COUNT: usize = 256;
 /// Invoices of one payee that are neither paid nor expired.
 pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 
+/// An invoice that expired or was cancelled is deleted once this many later ones exist.
+pub const RETAINED_INVOICE_COUNT: u64 = MAX_OPEN_INVOICE_COUNT as u64;
+
 /// The longest timeout of a payment and lifetime of an invoice.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(DAY_S);
 /// The shortest and the longest time after a payment's timeout for which its payee keeps a lock (P11).

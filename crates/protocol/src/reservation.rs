@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp, define_bytes};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::codec::Digest;
@@ -31,7 +31,7 @@ impl FundingId {
 }
 
 /// Names a virtual channel at one of its ends. Keys sort by the other end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReservationKey {
     pub(crate) peer: Address,
     /// Of the [`FundingCondition`].

@@ -1,26 +1,40 @@
-//! The node's key-value store, in redb.
+//! The node's key-value store: one file with a write-ahead log, followed by a redb database.
+//!
+//! A commit appends its batch to the log, which costs one page and one sync. When the log is full, a
+//! checkpoint moves its records into redb (`journal/store-log.md`).
 
+mod log;
+mod migration;
+
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::ops::Bound;
 use std::path::Path;
+use std::sync::{Arc, Mutex, RwLock};
 
-use meshpay_protocol::migration::upgrade_record;
 use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
 use redb::backends::FileBackend;
-use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use redb::{
+    BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+};
 
+use self::log::{DatabaseRegion, Log};
 use crate::files::{create_private_file, sync_parent_directory};
 
-/// The layout of the tables. The records in them carry versions of their own.
+/// The layout of the file. The records in it carry versions of their own.
 pub const STORE_VERSION: u64 = 2;
 
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
-/// Exists only within the transaction of a migration.
-const MIGRATED_RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("migrated-records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
-const VERSION_KEY: &str = "version";
+/// The oldest generation of the log that the database does not contain.
+const GENERATION_KEY: &str = "generation";
 /// Holds the branch pages of a busy kiosk. A phone's whole store is smaller.
 const CACHE_BYTES: usize = 1 << 20;
+const NOT_POISONED: &str = "a panic ends the node";
+
+/// Changed records by key. `None` deletes the key.
+type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// Why the store cannot be opened or written.
 #[derive(Debug, thiserror::Error)]
@@ -53,106 +67,142 @@ impl<E: Into<redb::Error>> From<E> for DatabaseError {
     }
 }
 
+fn convert_backend_error(error: BackendError) -> DatabaseError {
+    redb::StorageError::from(error).into()
+}
+
 /// A [`Store`] whose commits are atomic and durable. One thread may commit while another reads.
 #[derive(Debug)]
 pub struct RedbStore {
     database: Database,
+    /// Absent after a failed commit, since the file may then hold a part of it.
+    log: Mutex<Option<Log>>,
+    /// The records in the log.
+    logged: RwLock<Changes>,
 }
 
 impl RedbStore {
-    /// Opens the store at `path`, or creates it if there is no such file.
+    /// Opens the store at `path`, creates it if there is no such file, and migrates one of version 1.
     pub fn open_file(path: &Path) -> Result<Self, DatabaseError> {
         if !path.try_exists()? {
-            // The file gets its name only when it is complete, so any defect in it is corruption.
-            let temporary_path = path.with_added_extension("tmp");
-            let store =
-                Self::open_backend(FileBackend::new(create_private_file(&temporary_path)?))?;
-            fs::rename(&temporary_path, path)?;
-            sync_parent_directory(path)?;
-            return Ok(store);
+            return Self::replace_file(path, Self::open_backend);
         }
-        let file = OpenOptions::new().read(true).write(true).open(path)?;
-        if file.metadata()?.len() == 0 {
-            return Err(DatabaseError::Corrupt("the file is empty".into()));
+        let backend = FileBackend::new(OpenOptions::new().read(true).write(true).open(path)?);
+        if backend.len().map_err(convert_backend_error)? == 0 {
+            Err(DatabaseError::Corrupt("the file is empty".into()))
+        } else if migration::is_version_1(&backend) {
+            Self::replace_file(path, |new| Self::migrate_backend(backend, new))
+        } else {
+            Self::open_backend(backend)
         }
-        Self::open_backend(FileBackend::new(file))
     }
 
-    /// Opens the store in `backend`, or creates it if `backend` is empty. Verifies every checksum,
-    /// and then commits once: that proves the device writable, and syncs a commit that is visible
-    /// although its own sync failed or was interrupted. That commit also migrates a store of version
-    /// 1, so a crash leaves one version or the other.
-    pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
-        let database = Database::builder()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(backend)?;
-        let store = Self { database };
-        store.run_transaction(|transaction| {
-            transaction.open_table(RECORDS)?;
-            let mut metadata = transaction.open_table(METADATA)?;
-            let old_version = metadata.insert(VERSION_KEY, STORE_VERSION)?.map(|old| old.value());
-            match old_version {
-                None | Some(STORE_VERSION) => Ok(()),
-                Some(1) => migrate_records(transaction),
-                Some(version) => Err(DatabaseError::UnsupportedVersion(version)),
-            }
-        })?;
+    /// The file gets its name only when it is complete, so any defect in it is corruption.
+    fn replace_file(
+        path: &Path,
+        create: impl FnOnce(FileBackend) -> Result<Self, DatabaseError>,
+    ) -> Result<Self, DatabaseError> {
+        let temporary_path = path.with_added_extension("tmp");
+        let store = create(FileBackend::new(create_private_file(&temporary_path)?))?;
+        fs::rename(&temporary_path, path)?;
+        sync_parent_directory(path)?;
         Ok(store)
+    }
+
+    /// Opens the store in `backend`, or creates it if `backend` is empty. Verifies every checksum
+    /// before it writes, and then makes a checkpoint: that proves the device writable, and syncs a
+    /// commit that is visible although its own sync failed or was interrupted.
+    pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
+        let backend: Arc<dyn StorageBackend> = Arc::new(backend);
+        let (mut log, mut changes) = Log::open(backend.clone())?;
+        let database = open_database(DatabaseRegion(backend))?;
+        let generation = match database.begin_read()?.open_table(METADATA) {
+            Ok(table) => table.get(GENERATION_KEY)?.map_or(0, |value| value.value()),
+            Err(redb::TableError::TableDoesNotExist(_)) => 0,
+            Err(error) => return Err(error.into()),
+        };
+        // A crash can separate the two steps of a checkpoint.
+        if generation == log.get_generation() + 1 {
+            changes.clear();
+        } else if generation != log.get_generation() {
+            let cause = format!(
+                "the log has generation {}, the database {generation}",
+                log.get_generation()
+            );
+            return Err(DatabaseError::Corrupt(cause));
+        }
+        write_checkpoint(&database, &mut log, changes.iter())?;
+        Ok(Self { database, log: Mutex::new(Some(log)), logged: RwLock::default() })
     }
 
     /// Applies the records of `batch` atomically and syncs them. The caller saves the channel list.
     pub fn commit(&self, batch: &WriteBatch) -> Result<(), DatabaseError> {
-        self.run_transaction(|transaction| {
-            let mut table = transaction.open_table(RECORDS)?;
-            for (key, value) in &batch.records {
-                match value {
-                    Some(value) => table.insert(key.as_slice(), value.as_slice())?,
-                    None => table.remove(key.as_slice())?,
-                };
-            }
-            Ok(())
-        })
-    }
-
-    fn run_transaction(
-        &self,
-        write: impl FnOnce(&redb::WriteTransaction) -> Result<(), DatabaseError>,
-    ) -> Result<(), DatabaseError> {
-        let mut transaction = self.database.begin_write()?;
-        // With one phase, redb takes a damaged last commit for a torn one and rolls it back.
-        transaction.set_two_phase_commit(true);
-        write(&transaction)?;
-        Ok(transaction.commit()?)
+        let mut slot = self.log.lock().expect(NOT_POISONED);
+        let mut log =
+            slot.take().ok_or(DatabaseError::Device("an earlier commit failed".into()))?;
+        if log.try_append(&batch.records)? {
+            self.logged.write().expect(NOT_POISONED).extend(batch.records.clone());
+        } else {
+            let logged = self.logged.read().expect(NOT_POISONED);
+            write_checkpoint(&self.database, &mut log, logged.iter().chain(&batch.records))?;
+            drop(logged);
+            self.logged.write().expect(NOT_POISONED).clear();
+        }
+        *slot = Some(log);
+        Ok(())
     }
 
     fn read_records<T>(
         &self,
-        read: impl FnOnce(redb::ReadOnlyTable<&[u8], &[u8]>) -> Result<T, DatabaseError>,
+        read: impl FnOnce(&Changes, redb::ReadOnlyTable<&[u8], &[u8]>) -> Result<T, DatabaseError>,
     ) -> Result<T, StoreError> {
-        let open_and_read = || read(self.database.begin_read()?.open_table(RECORDS)?);
+        let logged = self.logged.read().expect(NOT_POISONED);
+        let open_and_read = || read(&logged, self.database.begin_read()?.open_table(RECORDS)?);
         open_and_read().map_err(|error| StoreError::Read(error.to_string()))
     }
 }
 
-fn migrate_records(transaction: &redb::WriteTransaction) -> Result<(), DatabaseError> {
-    let (old, mut new) =
-        (transaction.open_table(RECORDS)?, transaction.open_table(MIGRATED_RECORDS)?);
-    for entry in old.iter()? {
-        let (key, value) = entry?;
-        let records = upgrade_record(key.value(), value.value())
-            .map_err(|error| DatabaseError::Corrupt(error.to_string()))?;
-        for (key, value) in records {
-            new.insert(key.as_slice(), value.as_slice())?;
-        }
+fn open_database(backend: impl StorageBackend) -> Result<Database, DatabaseError> {
+    let mut builder = Database::builder();
+    Ok(builder
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(backend)?)
+}
+
+fn begin_transaction(database: &Database) -> Result<redb::WriteTransaction, DatabaseError> {
+    let mut transaction = database.begin_write()?;
+    // With one phase, redb takes a damaged last commit for a torn one and rolls it back.
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
+}
+
+/// Applies `changes` to `database` in their order, and then empties `log`.
+fn write_checkpoint<'a>(
+    database: &Database,
+    log: &mut Log,
+    changes: impl Iterator<Item = (&'a Vec<u8>, &'a Option<Vec<u8>>)>,
+) -> Result<(), DatabaseError> {
+    let transaction = begin_transaction(database)?;
+    transaction.open_table(METADATA)?.insert(GENERATION_KEY, log.get_generation() + 1)?;
+    let mut table = transaction.open_table(RECORDS)?;
+    for (key, value) in changes {
+        match value {
+            Some(value) => table.insert(key.as_slice(), value.as_slice())?,
+            None => table.remove(key.as_slice())?,
+        };
     }
-    transaction.delete_table(old)?;
-    Ok(transaction.rename_table(new, RECORDS)?)
+    drop(table);
+    transaction.commit()?;
+    log.start_next_generation()
 }
 
 impl Store for RedbStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        self.read_records(|table| Ok(table.get(key)?.map(|value| value.value().to_vec())))
+        self.read_records(|logged, table| match logged.get(key) {
+            Some(value) => Ok(value.clone()),
+            None => Ok(table.get(key)?.map(|value| value.value().to_vec())),
+        })
     }
 
     fn scan_backward(
@@ -161,14 +211,21 @@ impl Store for RedbStore {
         end: &[u8],
         limit: usize,
     ) -> Result<Vec<Entry>, StoreError> {
-        self.read_records(|table| {
-            let entries = table.range(start..end)?.rev().take(limit);
-            entries
-                .map(|entry| {
-                    let (key, value) = entry?;
-                    Ok((key.value().to_vec(), value.value().to_vec()))
-                })
-                .collect()
+        self.read_records(|logged, table| {
+            let changes = logged.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
+            let present =
+                changes.rev().filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+            let mut entries = Vec::from_iter(present.take(limit));
+            let is_current = |entry: &Result<(redb::AccessGuard<'_, &[u8]>, _), _>| {
+                !entry.as_ref().is_ok_and(|(key, _)| logged.contains_key(key.value()))
+            };
+            for entry in table.range(start..end)?.rev().filter(is_current).take(limit) {
+                let (key, value) = entry?;
+                entries.push((key.value().to_vec(), value.value().to_vec()));
+            }
+            entries.sort_by(|left, right| right.0.cmp(&left.0));
+            entries.truncate(limit);
+            Ok(entries)
         })
     }
 }

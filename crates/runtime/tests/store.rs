@@ -9,7 +9,10 @@ use meshpay_runtime::{DatabaseError, RedbStore};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use redb::backends::InMemoryBackend;
-use redb::{BackendError, StorageBackend, TableDefinition};
+use redb::{BackendError, StorageBackend};
+
+/// More than the log holds.
+const LARGE_VALUE_BYTES: usize = 600_000;
 
 fn create_batch(records: &[(&str, &str)]) -> WriteBatch {
     let records = records.iter().map(|&(key, value)| (key.into(), Some(value.into()))).collect();
@@ -69,17 +72,19 @@ impl StorageBackend for Device {
 fn failed_sync_is_a_device_error_and_leaves_a_whole_batch() {
     let (old, new) =
         (create_batch(&[("a", "1"), ("b", "1")]), create_batch(&[("a", "2"), ("b", "2")]));
-    for failing_sync in [1, 2] {
+    // A batch that does not fit into the log causes a checkpoint, which has three syncs.
+    let large = create_batch(&[("a", "2"), ("b", "2"), ("c", &"3".repeat(LARGE_VALUE_BYTES))]);
+    for (new, failing_sync) in [(&new, 1), (&large, 1), (&large, 2), (&large, 3)] {
         let device = Device::default();
         let store = RedbStore::open_backend(device.clone()).unwrap();
         store.commit(&old).unwrap();
         device.sync_countdown.store(failing_sync, Ordering::Relaxed);
-        assert!(matches!(store.commit(&new), Err(DatabaseError::Device(_))));
-        assert!(store.commit(&new).is_err(), "a failed store must not report a later success");
+        assert!(matches!(store.commit(new), Err(DatabaseError::Device(_))));
+        assert!(store.commit(new).is_err(), "a failed store must not report a later success");
         drop(store);
         let store = RedbStore::open_backend(device).unwrap();
         assert_eq!(store.get(b"a").unwrap().unwrap(), store.get(b"b").unwrap().unwrap());
-        store.commit(&new).unwrap();
+        store.commit(new).unwrap();
     }
 }
 
@@ -88,23 +93,24 @@ fn load_version_1_device() -> Device {
     let mut content = Vec::new();
     let compressed = &include_bytes!("data/store-v1.redb.gz")[..];
     flate2::read::GzDecoder::new(compressed).read_to_end(&mut content).unwrap();
-    let device = Device::default();
-    device.set_len(content.len() as u64).unwrap();
-    device.write(0, &content).unwrap();
-    device
+    create_device(&content)
 }
 
 #[test]
 fn migration_that_is_interrupted_at_any_write_is_repeated() {
-    let expected = read_all_records(&RedbStore::open_backend(load_version_1_device()).unwrap());
+    let migrate =
+        |old| read_all_records(&RedbStore::migrate_backend(old, Device::default()).unwrap());
+    let expected = migrate(load_version_1_device());
     assert!(expected.len() >= 13, "version 1 stored 13 records; {} are left", expected.len());
     for write_count in 0.. {
-        let device = load_version_1_device();
-        device.write_budget.store(write_count, Ordering::Relaxed);
-        let is_complete = RedbStore::open_backend(device.clone()).is_ok();
-        device.write_budget.store(i64::MAX, Ordering::Relaxed);
-        assert_eq!(read_all_records(&RedbStore::open_backend(device).unwrap()), expected);
+        let old = load_version_1_device();
+        old.write_budget.store(write_count, Ordering::Relaxed);
+        let new = Device { write_budget: old.write_budget.clone(), ..Device::default() };
+        let is_complete = RedbStore::migrate_backend(old.clone(), new.clone()).is_ok();
+        old.write_budget.store(i64::MAX, Ordering::Relaxed);
+        assert_eq!(migrate(old), expected);
         if is_complete {
+            assert_eq!(read_all_records(&RedbStore::open_backend(new).unwrap()), expected);
             assert!(write_count > 2, "the migration made {write_count} writes");
             break;
         }
@@ -114,15 +120,84 @@ fn migration_that_is_interrupted_at_any_write_is_repeated() {
 #[test]
 fn store_of_a_later_version_is_refused_and_keeps_its_version() {
     let device = Device::default();
-    let database = redb::Database::builder().create_with_backend(device.clone()).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let metadata = TableDefinition::<&str, u64>::new("metadata");
-    transaction.open_table(metadata).unwrap().insert("version", 3).unwrap();
-    transaction.commit().unwrap();
-    drop(database);
+    drop(RedbStore::open_backend(device.clone()).unwrap());
+    device.write(8, &3_u64.to_le_bytes()).unwrap();
     for _ in 0..2 {
         let result = RedbStore::open_backend(device.clone());
         assert!(matches!(result, Err(DatabaseError::UnsupportedVersion(3))), "{result:?}");
+    }
+}
+
+fn read_bytes(device: &Device) -> Vec<u8> {
+    let mut bytes = vec![0; device.len().unwrap() as usize];
+    device.read(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn create_device(bytes: &[u8]) -> Device {
+    let device = Device::default();
+    device.set_len(bytes.len() as u64).unwrap();
+    device.write(0, bytes).unwrap();
+    device
+}
+
+/// The offsets at which `old` and `new` differ.
+fn list_changed_offsets(old: &[u8], new: &[u8]) -> Vec<usize> {
+    (0..old.len()).filter(|offset| old[*offset] != new[*offset]).collect()
+}
+
+#[test]
+fn damaged_commit_is_reported_and_a_torn_one_is_rolled_back() {
+    let device = Device::default();
+    let store = RedbStore::open_backend(device.clone()).unwrap();
+    let empty = read_bytes(&device);
+    store.commit(&create_batch(&[("a", "1")])).unwrap();
+    let (first, old_records) = (read_bytes(&device), read_all_records(&store));
+    // The power fails before the second commit's sync returns.
+    device.sync_countdown.store(1, Ordering::Relaxed);
+    store.commit(&create_batch(&[("a", "2"), ("b", "2")])).unwrap_err();
+    let unsynced = read_bytes(&device);
+
+    for offset in list_changed_offsets(&first, &unsynced) {
+        let mut torn = unsynced.clone();
+        torn[offset] = first[offset];
+        assert_eq!(
+            read_all_records(&RedbStore::open_backend(create_device(&torn)).unwrap()),
+            old_records
+        );
+    }
+    let second_start = list_changed_offsets(&first, &unsynced)[0] / 8 * 8 - 16;
+    let first_offsets = list_changed_offsets(&empty, &first);
+    for offset in first_offsets.into_iter().filter(|offset| *offset < second_start) {
+        for mut damaged in [first.clone(), unsynced.clone()] {
+            damaged[offset] ^= 1;
+            let result = RedbStore::open_backend(create_device(&damaged));
+            assert!(matches!(result, Err(DatabaseError::Corrupt(_))), "byte {offset}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn commit_that_stops_at_any_write_around_a_checkpoint_is_whole_or_absent() {
+    let value = "x".repeat(LARGE_VALUE_BYTES / 3);
+    let batches =
+        ["1", "2", "3", "4"].map(|it| create_batch(&[("a", it), (it, &value), ("b", it)]));
+    for write_count in 0.. {
+        let (device, mut model) = (Device::default(), MemoryStore::default());
+        let store = RedbStore::open_backend(device.clone()).unwrap();
+        device.write_budget.store(write_count, Ordering::Relaxed);
+        let failed = batches
+            .iter()
+            .find(|batch| store.commit(batch).inspect(|()| model.apply(batch)).is_err());
+        let store = RedbStore::open_backend(create_device(&read_bytes(&device))).unwrap();
+        if let Some(batch) = failed.filter(|_| read_all_records(&store) != read_all_records(&model))
+        {
+            model.apply(batch);
+        }
+        assert!(read_all_records(&store) == read_all_records(&model), "after {write_count} writes");
+        if failed.is_none() {
+            break;
+        }
     }
 }
 
@@ -140,15 +215,20 @@ proptest! {
     #[test]
     fn store_agrees_with_the_memory_store(
         batches in prop::collection::vec(
-            prop::collection::btree_map(generate_key(), any::<Option<Vec<u8>>>(), 0..8),
-            0..4,
+            (prop::collection::btree_map(generate_key(), any::<Option<Vec<u8>>>(), 0..8), any::<bool>()),
+            0..6,
         ),
         mut bounds in [generate_key(), generate_key()],
         limit in 0..8_usize,
     ) {
-        let store = RedbStore::open_backend(Device::default()).unwrap();
+        let device = Device::default();
+        let mut store = RedbStore::open_backend(device.clone()).unwrap();
         let mut model = MemoryStore::default();
-        for records in batches {
+        for (records, is_reopened) in batches {
+            if is_reopened {
+                drop(store);
+                store = RedbStore::open_backend(device.clone()).unwrap();
+            }
             let batch = WriteBatch { records, channel_list: None };
             store.commit(&batch).unwrap();
             model.apply(&batch);

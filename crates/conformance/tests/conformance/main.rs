@@ -12,6 +12,7 @@ mod invoice;
 mod ledger;
 mod models;
 mod payment;
+mod pruning;
 mod restart;
 mod timeout;
 mod voucher;

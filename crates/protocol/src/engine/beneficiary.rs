@@ -58,6 +58,10 @@ impl ReservationRecord for IncomingReservation {
     fn get_key(&self) -> ReservationKey {
         ReservationKey::at_beneficiary(&self.condition)
     }
+
+    fn get_condition(&self) -> &FundingCondition {
+        &self.condition
+    }
 }
 
 impl IncomingReservation {

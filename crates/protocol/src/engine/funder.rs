@@ -84,6 +84,10 @@ impl ReservationRecord for Reservation {
     fn get_key(&self) -> ReservationKey {
         ReservationKey::at_funder(&self.condition)
     }
+
+    fn get_condition(&self) -> &FundingCondition {
+        &self.condition
+    }
 }
 
 impl Reservation {

@@ -7,6 +7,7 @@ pub(super) use proposals::{make_opening, sign_opening};
 use super::channel_set::ChannelSet;
 use super::ledger_actions::VisitProgress;
 use super::outbox::Key;
+use super::reservation_table::prune_reservations;
 use super::roles::Roles;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
@@ -117,6 +118,7 @@ impl LedgerClient {
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
+        prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);
         Ok(())
     }

@@ -56,6 +56,8 @@ pub(crate) enum Key {
     FinishedIncomingReservation(ReservationKey),
     /// What the wallet above the engine stores.
     Wallet,
+    /// An index of the finished virtual channels of both ends, by big-endian claim expiry.
+    ReservationExpiry([u8; 8], ReservationKey),
 }
 
 impl Key {

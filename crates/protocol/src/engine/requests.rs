@@ -183,9 +183,10 @@ impl Engine {
         amount: Amount,
         memo: String,
         lifetime: Duration,
-    ) -> Result<InvoiceRecord, Refusal> {
+    ) -> Result<InvoiceRecord, RequestError> {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payee.invoices.create(scope, amount, memo, lifetime)
+        roles.payee.invoices.prune(scope)?;
+        Ok(roles.payee.invoices.create(scope, amount, memo, lifetime)?)
     }
 
     /// The invoice `id` and its status, which may not be durable yet.

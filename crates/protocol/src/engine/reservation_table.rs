@@ -10,11 +10,15 @@ use serde::de::DeserializeOwned;
 use super::Scope;
 use super::outbox::{Key, scan_records};
 use crate::codec::Digest;
+use crate::funding::FundingCondition;
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 
 /// How often an end looks for virtual channels that have expired or need a reminder.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
+
+/// The most finished records that one ledger visit deletes.
+const PRUNE_BATCH_SIZE: usize = 1024;
 
 /// What one end stores of a virtual channel.
 pub(super) trait ReservationRecord: Clone + Serialize + DeserializeOwned {
@@ -24,10 +28,12 @@ pub(super) trait ReservationRecord: Clone + Serialize + DeserializeOwned {
     const FINISHED_KEY: fn(ReservationKey) -> Key;
 
     fn get_key(&self) -> ReservationKey;
+
+    fn get_condition(&self) -> &FundingCondition;
 }
 
 /// Active records are in memory and in the store. Finished ones are only in the store, where a late
-/// message or an old copy of a channel can still need them (V7).
+/// message or an old copy of a channel can still need them until the claim expiry (V7).
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ReservationTable<R> {
     active: BTreeMap<ReservationKey, R>,
@@ -79,6 +85,10 @@ impl<R: ReservationRecord> ReservationTable<R> {
         if is_finished {
             outbox.delete(R::ACTIVE_KEY(key));
             outbox.put(R::FINISHED_KEY(key), &record);
+            let condition = record.get_condition();
+            let index_key =
+                Key::ReservationExpiry(condition.get_claim_expiry().0.to_be_bytes(), key);
+            outbox.put(index_key, &(key, condition));
             self.active.remove(&key);
         } else {
             outbox.put(R::ACTIVE_KEY(key), &record);
@@ -99,4 +109,27 @@ impl<R: ReservationRecord> ReservationTable<R> {
         }
         is_due
     }
+}
+
+/// Deletes finished records whose claim expiry has passed by the ledger's time. One whose lock a
+/// channel still shows stays, or the lock would be taken for a new one.
+pub(super) fn prune_reservations(scope: &mut Scope<'_>) -> Result<(), StoreError> {
+    let make_key = |time_s: u64, key| Key::ReservationExpiry(time_s.to_be_bytes(), key);
+    let [start, end] =
+        [0, scope.services.clock.get_signed_time().0].map(|it| make_key(it, ReservationKey::MIN));
+    let due = scan_records::<(ReservationKey, FundingCondition)>(
+        scope.store,
+        start,
+        end,
+        PRUNE_BATCH_SIZE,
+    )?;
+    for (key, condition) in due {
+        let outbox = &mut scope.services.outbox;
+        outbox.delete(make_key(condition.get_claim_expiry().0, key));
+        if scope.channels.iter_funding_locks(&condition).next().is_none() {
+            outbox.delete(Key::FinishedReservation(key));
+            outbox.delete(Key::FinishedIncomingReservation(key));
+        }
+    }
+    Ok(())
 }

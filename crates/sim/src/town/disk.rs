@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::faulty_backend::FaultyBackend;
 
-/// A small redb commit takes fewer writes and syncs than this.
-const MAX_COMMIT_OPERATION_COUNT: u32 = 14;
+/// The writes and syncs of a commit to the store's log, and of a small checkpoint, are fewer than these.
+const MAX_COMMIT_OPERATION_COUNTS: [u32; 2] = [4, 20];
 
 /// What stores a node's records, and what a power loss does to the commit in progress.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -137,7 +137,9 @@ impl Disk {
         self.replace_channel_list(time_us, &mut batch);
         match (&self.database, &mut self.image) {
             (Some((store, backend)), _) => {
-                backend.fail_after(self.random.random_range(0..MAX_COMMIT_OPERATION_COUNT));
+                let max_count =
+                    MAX_COMMIT_OPERATION_COUNTS[usize::from(self.random.random_bool(0.25))];
+                backend.fail_after(self.random.random_range(0..max_count));
                 // The node learns of neither outcome.
                 let _ = store.commit(&batch);
             }

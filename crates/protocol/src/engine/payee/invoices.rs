@@ -10,7 +10,7 @@ use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
-use crate::limits::MAX_OPEN_INVOICE_COUNT;
+use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
 use crate::lock::{LockReference, ReleaseCause};
 use crate::records::{HistoryState, InvoiceRecord, InvoiceState, InvoiceStatus};
 use crate::store::{Store, StoreError};
@@ -90,6 +90,25 @@ impl Invoices {
         self.unfinished.insert(id, invoice);
         self.expiries.insert((expires_at, id));
         Ok(record)
+    }
+
+    /// Deletes the invoice that the next one pushes out of the retained ones, if nothing can pay it.
+    pub fn prune(&self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        let Some(sequence) = self.next_sequence.checked_sub(RETAINED_INVOICE_COUNT) else {
+            return Ok(());
+        };
+        let [start, end] = [sequence, sequence + 1].map(|it| Key::for_invoice_order(it, FIRST_ID));
+        for id in scan_records(scope.store, start, end, 1)? {
+            let is_unpaid = |record: InvoiceRecord| {
+                record.taken_by.is_none()
+                    && matches!(record.state, InvoiceState::Expired | InvoiceState::Cancelled)
+            };
+            if load_record(scope, id)?.is_some_and(is_unpaid) {
+                scope.services.outbox.delete(Key::Invoice(id));
+                scope.services.outbox.delete(Key::for_invoice_order(sequence, id));
+            }
+        }
+        Ok(())
     }
 
     /// Gives the invoice its position in the list. The caller stores the record.

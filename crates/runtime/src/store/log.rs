@@ -1,0 +1,208 @@
+//! The write-ahead log in the first part of the store's file.
+//!
+//! ```text
+//! page 0   magic, version, salt, checksum
+//! page 1   an empty entry that starts the even generations
+//! page 2   the same for the odd ones
+//! page 3-  entries: salt, generation, body length, next offset, checksum, body
+//! ```
+//!
+//! An entry is written only once all before it are synced, and each sync is followed by an empty entry
+//! that the next one overwrites. So an invalid entry is a torn write if it is the last of its
+//! generation, and damage if a valid one follows. The salt is secret, so no record can pass for an entry.
+
+use std::sync::Arc;
+
+use meshpay_protocol::codec::{decode, encode};
+use redb::{BackendError, StorageBackend};
+use sha2::{Digest, Sha256};
+
+use super::{Changes, DatabaseError, STORE_VERSION, convert_backend_error};
+
+const MAGIC: &[u8; 8] = b"meshpay\n";
+const PAGE_BYTES: usize = 4096;
+const FIRST_OFFSET: usize = 3 * PAGE_BYTES;
+/// It also bounds the records that the store keeps in memory.
+const LOG_BYTES: usize = 512 << 10;
+const ALIGNMENT: usize = 8;
+const FIELD_BYTES: usize = 24;
+const HEADER_BYTES: usize = FIELD_BYTES + 16;
+
+#[derive(Debug)]
+pub(super) struct Log {
+    backend: Arc<dyn StorageBackend>,
+    salt: [u8; 8],
+    /// The number of checkpoints so far.
+    generation: u64,
+    /// Where the next entry goes.
+    offset: usize,
+}
+
+struct LogEntry<'a> {
+    offset: usize,
+    generation: u64,
+    next_offset: usize,
+    body: &'a [u8],
+}
+
+fn report_damage(cause: &str) -> DatabaseError {
+    DatabaseError::Corrupt(cause.into())
+}
+
+fn encode_file_header(salt: [u8; 8]) -> Vec<u8> {
+    let fields = [*MAGIC, STORE_VERSION.to_le_bytes(), salt].concat();
+    [&fields[..], &Sha256::digest(&fields)].concat()
+}
+
+fn compute_checksum(offset: usize, fields: &[u8], body: &[u8]) -> impl AsRef<[u8]> + use<> {
+    let hasher = Sha256::new().chain_update((offset as u64).to_le_bytes());
+    let digest: [u8; 32] = hasher.chain_update(fields).chain_update(body).finalize().into();
+    *digest.first_chunk::<{ HEADER_BYTES - FIELD_BYTES }>().expect("the digest is longer")
+}
+
+impl Log {
+    /// Reads the log and the changes in it, or creates it if `backend` is empty. The caller starts the
+    /// next generation before it appends.
+    pub fn open(backend: Arc<dyn StorageBackend>) -> Result<(Self, Changes), DatabaseError> {
+        let mut bytes = vec![0; LOG_BYTES];
+        match backend.len().map_err(convert_backend_error)? {
+            0 => {
+                let header = encode_file_header(rand::random());
+                bytes[..header.len()].copy_from_slice(&header);
+                backend.set_len(LOG_BYTES as u64).map_err(convert_backend_error)?;
+                // The kernel may cache one large write as a unit, and then write it back as one.
+                for (offset, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES)) {
+                    backend.write(offset, page).map_err(convert_backend_error)?;
+                }
+            }
+            length if length <= LOG_BYTES as u64 => {
+                return Err(report_damage("the file is truncated"));
+            }
+            _ => backend.read(0, &mut bytes).map_err(convert_backend_error)?,
+        }
+        let [magic, version, salt] =
+            *bytes.as_chunks::<8>().0.first_chunk().expect("the log is longer");
+        let version = u64::from_le_bytes(version);
+        if magic == *MAGIC && version > STORE_VERSION {
+            return Err(DatabaseError::UnsupportedVersion(version));
+        } else if !bytes.starts_with(&encode_file_header(salt)) {
+            return Err(report_damage("the file's header is invalid"));
+        }
+        let mut log = Self { backend, salt, generation: 0, offset: FIRST_OFFSET };
+        let changes = log.replay_entries(&bytes)?;
+        Ok((log, changes))
+    }
+
+    fn replay_entries(&mut self, bytes: &[u8]) -> Result<Changes, DatabaseError> {
+        let offsets = (PAGE_BYTES..LOG_BYTES).step_by(ALIGNMENT);
+        let entries = Vec::from_iter(offsets.filter_map(|offset| self.parse_entry(bytes, offset)));
+        self.generation = entries.iter().map(|entry| entry.generation).max().unwrap_or(0);
+        let mut changes = Changes::new();
+        for entry in entries
+            .iter()
+            .filter(|it| it.generation == self.generation && it.offset >= FIRST_OFFSET)
+        {
+            if entry.offset != self.offset {
+                return Err(report_damage(&format!(
+                    "the commit at byte {} is damaged",
+                    self.offset
+                )));
+            }
+            if !entry.body.is_empty() {
+                changes.extend(
+                    decode::<Changes>(entry.body).map_err(|it| report_damage(&it.to_string()))?,
+                );
+            }
+            self.offset = entry.next_offset;
+        }
+        Ok(changes)
+    }
+
+    fn parse_entry<'a>(&self, bytes: &'a [u8], offset: usize) -> Option<LogEntry<'a>> {
+        let (fields, rest) = bytes[offset..].split_first_chunk::<FIELD_BYTES>()?;
+        let (generation, lengths) = fields.strip_prefix(&self.salt)?.split_first_chunk()?;
+        let [length, next_offset] = lengths.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
+        let (checksum, rest) = rest.split_at_checked(HEADER_BYTES - FIELD_BYTES)?;
+        let (generation, body) = (u64::from_le_bytes(*generation), rest.get(..length as usize)?);
+        let entry = LogEntry { offset, generation, next_offset: next_offset as usize, body };
+        (checksum == compute_checksum(offset, fields, body).as_ref()).then_some(entry)
+    }
+
+    fn write_entry(
+        &self,
+        offset: usize,
+        next_offset: usize,
+        body: &[u8],
+    ) -> Result<(), BackendError> {
+        let lengths = [body.len(), next_offset].map(|value| (value as u32).to_le_bytes()).concat();
+        let fields = [&self.salt[..], &self.generation.to_le_bytes(), &lengths].concat();
+        let checksum = compute_checksum(offset, &fields, body);
+        self.backend.write(offset as u64, &[&fields, checksum.as_ref(), body].concat())
+    }
+
+    fn sync_entry(
+        &self,
+        offset: usize,
+        next_offset: usize,
+        body: &[u8],
+    ) -> Result<(), DatabaseError> {
+        let result = self.write_entry(offset, next_offset, body);
+        result.and_then(|()| self.backend.sync_data()).map_err(convert_backend_error)
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Makes `changes` durable. Returns `false`, and writes nothing, if they do not fit.
+    pub fn try_append(&mut self, changes: &Changes) -> Result<bool, DatabaseError> {
+        let body = encode(changes);
+        let end = (self.offset + HEADER_BYTES + body.len()).next_multiple_of(ALIGNMENT);
+        // A device writes whole pages, so the next entry starts a new one if it would likely cross into it.
+        let page_end = end.next_multiple_of(PAGE_BYTES);
+        let next_offset = if page_end - end < 2 * (end - self.offset) { page_end } else { end };
+        if next_offset + HEADER_BYTES > LOG_BYTES {
+            return Ok(false);
+        }
+        self.sync_entry(self.offset, next_offset, &body)?;
+        self.offset = next_offset;
+        self.write_entry(next_offset, next_offset, &[]).map_err(convert_backend_error)?;
+        Ok(true)
+    }
+
+    /// Discards all entries. The new generation is durable before any of them is overwritten.
+    pub fn start_next_generation(&mut self) -> Result<(), DatabaseError> {
+        (self.generation, self.offset) = (self.generation + 1, FIRST_OFFSET);
+        self.sync_entry(PAGE_BYTES * (1 + (self.generation % 2) as usize), FIRST_OFFSET, &[])
+    }
+}
+
+/// The part of the file after the log.
+#[derive(Debug)]
+pub(super) struct DatabaseRegion(pub Arc<dyn StorageBackend>);
+
+impl StorageBackend for DatabaseRegion {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.len()?.saturating_sub(LOG_BYTES as u64))
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.read(offset + LOG_BYTES as u64, out)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.0.set_len(length + LOG_BYTES as u64)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.0.sync_data()
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.0.write(offset + LOG_BYTES as u64, data)
+    }
+
+    fn close(&self) -> Result<(), BackendError> {
+        self.0.close()
+    }
+}

@@ -1,0 +1,41 @@
+//! Copies a store of version 1, which is a redb database with no log, into a new store.
+
+use meshpay_protocol::migration::upgrade_record;
+use redb::{ReadableDatabase, ReadableTable, StorageBackend};
+
+use super::{DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction, open_database};
+
+pub(super) fn is_version_1(backend: &impl StorageBackend) -> bool {
+    let mut magic = [0; 4];
+    backend.read(0, &mut magic).is_ok() && magic == *b"redb"
+}
+
+impl RedbStore {
+    /// Creates a store in the empty backend `new` with the records of the version 1 store in `old`.
+    /// It changes none of those, so a migration that was interrupted starts again.
+    pub fn migrate_backend(
+        old: impl StorageBackend,
+        new: impl StorageBackend,
+    ) -> Result<Self, DatabaseError> {
+        let old = open_database(old)?;
+        let reader = old.begin_read()?;
+        let version = reader.open_table(METADATA)?.get("version")?.map_or(0, |it| it.value());
+        if version != 1 {
+            return Err(DatabaseError::UnsupportedVersion(version));
+        }
+        let store = Self::open_backend(new)?;
+        let transaction = begin_transaction(&store.database)?;
+        let mut table = transaction.open_table(RECORDS)?;
+        for entry in reader.open_table(RECORDS)?.iter()? {
+            let (key, value) = entry?;
+            let records = upgrade_record(key.value(), value.value())
+                .map_err(|error| DatabaseError::Corrupt(error.to_string()))?;
+            for (key, value) in records {
+                table.insert(key.as_slice(), value.as_slice())?;
+            }
+        }
+        drop(table);
+        transaction.commit()?;
+        Ok(store)
+    }
+}
