@@ -78,6 +78,7 @@ pub(crate) enum Input {
         channel: ChannelId,
         force: bool,
     },
+    QueryChannel(Address),
     View(Shared<Signed<AccountView>>),
 }
 
@@ -165,6 +166,7 @@ impl Node {
             Input::Voucher(id) => _ = engine.request_voucher(context, id, Amount::MAX),
             // A node with an old channel list does not know the channel.
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
+            Input::QueryChannel(peer) => engine.query_channel(peer),
             Input::View(view) => {
                 engine.handle_account_view(context, view.body.nonce, &view).unwrap()
             }

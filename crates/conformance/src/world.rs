@@ -16,10 +16,10 @@ use std::time::Duration;
 use meshpay_base::{Instant, NodeKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
-use meshpay_protocol::ledger::{AccountView, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, ChannelList, Signed, Visit};
 use meshpay_protocol::{
     Amount, ChannelView, Effect, Engine, EngineConfig, Experiments, FeePolicy, FundingLimits,
-    Identity, MemoryStore, NodeKey,
+    Identity, MemoryStore, NodeKey, Store,
 };
 
 pub use self::adversary::Forgery;
@@ -292,6 +292,28 @@ impl World {
     pub fn wipe(&mut self, node: NodeIndex) {
         let list = self.hosts[node].node.disk.list.clone();
         self.replace_disk(node, Disk { store: MemoryStore::default(), list });
+    }
+
+    /// Boots `node` from its key alone, as after `restore`, beside every other node.
+    pub fn restore_key(&mut self, node: NodeIndex) {
+        let list = ChannelList { is_restored: true, ..ChannelList::default() };
+        self.replace_disk(node, Disk { store: MemoryStore::default(), list });
+        self.query_neighbors(node);
+    }
+
+    /// Makes `node`, if it is restored, ask each node that it has no channel with.
+    fn query_neighbors(&mut self, node: NodeIndex) {
+        for peer in self.iter_nodes().filter(|peer| *peer != node) {
+            let (engine, address) = (self.get_engine(node), self.get_identity(peer).address());
+            if engine.is_restored() && engine.get_peer_key(address).is_none() {
+                self.apply_input(node, Input::QueryChannel(address));
+            }
+        }
+    }
+
+    /// The number of records in the store of `node`.
+    pub fn count_records(&self, node: NodeIndex) -> usize {
+        self.hosts[node].node.disk.store.scan_backward(&[], &[u8::MAX], usize::MAX).unwrap().len()
     }
 
     fn replace_disk(&mut self, node: NodeIndex, disk: Disk) {

@@ -4,7 +4,7 @@ use meshpay_protocol::state::Operation;
 
 use super::Model;
 use super::steps::Fault::{
-    self, Clock, DiskLoss, ForgedPayment, Forgery, LostAnswer, Network, Reboot, Stall,
+    self, Clock, DiskLoss, ForgedPayment, Forgery, KeyRestore, LostAnswer, Network, Reboot, Stall,
 };
 use super::steps::Request::{
     self, Attempt, BackUp, CancelInvoice, Close, PassDeadline, PassGracePeriod, PassVisitInterval,
@@ -133,6 +133,8 @@ fn list_disk_models() -> Vec<Model> {
         Model::new("invoice", 3, 1, &[Reboot, DiskLoss(&[1])])
             .with_preparation(create_invoice)
             .with_script(&[Pay(ONE_HOP, 10), Pay(&[2, 1], 10)]),
+        Model::new("key-restore", 3, 1, &[KeyRestore(&[0, 1, 2])])
+            .with_script(&[Pay(TWO_HOPS, 10)]),
         // The channel between nodes 2 and 3 only makes the payee exist.
         Model::new("old-channel-list", 3, 1, &[Network, DiskLoss(&[1])])
             .with_channels(&[[0, 1], [2, 3]])

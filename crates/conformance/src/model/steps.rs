@@ -59,6 +59,8 @@ pub(super) enum Fault {
     Clock,
     /// One of these nodes is wiped, or restored from its backup.
     DiskLoss(&'static [NodeIndex]),
+    /// One of these nodes is restored from its key alone.
+    KeyRestore(&'static [NodeIndex]),
     /// A dishonest node signs a list that its engine did not, or lies to the ledger.
     Forgery,
     /// The dishonest first node of the path offers, commits or aborts its own locks along it.
@@ -76,6 +78,8 @@ pub(super) enum BootDisk {
     Backup,
     /// The store of the backup, with the current channel list.
     BackupStore,
+    /// No store and no channel list.
+    Key,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -228,6 +232,11 @@ impl Search {
                     }
                 }
             }
+            Fault::KeyRestore(nodes) => {
+                let nodes =
+                    nodes.iter().filter(|node| state.damaged_node.is_none_or(|it| it == **node));
+                nodes.for_each(|node| list_boots(world, *node, BootDisk::Key, steps));
+            }
             Fault::Forgery => {
                 for node in world.iter_nodes().filter(|node| !world.is_honest(*node)) {
                     list_forgeries(world, node, steps);
@@ -364,6 +373,7 @@ impl Step {
                     BootDisk::Empty => world.wipe(node),
                     BootDisk::Backup => world.restore(node),
                     BootDisk::BackupStore => world.restore_store(node),
+                    BootDisk::Key => world.restore_key(node),
                 }
                 state.damaged_node = Some(node);
             }

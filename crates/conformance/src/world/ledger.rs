@@ -3,8 +3,10 @@
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Deposit, DepositId};
-use meshpay_protocol::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
-use meshpay_protocol::state::Opening;
+use meshpay_protocol::ledger::{
+    AccountView, Action, Agreement, Certificate, Signed, Visit, VisitNonce,
+};
+use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, Identity};
 
 use super::{DEPOSIT, NodeIndex, VISIT_INTERVAL, World};
@@ -66,6 +68,17 @@ impl World {
             }
         });
         self.visit_ledger(node);
+    }
+
+    /// An opening that both `nodes` signed and no ledger funded, certified by the second node.
+    pub fn forge_certificate(&self, nodes: [NodeIndex; 2]) -> Certificate {
+        let (peer, amount) =
+            ((self.get_identity(nodes[1]).key(), NodeKind::Kiosk), Amount(DEPOSIT));
+        let opening = self.get_engine(nodes[0]).make_opening(peer, amount, amount).unwrap();
+        let sign =
+            |party: Party| self.get_identity(self.find_node(&party.key)).sign(&opening.to_digest());
+        let signatures = opening.parties.map(sign);
+        Signed::sign(self.get_identity(nodes[1]), Agreement { opening, signatures })
     }
 
     /// Closes the idle channel of `nodes` cooperatively, and opens and resumes their next one.

@@ -100,6 +100,7 @@ impl World {
     /// Makes `node` send each of its unanswered messages again.
     pub fn retransmit(&mut self, node: NodeIndex) {
         self.apply_input(node, Input::Retransmit);
+        self.query_neighbors(node);
     }
 
     /// Retransmits and delivers the messages that satisfy `filter`, and drops the others, until a

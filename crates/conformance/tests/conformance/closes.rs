@@ -1,11 +1,12 @@
-//! The consents of a close (L8).
+//! The consents of a close (L8), and funding locks at a close (V9).
 
-use meshpay_conformance::{DAY, Forgery, Status, TIMEOUT};
+use meshpay_conformance::{DAY, DEPOSIT, Forgery, Status, TIMEOUT};
 use meshpay_protocol::ChannelPhase;
-use meshpay_protocol::ledger::{Consent, LedgerStatus};
+use meshpay_protocol::ledger::{Action, Consent, LedgerStatus};
 use meshpay_protocol::state::Operation::Add;
 
 use crate::dishonest::reveal_secret;
+use crate::funding::*;
 use crate::*;
 
 fn is_paid_out(world: &World, node: NodeIndex, peer: NodeIndex) -> bool {
@@ -114,4 +115,70 @@ fn relay_stops_using_a_channel_that_its_peer_has_frozen() {
     assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Closing);
     assert_eq!(world.assert_heals(), REFUNDED);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+}
+
+/// X66
+#[test]
+fn late_claim_pays_both_hops_although_the_relay_is_wiped() {
+    let mut world = create_open(3);
+    save_voucher(&mut world, 1);
+    world.deliver_all();
+    world.close_channel(RELAY, BENEFICIARY, true);
+    world.visit_with_honest_nodes();
+    world.visit_with_honest_nodes();
+    assert!(is_paid_out(&world, RELAY, BENEFICIARY));
+    let condition = world.get_condition(&FUNDING_PATH);
+    let claim = world.forge_claim(&condition, 3);
+    world.make_dishonest(FUNDER);
+    world.make_dishonest(BENEFICIARY);
+    world.drop_packets();
+    (0..3).for_each(|_| world.pass_visit_interval());
+    world.advance_time(condition.get_claim_expiry() - world.get_time());
+    world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition, claim }]);
+    world.wipe(RELAY);
+    assert_eq!(world.assert_heals()[RELAY], 0);
+    let get_balance = |node| world.get_ledger().get_balance(&world.get_identity(node).key()).0;
+    assert_eq!([FUNDER, BENEFICIARY].map(get_balance), [DEPOSIT - 3, DEPOSIT + 3]);
+}
+
+#[test]
+fn close_leaves_only_the_funding_locks_pending_and_they_end_through_the_ledger() {
+    const LOCK_COUNT: usize = 256;
+    for closer in [RELAY, BENEFICIARY] {
+        let mut world = create_many(LOCK_COUNT);
+        save_voucher(&mut world, 1);
+        world.drop_packets();
+        world.close_channel(closer, RELAY + BENEFICIARY - closer, true);
+        world.visit_with_honest_nodes();
+        world.visit_with_honest_nodes();
+        assert!(is_paid_out(&world, RELAY, BENEFICIARY));
+        assert_eq!(world.get_ledger().audit().in_pending_locks.0, LOCK_COUNT as u64 - 1);
+
+        (0..LOCK_COUNT).for_each(|reservation| world.close_reservation(FUNDER, reservation));
+        world.deliver_all();
+        world.visit_ledger(BENEFICIARY);
+        world.visit_ledger(RELAY);
+        world.deliver_all();
+        assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
+        assert_eq!(world.get_channel(FUNDER, RELAY).funding.lock_count, 0);
+        assert_eq!(world.assert_heals(), [-2, 1, 1]);
+    }
+}
+
+#[test]
+fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2]]));
+    let certificate = world.forge_certificate([0, 2]);
+    world.make_dishonest(2);
+    world.restore_key(0);
+    world.deliver_forged(2, 0, meshpay_protocol::Message::Certificate(Box::new(certificate)));
+    assert_eq!(world.get_channel(0, 2).phase, ChannelPhase::Resuming);
+    world.visit_ledger(0);
+    let zero = meshpay_protocol::Amount::ZERO;
+    assert_eq!(
+        world.get_channel(0, 2).phase,
+        ChannelPhase::Closed { own_payout: zero, peer_payout: zero }
+    );
+    world.deliver_matching(|packet| !packet.involves(2));
+    assert_eq!(world.get_channel(0, 1).phase, ChannelPhase::Open);
 }

@@ -49,7 +49,7 @@ pub fn list_totals(world: &World, offerer: NodeIndex) -> Vec<u64> {
 }
 
 /// A line of three with `lock_count` open reservations of one cent.
-fn create_many(lock_count: usize) -> World {
+pub fn create_many(lock_count: usize) -> World {
     let funding =
         FundingLimits { max_channel_percent: 100, max_funder_percent: 100, ..Default::default() };
     let mut world = World::new(&Setup { funding, ..Setup::build_line(3) });
