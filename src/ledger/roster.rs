@@ -56,7 +56,8 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
     let (client, operator) = args.operator.load_client()?;
     let ledger = args.operator.ledger.parse().context("--ledger goes into each config.toml")?;
     client.audit(&operator).await?;
-    let config = Config { ledger: Some(ledger), ..Config::default() };
+    let udp_listen = Some((std::net::Ipv4Addr::UNSPECIFIED, 0).into());
+    let config = Config { ledger: Some(ledger), udp_listen, ..Config::default() };
     meshpay_ledger::directory::create_private_directory(&args.homes)
         .with_context(|| format!("cannot create {}", args.homes.display()))?;
     let load = |member: &Member| load_wallet(member, &args.homes, &config, operator.key());
