@@ -76,6 +76,9 @@ pub struct Carry {
     pub purge_token: Option<PurgeToken>,
     /// A sender widens this when it repeats a message.
     pub spread: Spread,
+    /// Whether a person waits for the message. For a few seconds it is then replicated at the speed
+    /// of the links, at several times the cost.
+    pub is_urgent: bool,
 }
 
 /// A message for [`Mesh::send`](crate::Mesh::send).

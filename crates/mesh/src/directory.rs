@@ -7,7 +7,7 @@ use meshpay_base::{Address, Instant};
 
 use crate::backbone::RESOLVER_COUNT;
 use crate::expiring_map::ExpiringMap;
-use crate::id::KioskId;
+use crate::id::{Boot, KioskId};
 use crate::registrant::REFRESH_INTERVAL;
 use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT, Version};
 use crate::wire::packet::Endpoint;
@@ -23,7 +23,7 @@ pub(crate) const BINDING_LIFETIME: Duration =
 pub(crate) const POINTER_LIFETIME: Duration = Duration::from_secs(15 * 60);
 
 /// The resolvers that are believed to hold a binding, each with its boot number.
-pub(crate) type Resolvers = [Option<(KioskId, u8)>; RESOLVER_COUNT];
+pub(crate) type Resolvers = [Option<(KioskId, Boot)>; RESOLVER_COUNT];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Location {

@@ -23,6 +23,10 @@ impl From<KioskId> for ShortId {
     }
 }
 
+/// Random per boot, because the mesh stores no counter. A repeated one hides a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Boot(#[serde(with = "postcard::fixint::le")] pub u16);
+
 /// A link or a bridge between two kiosks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Edge {

@@ -144,9 +144,15 @@ impl Peers {
     }
 
     /// Clears the failure of each channel peer for which `is_reachable`, and returns those peers.
-    pub fn clear_failures(&mut self, is_reachable: impl Fn(Address) -> bool) -> Vec<Address> {
+    pub fn clear_failures(
+        &mut self,
+        is_reachable: impl Fn(Address, Option<KioskId>) -> bool,
+    ) -> Vec<Address> {
         let failed = self.channel_peers.iter_mut().filter(|(_, peer)| peer.1.failed_at.is_some());
-        let recovered = failed.filter(|(address, _)| is_reachable(**address));
+        let recovered = failed.filter(|(address, (kind, whereabouts))| {
+            let own_kiosk = (*kind == NodeKind::Kiosk).then(|| (**address).into());
+            is_reachable(**address, own_kiosk.or(whereabouts.kiosk))
+        });
         recovered.filter_map(|(address, peer)| peer.1.failed_at.take().map(|_| *address)).collect()
     }
 

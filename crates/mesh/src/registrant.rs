@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 
-use crate::id::KioskId;
+use crate::id::{Boot, KioskId};
 use crate::wire::control::{Binding, Registration, Version};
 
 /// Kiosks other than the anchor that a phone visits before it publishes a new anchor.
@@ -35,11 +35,11 @@ pub(crate) struct Registrant {
 }
 
 impl Registrant {
-    pub fn new(address: Address, boot: u8) -> Self {
+    pub fn new(address: Address, boot: Boot) -> Self {
         Self {
             address,
             version: Version { boot, sequence: 0 },
-            refresh_interval: REFRESH_INTERVAL + REFRESH_INTERVAL * u32::from(boot) / 256,
+            refresh_interval: REFRESH_INTERVAL + REFRESH_INTERVAL * u32::from(boot.0 % 256) / 256,
             current: None,
             anchor: None,
             unpublished_kiosks: Vec::new(),

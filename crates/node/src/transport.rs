@@ -31,6 +31,10 @@ const ADVERT_KIND: u8 = 0x83;
 
 const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
+/// How long after an urgent lock the messages of its channel are urgent too.
+const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);
+/// A lock with at most this much time left is one that a customer waits for.
+const MAX_URGENT_TIME_LEFT: Duration = Duration::from_secs(130);
 /// A prime that keeps every mesh topic within two bytes on the wire.
 const PAYMENT_TOPIC_COUNT: u32 = 16_001;
 /// The keys of payers and payees that a node remembers. A retransmission carries its sender's key.
@@ -60,6 +64,8 @@ pub(crate) struct Transport {
     known_keys: FifoMap<Address, NodeKey, KNOWN_KEY_COUNT>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
     last_signatures: BTreeMap<Address, Option<Signature>>,
+    /// Until when the messages for a peer answer an urgent lock.
+    urgent_peers: FifoMap<Address, Instant, 256>,
     stranger_bucket: TokenBucket,
 }
 
@@ -71,6 +77,7 @@ impl Transport {
             duplicates: DuplicateFilter::default(),
             known_keys: FifoMap::default(),
             last_signatures: BTreeMap::new(),
+            urgent_peers: FifoMap::default(),
             stranger_bucket: TokenBucket::default(),
         }
     }
@@ -83,6 +90,7 @@ impl Transport {
     /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
     pub fn pack(
         &mut self,
+        now: Instant,
         outgoing: &Outgoing,
         retry_count: u32,
         spread: Spread,
@@ -101,16 +109,25 @@ impl Transport {
             (Some(key), _) => self.sealer.seal(key, &encode(message), include_key)?,
             (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
         };
+        let is_urgent = has_urgent_lock(message)
+            || self.urgent_peers.get(receiver).is_some_and(|until| now < *until);
         let purge_token = receiver_key.and_then(|key| self.derive_purge_token(&key, &payload));
         Some(meshpay_mesh::Message {
             destination: *receiver,
             locator: decode_locator(locator),
             priority: get_priority(message),
             lifetime: PAYMENT_MESSAGE_LIFETIME,
-            carry: Some(Carry { purge_token, spread }),
+            carry: Some(Carry { purge_token, spread, is_urgent }),
             topic: get_mesh_topic(message),
             payload,
         })
+    }
+
+    /// Notes a message to or from `peer`. The next few seconds' messages settle an urgent lock in it.
+    pub fn record_urgency(&mut self, now: Instant, peer: Address, message: &Message) {
+        if has_urgent_lock(message) {
+            self.urgent_peers.insert(peer, now + URGENT_EXCHANGE_TIME);
+        }
     }
 
     /// The token that ends the replicas of `payload`, which was exchanged with the node `other`.
@@ -207,6 +224,14 @@ fn may_reach_stranger(message: &Message) -> bool {
     }
 }
 
+fn has_urgent_lock(message: &Message) -> bool {
+    let Message::Update { update, .. } = message else { return false };
+    let mut times_left = update.timing.iter().flat_map(|timing| &timing.times_left);
+    times_left.any(|ticks| {
+        (Duration::from_millis(1)..=MAX_URGENT_TIME_LEFT).contains(&ticks.to_duration())
+    })
+}
+
 /// What ends a lock goes before what only starts one.
 fn get_priority(message: &Message) -> Priority {
     let is_resolution = |operation: &Operation| {
@@ -280,7 +305,7 @@ mod tests {
                 message: create_update(version),
                 topic: None,
             };
-            self.sender.pack(&outgoing, 0, Spread::Narrow).unwrap().payload
+            self.sender.pack(Instant(0), &outgoing, 0, Spread::Narrow).unwrap().payload
         }
 
         fn unpack_message(

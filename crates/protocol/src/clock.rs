@@ -37,7 +37,8 @@ impl Ticks {
         Self(u32::try_from(count).unwrap_or(u32::MAX))
     }
 
-    fn to_duration(self) -> Duration {
+    /// The time that the ticks count.
+    pub fn to_duration(self) -> Duration {
         Duration::from_millis(u64::from(self.0) * Self::MILLISECONDS)
     }
 }

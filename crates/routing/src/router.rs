@@ -340,17 +340,6 @@ impl Router {
             + self.searches.get_overlay_edge_count()
     }
 
-    /// The kiosks that the table names.
-    pub fn count_known_kiosks(&self) -> usize {
-        self.shared
-            .table
-            .get_graph()
-            .get_vertices()
-            .iter()
-            .filter(|vertex| vertex.is_kiosk())
-            .count()
-    }
-
     /// The size of the routing state in memory.
     pub fn get_state_size_bytes(&self) -> usize {
         size_of::<Self>()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::bucket_queue::BucketQueue;
-use crate::id::{Edge, KioskId, ShortId, is_sequence_newer};
+use crate::id::{Boot, Edge, KioskId, ShortId, is_sequence_newer};
 use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT, Version, VicinityRecord};
 
 pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
@@ -24,7 +24,7 @@ struct Entry {
     kiosk: KioskId,
     /// Absent if the kiosk is known only from the edges of others.
     sequence: Option<u16>,
-    boot: u8,
+    boot: Boot,
     edges: EdgeList,
     /// When the kiosk became unreachable, or was first heard of, in seconds; absent if it was
     /// reachable at the last review.
@@ -208,7 +208,7 @@ impl KioskMap {
         self.entries.push(Entry {
             kiosk,
             sequence: None,
-            boot: 0,
+            boot: Boot(0),
             edges: EdgeList::default(),
             lost_at_s: Some(get_seconds(now)),
         });
@@ -351,7 +351,7 @@ impl KioskMap {
         tree: &PathTree,
         key: KioskId,
         retained_at: Option<Instant>,
-    ) -> impl Iterator<Item = (KioskId, u8)> {
+    ) -> impl Iterator<Item = (KioskId, Boot)> {
         let (before, after) = self.ring.split_at(self.ring.partition_point(|slot| slot.0 < key));
         let is_retained = move |index| {
             let expires_at = get_resolver_expiry(self.get_entry(index));

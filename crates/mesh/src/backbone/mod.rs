@@ -16,7 +16,7 @@ use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
 pub(crate) use self::flooding::Outgoing;
 use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
-use crate::id::{KioskId, ShortId, hash_bytes};
+use crate::id::{Boot, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
 use crate::timer::schedule_earliest;
 use crate::wire::control::{Advertisement, Offer};
@@ -39,7 +39,7 @@ const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 #[derive(Debug)]
 pub(crate) struct Backbone {
     kiosk: KioskId,
-    boot: u8,
+    boot: Boot,
     map: KioskMap,
     adjacencies: Adjacencies,
     /// Shortest paths over the live adjacencies and the other kiosks' records.
@@ -64,7 +64,7 @@ pub(crate) struct Backbone {
 }
 
 impl Backbone {
-    pub fn new(now: Instant, kiosk: KioskId, boot: u8) -> Self {
+    pub fn new(now: Instant, kiosk: KioskId, boot: Boot) -> Self {
         let map = KioskMap::new(now, kiosk);
         Self {
             kiosk,
@@ -188,7 +188,7 @@ impl Backbone {
         &self,
         now: Instant,
         phone: Address,
-    ) -> [Option<(KioskId, u8)>; RESOLVER_COUNT] {
+    ) -> [Option<(KioskId, Boot)>; RESOLVER_COUNT] {
         let mut successors = self.map.iter_successors(&self.tree, phone.into(), Some(now)).fuse();
         std::array::from_fn(|_| successors.next())
     }

@@ -15,6 +15,9 @@ use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecor
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
     Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
+/// An idle phone registers at most once in this time, divided by the square of the kiosks that its
+/// home reaches. Few packets come down a host route in a small component, and a search repairs it.
+const REGISTRATION_INTERVAL: Duration = Duration::from_secs(40);
 /// How long after payment traffic a phone keeps testing its uplink.
 const ACTIVE_TIME: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,21 +41,22 @@ impl Mesh {
                 }
                 self.send_advertisements(now);
                 if new != old {
-                    self.register(now);
+                    self.register_after_change(now);
                 }
-                if new.is_some_and(|new| old.is_some_and(|old| old.0 == new.0 && old.1 != new.1)) {
+                // The children may not notice: the rate limit merges a retraction with the next offer.
+                if new.is_some_and(|new| old.is_none_or(|old| old.0 == new.0 && old.1 != new.1)) {
                     self.links.notify_children();
                 }
                 if old.is_none() && new.is_some() {
                     self.handle_attached(now);
-                    self.handle_routes_gained();
+                    self.handle_routes_gained(now);
                 }
             }
             Role::Kiosk(kiosk) => {
                 if kiosk.backbone.update_adjacencies(now, &mut self.links) {
                     self.handle_attached(now);
                     self.update_attachment(now);
-                    self.handle_routes_gained();
+                    self.handle_routes_gained(now);
                 }
                 self.send_advertisements(now);
             }
@@ -72,18 +76,42 @@ impl Mesh {
     }
 
     /// Retries what waits for a route, and tells the node of channel peers that may have one now.
-    fn handle_routes_gained(&mut self) {
+    fn handle_routes_gained(&mut self, now: Instant) {
         self.unrouted.extend(self.held.take_matching(|_| true));
-        let recovered = self.peers.clear_failures(|peer| match &self.role {
-            Role::Phone(_) => true,
+        let recovered = self.peers.clear_failures(|peer, kiosk| match &self.role {
+            Role::Phone(_) => !self.replicator.is_known_remote(now, kiosk),
             Role::Kiosk(kiosk) => kiosk.backbone.get_distance(peer.into()).is_some(),
         });
         self.events.extend(recovered.into_iter().map(Event::Reachable));
     }
 
-    /// Sends a phone's registration to its home kiosk.
-    fn register(&mut self, now: Instant) {
+    /// Registers a phone whose path has changed, unless it is idle and its path keeps changing.
+    fn register_after_change(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
+        let kiosk_count = phone.gradient.get_home().map_or(u16::MAX, |home| home.offer.kiosk_count);
+        let token_interval = REGISTRATION_INTERVAL / u32::from(kiosk_count.max(1)).pow(2);
+        let rate = Rate { token_interval, burst_token_count: 2 };
+        if now < phone.active_until
+            || !self.replicator.has_demand()
+            || phone.registration_bucket.try_consume(now, rate, 1)
+        {
+            self.register(now);
+        } else {
+            phone.register_at = Some(phone.registration_bucket.get_ready_time(rate));
+        }
+    }
+
+    /// Sends a registration that was held back, because an answer must find this phone.
+    pub(super) fn register_if_deferred(&mut self, now: Instant) {
+        if matches!(&self.role, Role::Phone(phone) if phone.register_at.is_some()) {
+            self.register(now);
+        }
+    }
+
+    /// Sends a phone's registration to its home kiosk.
+    pub(super) fn register(&mut self, now: Instant) {
+        let Role::Phone(phone) = &mut self.role else { return };
+        phone.register_at = None;
         let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach() };
         let is_first = phone.registrant.get_last_kiosk().is_none();
         let registration = phone.registrant.register(now, home.offer.kiosk);
@@ -97,13 +125,15 @@ impl Mesh {
             phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
         }
         let peers = self.peers.iter_channel_peers().take(MAX_REGISTERED_PEER_COUNT);
-        let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None)).collect();
+        let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None));
+        let peers =
+            peers.filter(|peer| !self.replicator.is_known_remote(now, peer.kiosk)).collect();
         self.links.send_message(home.link, &LinkMessage::Register(registration, peers));
     }
 
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
         if self.get_uplink() == Some(link) {
-            self.register(now);
+            self.register_after_change(now);
             self.links.notify_children();
         }
     }
@@ -129,6 +159,7 @@ impl Mesh {
                 phone.gradient.get_next_deadline(),
                 phone.registrant.get_next_deadline(),
                 phone.probe_at,
+                phone.register_at,
                 phone.announce_at,
             ]),
             Role::Kiosk(kiosk) => {
@@ -153,6 +184,8 @@ impl Mesh {
                 let is_announcement_due = phone.announce_at.take_if(|at| *at <= now).is_some();
                 if is_due(phone.registrant.get_next_deadline()) {
                     self.register(now);
+                } else if is_due(phone.register_at) {
+                    self.register_after_change(now);
                 }
                 if is_announcement_due {
                     self.send_announcements(now);
@@ -164,7 +197,7 @@ impl Mesh {
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;
                     is_publication_due = true;
-                    self.handle_routes_gained();
+                    self.handle_routes_gained(now);
                     self.update_attachment(now);
                 }
                 if is_publication_due {

@@ -1,9 +1,9 @@
 //! Moves packets between the live routes and the replication.
 
-use meshpay_base::{Address, Instant, LinkId};
+use meshpay_base::{Instant, LinkId};
 
 use super::{Mesh, Role};
-use crate::replication::{Attachment, ReplicaId};
+use crate::replication::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
 impl Mesh {
@@ -22,29 +22,29 @@ impl Mesh {
         }
         self.replicator.replicate(now, packet);
         (packet.destination.kiosk, packet.is_replicated_here) = (kiosk, true);
-        self.report_failure_once(now, packet);
+        // An urgent replica may arrive as soon as a live packet would.
+        if !packet.is_urgent {
+            self.report_failure_once(now, packet);
+        }
     }
 
     /// Stores a replica from the neighbor on `link`.
     pub(super) fn accept_replica(&mut self, now: Instant, link: LinkId, packet: Packet) {
-        if let Some(id) = self.replicator.accept(now, link, packet) {
-            self.route_replicas(now, Some(id), None);
+        let destination = packet.destination.address;
+        if let Some(id) = self.replicator.accept(now, link, packet)
+            && matches!(self.role, Role::Kiosk(_))
+        {
+            let is_destination_local =
+                destination.is_some_and(|phone| self.find_host_link(now, phone).is_some());
+            self.route_replicas(now, Selection::New { id, is_destination_local });
         }
     }
 
-    /// Sends each replica for which a kiosk has a live route on that route: the one with `id`, those
-    /// for `address`, or all.
-    pub(super) fn route_replicas(
-        &mut self,
-        now: Instant,
-        id: Option<ReplicaId>,
-        address: Option<Address>,
-    ) {
+    /// Sends each replica in `selection` for which a kiosk has a live route on that route.
+    pub(super) fn route_replicas(&mut self, now: Instant, selection: Selection) {
         let Role::Kiosk(kiosk) = &self.role else { return };
-        let has_route = |destination: Address, packet: &Packet| {
-            if address.is_some_and(|address| address != destination) {
-                return false;
-            }
+        let has_route = |packet: &Packet| {
+            let Some(destination) = packet.destination.address else { return false };
             let is_live =
                 |target| target != self.id && kiosk.backbone.get_distance(target).is_some();
             let next_hop = self.search.get_next_hop(now, destination);
@@ -52,7 +52,7 @@ impl Mesh {
                 || next_hop.is_some_and(|next_hop| self.links.find_radio_link(next_hop).is_some())
                 || kiosk.directory.find_remote(now, destination).is_some_and(is_live)
         };
-        self.unrouted.extend(self.replicator.take_routable(now, id, has_route));
+        self.unrouted.extend(self.replicator.take_routable(now, selection, has_route));
     }
 
     /// Tells the replication which kiosks this node reaches live.
@@ -77,7 +77,7 @@ impl Mesh {
                     kiosks,
                 );
                 if kiosk_count > 1 {
-                    self.route_replicas(now, None, None);
+                    self.route_replicas(now, Selection::All);
                 }
             }
         }

@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 
 use super::{Mesh, Role};
 use crate::backbone::LINK_COST;
+use crate::wire::packet::Endpoint;
 use crate::{Locator, PathEstimate};
 
 /// The round-trip time of a radio link, until one is measured.
@@ -22,6 +23,8 @@ const HOST_ROUTE_HOP_COUNT: u32 = 3;
 const MAX_LIVE_NEWS_AGE: Duration = Duration::from_secs(12);
 /// A phone whose news would be older than this is not in the same cloud of phones.
 const MAX_NEARBY_NEWS_AGE: Duration = Duration::from_secs(60);
+/// That limit grows by this for each kiosk in the component.
+const NEWS_AGE_PER_KIOSK: Duration = Duration::from_secs(10);
 /// What a link adds to the age of news, with the wait for the next update.
 const NEWS_AGE_PER_LINK: Duration = Duration::from_secs(3);
 /// The least delay of a packet that has no live route.
@@ -92,13 +95,19 @@ impl Mesh {
         if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_news) {
             return self.estimate_hops(hop_count);
         }
-        let is_far = self
-            .replicator
-            .estimate_news_age(now, endpoint)
-            .is_some_and(|age| age > MAX_NEARBY_NEWS_AGE);
-        let is_cut_off =
-            endpoint.get_phone().is_none() && (news_age.is_some() || self.get_uplink().is_none());
-        if is_far || is_cut_off { PathEstimate::Unreachable } else { PathEstimate::Unknown }
+        // A kiosk in the same cloud of phones would have offered itself.
+        let is_cut_off = endpoint.get_phone().is_none() && self.get_kiosk_hop_count().is_none();
+        // Without demand, news ages even on live paths.
+        let is_far = self.is_far(now, endpoint)
+            && (self.replicator.has_demand() || self.get_reachable_kiosk_count() <= 1);
+        let is_unmapped = endpoint.get_phone().is_none()
+            && matches!(self.role, Role::Kiosk(_))
+            && !self.replicator.is_hedging_useful();
+        if is_cut_off || is_far || is_unmapped {
+            PathEstimate::Unreachable
+        } else {
+            PathEstimate::Unknown
+        }
     }
 
     /// The expected delay of a carried message to `destination`, if this node has news of it or of
@@ -134,13 +143,6 @@ impl Mesh {
         }
     }
 
-    /// Whether most of the kiosks of which this node has news have no live route. The mesh itself
-    /// makes no use of this.
-    pub fn is_partitioned(&self) -> bool {
-        let known_count = self.replicator.count_known_kiosks().max(2);
-        2 * self.get_reachable_kiosk_count() <= known_count && self.replicator.has_demand()
-    }
-
     /// The neighbours on usable radio links.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = (Address, NodeKind)> {
         self.links.iter_radio_neighbors().map(|neighbor| {
@@ -168,6 +170,14 @@ impl Mesh {
             Role::Phone(phone) => phone.gradient.get_home().map(|home| home.offer.hop_count.into()),
             Role::Kiosk(_) => Some(0),
         }
+    }
+
+    /// Whether the news shows that no flood of this node's component would find `destination`.
+    pub(super) fn is_far(&self, now: Instant, destination: Endpoint) -> bool {
+        let age = self.replicator.estimate_news_age(now, destination);
+        age.is_some_and(|age| {
+            age > MAX_NEARBY_NEWS_AGE + NEWS_AGE_PER_KIOSK * self.get_reachable_kiosk_count() as u32
+        })
     }
 
     fn estimate_hops(&self, hop_count: u32) -> PathEstimate {

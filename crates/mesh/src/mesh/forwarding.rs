@@ -11,7 +11,7 @@ use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
 use crate::wire::control::Control;
-use crate::wire::packet::Packet;
+use crate::wire::packet::{Endpoint, Packet};
 use crate::{Event, Priority, PurgeToken};
 
 /// A replica that arrives within this many seconds has crossed a live path.
@@ -62,11 +62,21 @@ impl Mesh {
         if self.is_source(&packet) && packet.replica.is_none() {
             packet.source = self.get_endpoint();
         }
-        let link = self.find_direct_link(&packet).or_else(|| match self.role {
-            _ if !self.config.options.relay => None,
-            Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
-            Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
-        });
+        let link = self.find_direct_link(packet.destination, self.is_source(&packet)).or_else(
+            || match self.role {
+                _ if !self.config.options.relay => None,
+                Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
+                Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
+            },
+        );
+        // Where routes fail often, an urgent packet cannot wait to learn whether its own does.
+        if packet.is_urgent
+            && (link.is_none()
+                || packet.is_local && link != self.find_direct_link(packet.destination, true))
+            && self.replicator.is_hedging_useful()
+        {
+            self.replicate(now, &mut packet);
+        }
         match link {
             Some(link) => {
                 // The route may fail, and the link with it, but then the packet is replicated again.
@@ -89,7 +99,9 @@ impl Mesh {
         let flow = match ingress {
             Some(ingress) => Flow::Link(ingress),
             None if !packet.is_local => Flow::Stored,
-            None if self.find_direct_link(&packet) == Some(link) => {
+            None if self.find_direct_link(packet.destination, self.is_source(&packet))
+                == Some(link) =>
+            {
                 Flow::Direct { has_topic: packet.topic.is_some() }
             }
             None => Flow::Own,
@@ -162,9 +174,11 @@ impl Mesh {
     }
 
     /// An Internet link carries only the packets of its two ends.
-    fn find_direct_link(&self, packet: &Packet) -> Option<LinkId> {
-        let destination = packet.destination;
-        let is_source = self.is_source(packet);
+    pub(super) fn find_direct_link(
+        &self,
+        destination: Endpoint,
+        is_source: bool,
+    ) -> Option<LinkId> {
         let neighbors = self.links.iter_neighbors().filter(|neighbor| match destination.address {
             Some(address) => neighbor.address == address && (neighbor.is_radio || is_source),
             None => neighbor.kiosk == destination.kiosk && neighbor.is_radio,
@@ -200,20 +214,22 @@ impl Mesh {
             self.search.remove_host_route(now, destination);
             progress.is_bounced |= std::mem::take(&mut progress.is_descending);
         }
-        // A kiosk in this cloud of phones would have offered itself.
-        if uplink.is_none()
-            && packet.destination.get_phone().is_some()
-            && (packet.held_since.is_none() || packet.priority.is_payment())
+        if uplink.is_some() {
+            if packet.is_local && !self.replicator.is_probably_live(now, packet.destination.kiosk) {
+                self.replicate(now, packet);
+            }
+        } else if packet.destination.get_phone().is_none()
+            || (packet.commitment.is_some() && self.is_far(now, packet.destination))
+        {
+            // A search would fail: a kiosk in this cloud of phones would have offered itself.
+            if self.links.iter_radio_neighbors().next().is_some() {
+                self.replicate(now, packet);
+            }
+        } else if (packet.held_since.is_none() || packet.priority.is_payment())
             && !packet.is_control
             && (packet.priority < Priority::Upkeep || self.search.admit_upkeep_search(now))
         {
             self.start_search(now, destination);
-        }
-        if uplink.is_some()
-            && packet.is_local
-            && !self.replicator.is_probably_live(now, packet.destination.kiosk)
-        {
-            self.replicate(now, packet);
         }
         uplink
     }
@@ -278,16 +294,16 @@ impl Mesh {
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
         let held_since = *packet.held_since.get_or_insert(now);
-        // Routes between attached nodes are usually repaired within the delay.
-        let is_in_cloud = self.get_kiosk_hop_count().is_none()
-            && self.links.iter_radio_neighbors().next().is_some();
-        if now - held_since >= REPORT_DELAY || is_in_cloud || packet.replica.is_some() {
+        // A route is usually repaired or found within the delay.
+        if now - held_since >= REPORT_DELAY || packet.replica.is_some() {
             self.replicate(now, &mut packet);
         }
         if now - held_since >= REPORT_DELAY {
             self.report_failure_once(now, &mut packet);
         }
-        let is_over = now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
+        // A replica is routed again when a route appears, unless a lookup is under way.
+        let is_stored = packet.is_replicated_here && self.is_far(now, packet.destination);
+        let is_over = is_stored || now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
         match dropped {
             Some(mut packet) if packet.commitment.is_some() => self.replicate(now, &mut packet),

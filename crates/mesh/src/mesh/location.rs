@@ -45,15 +45,15 @@ impl Mesh {
             return self.accept_registration(now, sender, registration, &peers);
         };
         let next_link = own.gradient.find_link(&self.links, kiosk.into());
-        // Without a route, this node has retracted its offer, and the sender will register again.
+        if let Some(neighbor) = self.links.get_neighbor_mut(link) {
+            neighbor.is_child = true;
+        }
+        // Without a route, the sender is told to register again when there is one.
         let Some(next_link) =
             next_link.filter(|next| *next != link && phone != self.config.address)
         else {
             return;
         };
-        if let Some(neighbor) = self.links.get_neighbor_mut(link) {
-            neighbor.is_child = true;
-        }
         self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
     }

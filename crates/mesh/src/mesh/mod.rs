@@ -22,11 +22,11 @@ use crate::backbone::Backbone;
 use crate::directory::Directory;
 use crate::gradient::Gradient;
 use crate::hold::HoldBuffer;
-use crate::id::KioskId;
+use crate::id::{Boot, KioskId};
 use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::registrant::Registrant;
-use crate::replication::Replicator;
+use crate::replication::{Replicator, Selection};
 use crate::timer::find_earliest;
 use crate::wire::control::{Control, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
@@ -48,6 +48,9 @@ struct Phone {
     probe_at: Option<Instant>,
     /// When the channel peers are told the home kiosk.
     announce_at: Option<Instant>,
+    registration_bucket: TokenBucket,
+    /// When a registration that the rate limit held back is sent.
+    register_at: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -100,13 +103,15 @@ impl Mesh {
         let role = match config.kind {
             NodeKind::Phone => Role::Phone(Box::new(Phone {
                 gradient: Gradient::default(),
-                registrant: Registrant::new(config.address, rng.random()),
+                registrant: Registrant::new(config.address, Boot(rng.random())),
                 active_until: now,
                 probe_at: None,
                 announce_at: None,
+                registration_bucket: TokenBucket::default(),
+                register_at: None,
             })),
             NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
-                backbone: Backbone::new(now, id, rng.random()),
+                backbone: Backbone::new(now, id, Boot(rng.random())),
                 directory: Directory::default(),
                 publish_at: None,
                 publish_bucket: TokenBucket::default(),
@@ -229,13 +234,16 @@ impl Mesh {
         let destination = self.resolve_endpoint(now, destination, locator);
         let packet =
             Packet::new(priority, self.get_endpoint(), destination, now + lifetime, payload);
+        let is_urgent = carry.is_some_and(|carry| carry.is_urgent);
         let commitment = purge_token.map(Into::into);
-        let packet = Packet { commitment, purge_token, spread, topic, is_local: true, ..packet };
+        let packet =
+            Packet { is_urgent, commitment, purge_token, spread, topic, is_local: true, ..packet };
         if topic.is_some() {
             self.links.remove_superseded(&packet);
             self.held.take_matching(|held| packet.supersedes(held));
             self.replicator.purge_superseded(now, &packet);
         }
+        self.register_if_deferred(now);
         if priority.is_payment() {
             self.mark_active(now);
         }
@@ -253,6 +261,7 @@ impl Mesh {
     pub fn announce_location(&mut self, now: Instant) {
         if matches!(&self.role, Role::Phone(phone) if phone.gradient.get_home().is_some()) {
             self.mark_active(now);
+            self.register_if_deferred(now);
             self.send_announcements(now);
             self.propagate_changes(now);
         }
@@ -343,6 +352,7 @@ impl Mesh {
 
     /// Brings routes up to date with the links, then routes every packet that may have a new route.
     fn propagate_changes(&mut self, now: Instant) {
+        let old_uplink = self.get_uplink();
         if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
             self.update_routes(now);
         }
@@ -356,6 +366,10 @@ impl Mesh {
                     self.retry_held(address);
                     if neighbor.is_radio {
                         self.replicator.open_session(now, &mut self.links, link, address);
+                        // A new session on the uplink: the neighbor may have lost its host routes.
+                        if old_uplink == Some(link) {
+                            self.handle_path_changed(now, link);
+                        }
                     }
                 }
                 LinkChange::Unusable(link) => self.replicator.close_session(now, link),
@@ -374,7 +388,7 @@ impl Mesh {
 
     fn retry_destination(&mut self, now: Instant, address: Address) {
         if self.links.find_radio_link(address).is_none() {
-            self.route_replicas(now, None, Some(address));
+            self.route_replicas(now, Selection::Destination(address));
         }
         self.retry_held(address);
     }
@@ -425,6 +439,12 @@ impl Mesh {
         priority: Priority,
         control: &Control,
     ) {
+        if matches!(self.role, Role::Phone(_))
+            && self.replicator.is_known_remote(now, destination.kiosk)
+            && self.find_direct_link(destination, true).is_none()
+        {
+            return;
+        }
         let is_between_kiosks =
             destination.address.is_none() && matches!(self.role, Role::Kiosk(_));
         let source = if is_between_kiosks { self.id.into() } else { self.get_endpoint() };

@@ -166,6 +166,7 @@ impl Mesh {
             // Being searched for suggests that the path from the home kiosk is broken.
             if let Some(uplink) = uplink {
                 self.handle_path_changed(now, uplink);
+                self.register_if_deferred(now);
             }
         } else if let Some(hop_limit) = remaining_limit {
             self.flood_query(Some(link), Query { hop_limit, ..query });

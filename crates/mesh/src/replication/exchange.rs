@@ -6,9 +6,9 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
-use super::news::LINK_AGE_S;
+use super::news::{AgeCache, LINK_AGE_S};
 use super::replica::{Holder, Replica, Sighting};
-use super::session::{MAX_SESSION_COUNT, Session, select_ids, set_bit};
+use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
 use crate::Priority;
 use crate::link::{Flow, LinkTable};
@@ -25,6 +25,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
 /// In a crowd they are this many batch delays apart, and purges without an inventory that many.
 const BATCHES_PER_UPDATE: u32 = 6;
 const BATCHES_PER_PURGE: u32 = 3;
+/// A scan follows an update by this many.
+const BATCHES_PER_SCAN: u32 = 2;
 /// Updates continue for this long after the last replica that needed them.
 const DEMAND_TIME: Duration = Duration::from_secs(120);
 /// How long a request to one neighbor defers those to others. After that it defers none.
@@ -53,12 +55,14 @@ impl Replicator {
         self.close_session(now, link);
         self.observe_neighbor(now, neighbor);
         let used_bits = self.sessions.iter().fold(0, |bits, session| bits | session.bit);
-        let index = used_bits.trailing_ones();
-        if index >= MAX_SESSION_COUNT {
-            return;
+        if used_bits | self.closed_bits == u64::MAX {
+            let closed_bits = std::mem::take(&mut self.closed_bits);
+            self.store.iter_mut().for_each(|replica| replica.offered_bits &= !closed_bits);
         }
-        let bit = 1u64 << index;
-        self.store.iter_mut().for_each(|replica| replica.offered_bits &= !bit);
+        // Beyond 64 neighbors, one gets only live packets.
+        let Some(bit) = 1u64.checked_shl((used_bits | self.closed_bits).trailing_ones()) else {
+            return;
+        };
         self.sessions.push(Session::new(link, neighbor, bit));
         // One end sends its table and the other the differences. The other begins at its next update.
         if self.address < neighbor {
@@ -70,6 +74,7 @@ impl Replicator {
     pub fn close_session(&mut self, now: Instant, link: LinkId) {
         if let Some(index) = self.sessions.iter().position(|session| session.link == link) {
             let session = self.sessions.swap_remove(index);
+            self.closed_bits |= session.bit;
             self.observe_neighbor(now, session.neighbor);
         }
     }
@@ -103,9 +108,15 @@ impl Replicator {
             self.update_at = has_demand
                 .then(|| now + UPDATE_INTERVAL.max(BATCHES_PER_UPDATE * self.get_batch_delay()));
         }
-        if self.flush_at.take_if(|at| *at <= now).is_some() {
-            self.select_offers(now);
+        let is_scan_due = self.scan_at.take_if(|at| *at <= now).is_some();
+        if self.flush_at.take_if(|at| *at <= now).is_some() || is_scan_due {
+            self.select_offers(now, is_scan_due);
             self.flush_sessions(now, links);
+            for index in 0..self.sessions.len() {
+                if !self.sessions[index].requested_ids.is_empty() {
+                    self.send_requested(now, links, self.sessions[index].link);
+                }
+            }
         }
     }
 
@@ -124,7 +135,12 @@ impl Replicator {
                     replica.offered_bits &= !session.bit;
                     continue;
                 }
-                let packet = replica.copy_packet(to_seconds(now), false);
+                let mut packet = replica.copy_packet(to_seconds(now), false);
+                if let Some(tag) = &mut packet.replica
+                    && Some(link) == self.attachment.uplink
+                {
+                    tag.is_at_kiosk &= !std::mem::take(&mut replica.is_handed_up);
+                }
                 self.budget.spend_on_replica(packet.get_size_bytes());
                 self.transfer_count += 1;
                 links.send_packet(link, Flow::Stored, packet);
@@ -197,7 +213,12 @@ impl Replicator {
             }
         }
         if self.news.merge(now_s, news) {
-            self.schedule_scan(now + self.get_batch_delay());
+            let delay = if news.is_complete {
+                SCAN_DELAY
+            } else {
+                BATCHES_PER_SCAN * self.get_batch_delay()
+            };
+            self.schedule_scan(now + delay);
         }
     }
 
@@ -270,12 +291,15 @@ impl Replicator {
     }
 
     /// Applies the rule to the new replicas, or to all, and fills the sessions' next inventories.
-    fn select_offers(&mut self, now: Instant) {
+    fn select_offers(&mut self, now: Instant, is_scan: bool) {
+        if !is_scan && self.new_ids.is_empty() {
+            return;
+        }
         let now_s = to_seconds(now);
         let budget_share = self.budget.get_replica_share(now);
         let max_live_age_s = self.find_max_live_age_s(now_s);
         let (kiosk_count, uplink) = (self.attachment.kiosk_count, self.attachment.uplink);
-        let is_kiosk = self.landmark.is_some_and(LandmarkId::is_kiosk);
+        let is_covered = self.is_covered();
         let has_kiosk_news = self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_NEWS_AGE_S;
         let mut all_bits = 0;
         let mut uplink_bit = 0;
@@ -284,24 +308,31 @@ impl Replicator {
             uplink_bit |= if Some(session.link) == uplink { session.bit } else { 0 };
         }
         let (news, sessions) = (&self.news, &mut self.sessions);
+        let closed_bits = if is_scan { std::mem::take(&mut self.closed_bits) } else { 0 };
+        let mut ages = AgeCache::new(news, now_s);
+        let mut has_expired = false;
         let mut select = |replica: &mut Replica| {
-            let age_s =
-                replica.target.map_or(UNKNOWN_AGE_S, |target| news.get_age_s(now_s, target));
+            replica.offered_bits &= !closed_bits;
+            if replica.expires_at <= now {
+                has_expired = true;
+                return;
+            }
+            let age_s = replica.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
             let share = get_usable_share(replica, budget_share);
             let slack_s = (self.slack_s as f32 * share) as Seconds;
             let is_live = age_s <= max_live_age_s;
-            let holder = Holder { now: now_s, slack_s, kiosk_count, is_kiosk, has_kiosk_news };
+            let holder = Holder { now: now_s, slack_s, is_covered, has_kiosk_news };
             let is_spreading = replica.apply_gradient(holder, age_s);
+            replica.is_at_kiosk &= kiosk_count > 0;
             let mut bits = 0;
             if self.may_relay && share > 0.0 && !replica.is_routed {
                 // Without news, a phone with a route to all kiosks leaves the packet to them.
                 if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
                     (bits, replica.active_at) = (all_bits, now_s);
-                } else if (is_live || replica.is_urgent(now_s))
-                    && uplink_bit != 0
-                    && !std::mem::replace(&mut replica.is_at_kiosk, true)
-                {
-                    bits = uplink_bit;
+                }
+                if is_live && !std::mem::replace(&mut replica.is_at_kiosk, true) {
+                    replica.is_handed_up = true;
+                    bits |= uplink_bit;
                 }
             }
             bits &= !replica.offered_bits;
@@ -313,17 +344,24 @@ impl Replicator {
                     && session.bit & replica.offered_bits == 0;
                 if is_delivery || session.bit & bits != 0 {
                     replica.offered_bits |= session.bit;
-                    session.is_urgent |= is_delivery || replica.is_urgent(now_s);
-                    session.unlisted_ids.push(replica.id);
+                    // An inventory would double the time per link.
+                    if replica.is_urgent(now_s) && !is_covered {
+                        session.requested_ids.push(replica.id);
+                    } else {
+                        session.is_urgent |= is_delivery || replica.is_near(now_s);
+                        session.unlisted_ids.push(replica.id);
+                    }
                 }
             }
         };
         let new_ids = std::mem::take(&mut self.new_ids);
-        if std::mem::take(&mut self.needs_scan) {
-            self.store.remove_expired(now);
+        if is_scan {
             self.store.iter_mut().for_each(select);
         } else {
             new_ids.into_iter().for_each(|id| self.store.get_mut(id).map_or((), &mut select));
+        }
+        if has_expired {
+            self.store.remove_expired(now);
         }
     }
 

@@ -37,6 +37,9 @@ const KIOSK_STORE_BYTES: usize = 1024 * 1024;
 const KIOSK_BUDGET_FACTOR: u64 = 4;
 const MAX_SIGHTING_COUNT: usize = 1024;
 const SIGHTING_LIFETIME: Duration = Duration::from_secs(3600);
+/// Below these, a flood of the component is cheap, or needed to leave it.
+const MIN_COVERING_KIOSKS: usize = 16;
+const MIN_COVERAGE_PERCENT: usize = 60;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
 /// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
@@ -50,6 +53,18 @@ pub(crate) struct Attachment {
     pub kiosk_count: usize,
     /// A phone's first link toward its home kiosk.
     pub uplink: Option<LinkId>,
+}
+
+/// The replicas for which a live route may have appeared.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Selection {
+    /// One that has just arrived. `is_destination_local` if a host route leads to its destination.
+    New {
+        id: ReplicaId,
+        is_destination_local: bool,
+    },
+    Destination(Address),
+    All,
 }
 
 #[derive(Debug)]
@@ -71,10 +86,12 @@ pub(crate) struct Replicator {
     /// When each prefix was first requested, so that two neighbors are not asked for one replica.
     requested_at: BTreeMap<u16, Instant>,
     inventory_sequence: u16,
+    /// The bits of closed sessions, which the next scan clears in the replicas.
+    closed_bits: u64,
     /// The replicas that arrived since the last flush.
     new_ids: Vec<ReplicaId>,
-    /// Whether the next flush applies the rule to all replicas.
-    needs_scan: bool,
+    /// When the rule is next applied to all replicas.
+    scan_at: Option<Instant>,
     flush_at: Option<Instant>,
     update_at: Option<Instant>,
     /// When a replica last arrived that no live route could deliver.
@@ -102,8 +119,9 @@ impl Replicator {
             own_topics: ExpiringMap::default(),
             requested_at: BTreeMap::new(),
             inventory_sequence,
+            closed_bits: 0,
             new_ids: Vec::new(),
-            needs_scan: false,
+            scan_at: None,
             flush_at: None,
             update_at: None,
             demanded_at: None,
@@ -113,7 +131,7 @@ impl Replicator {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        find_earliest([self.flush_at, self.update_at])
+        find_earliest([self.scan_at, self.flush_at, self.update_at])
     }
 
     /// Makes a phone a landmark once it has `peer_count` channel peers.
@@ -135,20 +153,12 @@ impl Replicator {
             kiosks.map(|(kiosk, link_count)| (kiosk, LINK_AGE_S * Seconds::from(link_count)));
         self.news.set_live_kiosks(to_seconds(now), ages);
         self.attachment = attachment;
-        self.schedule_scan(now + exchange::SCAN_DELAY);
+        self.schedule_scan(now + self.get_batch_delay());
     }
 
     /// The kiosk of which this node has the freshest news.
     pub fn get_nearest_kiosk(&self) -> Option<KioskId> {
         self.news.get_nearest_kiosk()
-    }
-
-    pub fn count_known_kiosks(&self) -> usize {
-        self.news.count_kiosks()
-    }
-
-    pub fn has_demand(&self) -> bool {
-        self.update_at.is_some() || self.attachment.kiosk_count > 0
     }
 
     pub fn is_known_kiosk(&self, now: Instant, kiosk: KioskId) -> bool {
@@ -183,6 +193,22 @@ impl Replicator {
         age_s <= self.find_max_live_age_s(now)
     }
 
+    /// Whether a phone has news of `kiosk`, by which no live route leads there.
+    pub fn is_known_remote(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
+        kiosk.is_some_and(|kiosk| self.is_known_kiosk(now, kiosk))
+            && !self.is_probably_live(now, kiosk)
+    }
+
+    /// Whether replicas that no live route could deliver have arrived lately.
+    pub fn has_demand(&self) -> bool {
+        self.update_at.is_some()
+    }
+
+    /// Whether live routes are unreliable here, and a flood of the component is affordable.
+    pub fn is_hedging_useful(&self) -> bool {
+        self.has_demand() && !self.is_covered()
+    }
+
     /// The kiosk near which `phone` was last seen, and how long ago.
     pub fn find_sighting(&self, now: Instant, phone: Address) -> Option<(KioskId, Duration)> {
         let sighting = self.sightings.get(now, &phone)?;
@@ -202,7 +228,7 @@ impl Replicator {
     pub fn replicate(&mut self, now: Instant, packet: &mut Packet) {
         let Some(id) = ReplicaId::from_packet(packet) else { return };
         if let Some(replica) = self.store.get_mut(id) {
-            replica.is_routed = false;
+            (replica.is_routed, replica.is_origin) = (false, true);
             self.new_ids.push(id);
         } else if self.store.get_record(id).is_none() {
             let superseded = self.replace_own_topic(now, packet);
@@ -234,6 +260,7 @@ impl Replicator {
         let replica = self.store.get_mut(id)?;
         replica.offered_bits = sender_bit;
         let is_urgent = replica.is_urgent(to_seconds(now))
+            || replica.is_near(to_seconds(now))
             || self.sessions.iter().any(|session| session.neighbor == replica.destination);
         let delay = if is_urgent { exchange::URGENT_DELAY } else { batch_delay / 4 };
         schedule_earliest(&mut self.flush_at, now + delay);
@@ -282,24 +309,37 @@ impl Replicator {
         }
     }
 
-    /// Copies for a live route of the replicas for which `has_route`: of the one with `id`, or of
-    /// all. Each is copied once, unless the route fails at this node.
+    /// Copies for a kiosk's live routes of the replicas in `selection` for which `has_route`.
     pub fn take_routable(
         &mut self,
         now: Instant,
-        id: Option<ReplicaId>,
-        has_route: impl Fn(Address, &Packet) -> bool,
+        selection: Selection,
+        has_route: impl Fn(&Packet) -> bool,
     ) -> Vec<Packet> {
-        let take = |replica: &mut Replica| {
-            let is_due = !replica.is_routed
+        let now_s = to_seconds(now);
+        let take = |replica: &mut Replica, is_destination_local: bool| {
+            let is_due = replica.may_route(now_s, is_destination_local)
                 && replica.expires_at > now
-                && has_route(replica.destination, &replica.packet);
-            replica.is_routed |= is_due;
-            is_due.then(|| replica.copy_packet(to_seconds(now), true))
+                && has_route(&replica.packet);
+            let copy = is_due.then(|| replica.take_routed_copy(now_s));
+            replica.is_at_kiosk = true;
+            copy
         };
-        match id {
-            Some(id) => self.store.get_mut(id).and_then(take).into_iter().collect(),
-            None => self.store.iter_mut().filter_map(take).collect(),
+        match selection {
+            Selection::New { id, is_destination_local } => self
+                .store
+                .get_mut(id)
+                .and_then(|replica| take(replica, is_destination_local))
+                .into_iter()
+                .collect(),
+            Selection::Destination(address) => {
+                let replicas =
+                    self.store.iter_mut().filter(|replica| replica.destination == address);
+                replicas.filter_map(|replica| take(replica, true)).collect()
+            }
+            Selection::All => {
+                self.store.iter_mut().filter_map(|replica| take(replica, false)).collect()
+            }
         }
     }
 
@@ -310,6 +350,13 @@ impl Replicator {
     /// The size of the news and the sightings.
     pub fn get_size_bytes(&self) -> usize {
         self.news.get_size_bytes() + self.sightings.get_size_bytes()
+    }
+
+    /// Whether this node has live routes to many kiosks, and to most of those that it has news of.
+    fn is_covered(&self) -> bool {
+        let kiosk_count = self.attachment.kiosk_count;
+        kiosk_count >= MIN_COVERING_KIOSKS
+            && 100 * kiosk_count >= MIN_COVERAGE_PERCENT * self.news.count_kiosks()
     }
 
     /// The highest news age of a kiosk that a phone takes to be live. It is negative at a kiosk,
@@ -332,10 +379,17 @@ impl Replicator {
         let size_bytes = packet.get_size_bytes();
         let mut replica = Replica::new(now, id, destination, packet);
         replica.is_origin = is_origin;
+        replica.is_at_kiosk =
+            if is_origin { self.attachment.kiosk_count > 0 } else { replica.is_at_kiosk };
         if replica.needs_sighting() {
             self.locate_destination(now, &mut replica);
         }
-        if !self.is_probably_live(now, replica.packet.destination.kiosk) {
+        // A hedge must not count as demand, or hedging would sustain itself.
+        if !replica.packet.is_urgent
+            && !self.is_covered()
+            && (self.attachment.kiosk_count == 1
+                || !self.is_probably_live(now, replica.packet.destination.kiosk))
+        {
             self.budget.earn_news_credit(size_bytes);
             self.demanded_at = Some(now);
             self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
@@ -371,8 +425,7 @@ impl Replicator {
 
     fn schedule_scan(&mut self, at: Instant) {
         if !self.store.is_empty() {
-            self.needs_scan = true;
-            schedule_earliest(&mut self.flush_at, at);
+            schedule_earliest(&mut self.scan_at, at);
         }
     }
 }

@@ -35,6 +35,7 @@ impl Entry {
 pub(crate) struct NewsTable {
     /// Sorted by landmark.
     entries: Vec<Entry>,
+    kiosk_count: usize,
     nearest_kiosk: Option<KioskId>,
 }
 
@@ -52,13 +53,16 @@ impl NewsTable {
     /// The highest age among the `kiosk_count` freshest kiosks; [`UNKNOWN_AGE_S`] if there are fewer.
     pub fn find_kiosk_age_s(&self, now: Seconds, kiosk_count: usize) -> Seconds {
         let Some(rank) = kiosk_count.checked_sub(1) else { return -1 };
+        if kiosk_count > self.kiosk_count {
+            return UNKNOWN_AGE_S;
+        }
         let kiosks = self.entries.iter().filter(|entry| entry.landmark.is_kiosk());
         let ages_s = kiosks.map(|entry| entry.get_age_s(now));
         if rank == 0 {
             return ages_s.min().unwrap_or(UNKNOWN_AGE_S);
         }
         let mut ages_s: Vec<Seconds> = ages_s.collect();
-        if rank < ages_s.len() { *ages_s.select_nth_unstable(rank).1 } else { UNKNOWN_AGE_S }
+        *ages_s.select_nth_unstable(rank).1
     }
 
     /// Records that `landmark` is here now, with an age of `age_s`.
@@ -148,7 +152,7 @@ impl NewsTable {
     }
 
     pub fn count_kiosks(&self) -> usize {
-        self.entries.iter().filter(|entry| entry.landmark.is_kiosk()).count()
+        self.kiosk_count
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -165,12 +169,13 @@ impl NewsTable {
             if self.entries.len() >= MAX_LANDMARK_COUNT {
                 let indices = 0..self.entries.len();
                 let oldest = indices.max_by_key(|i| self.entries[*i].get_age_s(now)).unwrap_or(0);
-                self.entries.remove(oldest);
+                self.kiosk_count -= usize::from(self.entries.remove(oldest).landmark.is_kiosk());
                 index -= usize::from(oldest < index);
             }
             let (heard_at, live_age_s) = (now - UNKNOWN_AGE_S, UNKNOWN_AGE_S);
             let entry = Entry { landmark, heard_at, announced_at: heard_at, live_age_s };
             self.entries.insert(index, entry);
+            self.kiosk_count += usize::from(landmark.is_kiosk());
             index
         });
         &mut self.entries[index]
@@ -181,4 +186,25 @@ fn encode_ages<'a>(now: Seconds, entries: impl Iterator<Item = &'a Entry>) -> De
     let codes =
         entries.map(|entry| (entry.landmark.0, AgeCode::from_seconds(entry.get_age_s(now))));
     codes.filter(|pair| pair.1 != AgeCode::UNKNOWN).map(|(key, code)| (key, code.0)).collect()
+}
+
+/// Answers the many lookups of one scan without a search for each.
+pub(crate) struct AgeCache<'a> {
+    table: &'a NewsTable,
+    now: Seconds,
+    slots: [(u32, Seconds); 256],
+}
+
+impl<'a> AgeCache<'a> {
+    pub fn new(table: &'a NewsTable, now: Seconds) -> Self {
+        Self { table, now, slots: [(u32::MAX, 0); 256] }
+    }
+
+    pub fn get_age_s(&mut self, landmark: LandmarkId) -> Seconds {
+        let slot = &mut self.slots[usize::from((landmark.0 >> 1) as u8)];
+        if slot.0 != landmark.0 {
+            *slot = (landmark.0, self.table.get_age_s(self.now, landmark));
+        }
+        slot.1
+    }
 }

@@ -6,18 +6,18 @@ use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use crate::id::{KioskId, hash_bytes};
 use crate::wire::packet::Packet;
 use crate::wire::replication::{AgeCode, Commitment, LandmarkId, ReplicaTag, hash_parts};
-use crate::{Priority, PurgeToken, Spread};
+use crate::{Priority, Spread};
 
 /// A phone may have walked from its last known kiosk: the area that gets replicas grows by one second
 /// of news age per this many seconds of the location's age.
 const LOCATION_AGE_PER_RADIUS: Seconds = 5;
 const MAX_RADIUS_S: Seconds = 100;
-/// The most links that a replica crosses without progress, times the kiosks that its holder reaches
-/// live. In a large component a flood would cost much and find nothing that the routes do not.
-const MAX_IDLE_LINK_WEIGHT: i32 = 40;
-/// That limit applies above this many kiosks, and counts this much time without progress as a link.
-const MAX_SMALL_KIOSK_COUNT: i32 = 8;
-const IDLE_TIME_PER_LINK_S: Seconds = 30;
+/// A sighting near another kiosk must be this much later: a phone between two alternates.
+const MIN_SIGHTING_GAIN_S: Seconds = 20;
+/// How long a node whose live routes cover the town spreads a replica that began at it, and how long
+/// it keeps any other.
+const COVERED_SPREAD_TIME_S: Seconds = 30;
+const COVERED_RETENTION_S: Seconds = 60;
 /// The slack grows by one second per this many of the best age, and by this share of the time
 /// without progress: the best age may have been a lucky one.
 const BEST_AGE_PER_SLACK: Seconds = 8;
@@ -27,8 +27,9 @@ const BASE_IDLE_TIME_S: Seconds = 120;
 const MAX_IDLE_BONUS_S: Seconds = 180;
 const MAX_EPIDEMIC_IDLE_TIME_S: Seconds = 1800;
 
+const ROUTE_RETRY_DELAY_S: Seconds = 2;
 const MAX_URGENT_AGE_S: Seconds = 4;
-const MAX_URGENT_NEWS_AGE_S: Seconds = 40;
+const MAX_NEAR_NEWS_AGE_S: Seconds = 20;
 
 /// Names a packet in all stores: 16 bits of its commitment, then 48 bits of a hash of its content.
 /// So a purge finds it, and an altered copy cannot pass for it.
@@ -83,9 +84,9 @@ pub(crate) struct Holder {
     pub now: Seconds,
     /// How much older than a replica's best news the holder's may be.
     pub slack_s: Seconds,
-    /// The kiosks that the holder reaches live.
-    pub kiosk_count: usize,
-    pub is_kiosk: bool,
+    /// Whether the holder's live routes lead to most kiosks. What they cannot deliver has a destination
+    /// that is off or out of range, which a flood would not find either.
+    pub is_covered: bool,
     /// Without news of any kiosk, nothing shows progress, and a replica spreads until it expires.
     pub has_kiosk_news: bool,
 }
@@ -107,15 +108,21 @@ pub(crate) struct Replica {
     pub active_at: Seconds,
     pub created_at: Seconds,
     pub destination: Address,
-    idle_link_count: u8,
+    stored_at: Seconds,
     pub priority: Priority,
     spread: Spread,
+    is_marked_urgent: bool,
     /// Whether the replication began at this node, which keeps the replica longest.
     pub is_origin: bool,
     /// Whether a copy has left on a live route, and is stored wherever that route ends.
     pub is_routed: bool,
-    /// Whether a phone has passed the replica toward a kiosk, or got it from there.
+    /// See [`ReplicaTag::is_at_kiosk`].
     pub is_at_kiosk: bool,
+    /// Whether a phone has offered the replica to its uplink, because no kiosk had it.
+    pub is_handed_up: bool,
+    /// How often this node has sent a copy on a live route, and when it may send the next.
+    route_count: u8,
+    routable_at: Seconds,
     pub packet: Box<Packet>,
 }
 
@@ -140,12 +147,16 @@ impl Replica {
             active_at: now,
             created_at: now - Seconds::from(tag.age_s),
             destination,
-            idle_link_count: tag.idle_link_count,
+            stored_at: now,
             priority: packet.priority,
             spread: packet.spread,
+            is_marked_urgent: packet.is_urgent,
             is_origin: false,
             is_routed: false,
-            is_at_kiosk: false,
+            is_at_kiosk: tag.is_at_kiosk,
+            is_handed_up: false,
+            route_count: 0,
+            routable_at: now,
             packet: Box::new(packet),
         }
     }
@@ -157,9 +168,15 @@ impl Replica {
 
     /// Follows `sighting` of the destination if it is the latest.
     pub fn follow_sighting(&mut self, now: Seconds, sighting: Sighting) {
-        if self.located_at.is_some_and(|at| at < sighting.seen_at || self.target.is_none()) {
+        let is_move = self.target != Some(LandmarkId::from_kiosk(sighting.kiosk));
+        let min_gain_s = if is_move { MIN_SIGHTING_GAIN_S } else { 0 };
+        if self
+            .located_at
+            .is_some_and(|at| at + min_gain_s < sighting.seen_at || self.target.is_none())
+        {
             self.located_at = Some(sighting.seen_at);
             self.packet.destination.kiosk = Some(sighting.kiosk);
+            self.is_at_kiosk &= !is_move;
             self.set_target(now, LandmarkId::from_kiosk(sighting.kiosk));
         }
     }
@@ -179,29 +196,30 @@ impl Replica {
 
     fn set_target(&mut self, now: Seconds, target: LandmarkId) {
         if self.target.replace(target) != Some(target) {
-            (self.best_age_s, self.improved_at, self.idle_link_count) = (UNKNOWN_AGE_S, now, 0);
+            (self.best_age_s, self.improved_at) = (UNKNOWN_AGE_S, now);
         }
     }
 
     /// The age gradient. Given the age of the holder's news of the target, returns whether every
     /// neighbor is to be offered the replica.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
-        let Holder { now, slack_s, kiosk_count, is_kiosk, has_kiosk_news } = holder;
-        let is_component_large = kiosk_count as i32 > MAX_SMALL_KIOSK_COUNT;
-        if age_s < self.best_age_s {
-            // The phones of a large component hold stale news, whose small steps lead nowhere.
-            let is_large_step = age_s < self.best_age_s / 2 && self.best_age_s != UNKNOWN_AGE_S;
-            self.best_age_s = age_s;
-            if is_kiosk || !is_component_large || is_large_step {
-                (self.improved_at, self.idle_link_count) = (now, 0);
+        let Holder { now, slack_s, is_covered, has_kiosk_news } = holder;
+        if is_covered && self.spread != Spread::Epidemic {
+            self.best_age_s = self.best_age_s.min(age_s);
+            let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
+            if !self.is_origin && now - self.active_at > COVERED_RETENTION_S {
+                self.expires_at = Instant(0);
             }
+            return is_spreading;
+        }
+        if age_s < self.best_age_s {
+            (self.best_age_s, self.improved_at) = (age_s, now);
+        }
+        // News is too slow to show the paths that exist for a few seconds.
+        if self.is_urgent(now) {
+            return true;
         }
         let idle_time_s = now - self.improved_at;
-        let idle_link_count = i32::from(self.idle_link_count) + idle_time_s / IDLE_TIME_PER_LINK_S;
-        if is_component_large && idle_link_count > MAX_IDLE_LINK_WEIGHT / kiosk_count as i32 {
-            self.improved_at = now - UNKNOWN_AGE_S;
-            return false;
-        }
         let factor = match self.spread {
             Spread::Narrow => 1,
             Spread::Wide => 3,
@@ -219,9 +237,29 @@ impl Replica {
         self.is_origin || age_s <= (self.best_age_s + factor * margin_s).max(factor * radius_s)
     }
 
-    /// Whether the replica may still arrive within the seconds that a customer waits.
+    /// Whether a person still waits for the replica.
     pub fn is_urgent(&self, now: Seconds) -> bool {
-        now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_URGENT_NEWS_AGE_S
+        self.is_marked_urgent && now - self.created_at <= MAX_URGENT_AGE_S
+    }
+
+    /// Whether the replica is new and its target so near that batches would be most of its delay.
+    pub fn is_near(&self, now: Seconds) -> bool {
+        now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_NEAR_NEWS_AGE_S
+    }
+
+    /// Whether a kiosk may send a copy on a live route. Of the kiosks that reach each other, only the
+    /// first to get the replica does so, and the one at which a route has failed.
+    pub fn may_route(&self, now: Seconds, is_destination_local: bool) -> bool {
+        let is_responsible = is_destination_local || self.is_origin || !self.is_at_kiosk;
+        is_responsible && !self.is_routed && self.routable_at <= now
+    }
+
+    /// The copy for a live route. The map may claim a route wrongly, so repeats back off.
+    pub fn take_routed_copy(&mut self, now: Seconds) -> Packet {
+        (self.is_routed, self.is_at_kiosk) = (true, true);
+        self.routable_at = now + (ROUTE_RETRY_DELAY_S << self.route_count.min(8));
+        self.route_count = self.route_count.saturating_add(1);
+        self.copy_packet(now, true)
     }
 
     /// The copy for a neighbor, or with `is_routed` for a live route.
@@ -235,11 +273,11 @@ impl Replica {
     pub fn build_tag(&self, now: Seconds, is_routed: bool) -> ReplicaTag {
         ReplicaTag {
             is_routed,
+            is_at_kiosk: self.is_at_kiosk,
             is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
             age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),
             best_age: AgeCode::from_seconds(self.best_age_s),
             idle_time: AgeCode::from_seconds(now - self.improved_at),
-            idle_link_count: if is_routed { 0 } else { self.idle_link_count.saturating_add(1) },
             location_age: AgeCode::from_seconds(self.located_at.map_or(0, |at| now - at)),
             superseded: self.packet.replica.and_then(|tag| tag.superseded),
         }
@@ -253,18 +291,4 @@ impl Replica {
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>() + size_of::<Packet>() + self.packet.payload.len()
     }
-}
-
-impl ReplicaTag {
-    /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
-    pub const INITIAL: Self = Self {
-        is_routed: false,
-        is_for_hub: false,
-        age_s: 0,
-        best_age: AgeCode::UNKNOWN,
-        idle_time: AgeCode(0),
-        idle_link_count: 0,
-        location_age: AgeCode(128),
-        superseded: None::<PurgeToken>,
-    };
 }

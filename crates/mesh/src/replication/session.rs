@@ -10,8 +10,6 @@ use crate::wire::replication::ReplicationMessage;
 
 /// An inventory from which the neighbor needs nothing gets no answer, so old ones are dropped.
 const MAX_OPEN_INVENTORY_COUNT: usize = 8;
-/// A replica has one bit per session.
-pub(crate) const MAX_SESSION_COUNT: u32 = u64::BITS;
 
 #[derive(Debug)]
 pub(crate) struct Session {

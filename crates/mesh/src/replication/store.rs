@@ -1,7 +1,8 @@
 //! The replicas that a node holds, and those that it knows to be obsolete.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use hashbrown::HashTable;
 use meshpay_base::Instant;
 
 use super::replica::{Replica, ReplicaId, get_prefix};
@@ -25,7 +26,8 @@ pub(crate) enum Record {
 #[derive(Debug)]
 pub(crate) struct Store {
     replicas: Vec<Replica>,
-    records: BTreeMap<ReplicaId, Record>,
+    /// Hashed by the id's prefix, which is all that an inventory or a purge gives.
+    records: HashTable<(ReplicaId, Record)>,
     /// The ids of the records that are not `Held`, the oldest first.
     tombstones: VecDeque<ReplicaId>,
     max_bytes: usize,
@@ -44,7 +46,7 @@ impl Store {
     }
 
     pub fn get_record(&self, id: ReplicaId) -> Option<Record> {
-        self.records.get(&id).copied()
+        self.records.find(hash_prefix(id.get_prefix()), |entry| entry.0 == id).map(|entry| entry.1)
     }
 
     pub fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Replica> {
@@ -70,7 +72,7 @@ impl Store {
     /// Stores `replica`, whose id must have no record.
     pub fn insert(&mut self, now: Instant, replica: Replica) {
         self.byte_count += replica.get_size_bytes();
-        self.records.insert(replica.id, Record::Held(self.replicas.len() as u32));
+        self.set_record(replica.id, Record::Held(self.replicas.len() as u32));
         self.replicas.push(replica);
         if self.byte_count > self.max_bytes {
             self.remove_expired(now);
@@ -144,28 +146,51 @@ impl Store {
     fn remove(&mut self, index: usize) -> Replica {
         let replica = self.replicas.swap_remove(index);
         self.byte_count -= replica.get_size_bytes();
-        self.records.remove(&replica.id);
+        self.remove_record(replica.id);
         if let Some(moved) = self.replicas.get(index) {
-            self.records.insert(moved.id, Record::Held(index as u32));
+            self.set_record(moved.id, Record::Held(index as u32));
         }
         replica
     }
 
     fn insert_tombstone(&mut self, id: ReplicaId, record: Record) {
-        if self.records.insert(id, record).is_none() {
+        if self.set_record(id, record) {
             self.tombstones.push_back(id);
         }
         if self.tombstones.len() > MAX_TOMBSTONE_COUNT
             && let Some(oldest) = self.tombstones.pop_front()
         {
-            self.records.remove(&oldest);
+            self.remove_record(oldest);
+        }
+    }
+
+    /// Returns whether `id` had no record.
+    fn set_record(&mut self, id: ReplicaId, record: Record) -> bool {
+        let hash = hash_prefix(id.get_prefix());
+        let old = self.records.find_mut(hash, |entry| entry.0 == id);
+        let is_new = old.map(|entry| entry.1 = record).is_none();
+        if is_new {
+            self.records
+                .insert_unique(hash, (id, record), |entry| hash_prefix(entry.0.get_prefix()));
+        }
+        is_new
+    }
+
+    fn remove_record(&mut self, id: ReplicaId) {
+        if let Ok(entry) =
+            self.records.find_entry(hash_prefix(id.get_prefix()), |entry| entry.0 == id)
+        {
+            entry.remove();
         }
     }
 
     fn iter_prefix(&self, prefix: u16) -> impl Iterator<Item = (ReplicaId, Record)> {
-        let records = self.records.range(ReplicaId(u64::from(prefix) << 48)..);
-        records
-            .map(|(id, record)| (*id, *record))
-            .take_while(move |(id, _)| id.get_prefix() == prefix)
+        let records = self.records.iter_hash(hash_prefix(prefix)).copied();
+        records.filter(move |(id, _)| id.get_prefix() == prefix)
     }
+}
+
+/// A prefix is uniform already. The table reads the lowest and the highest bits of its hash.
+fn hash_prefix(prefix: u16) -> u64 {
+    u64::from(prefix) << 48 | u64::from(prefix)
 }

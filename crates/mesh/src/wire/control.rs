@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packet::Endpoint;
 use super::replication::ReplicationMessage;
-use crate::id::{KioskId, ShortId, is_sequence_newer};
+use crate::id::{Boot, KioskId, ShortId, is_sequence_newer};
 
 /// The most kiosks that one advertisement offers.
 pub(crate) const MAX_OFFER_COUNT: usize = 3;
@@ -84,8 +84,7 @@ pub(crate) struct Offer {
 /// Orders the registrations of one phone, or the vicinity records of one kiosk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Version {
-    /// Random per boot, because the mesh stores no sequence number.
-    pub boot: u8,
+    pub boot: Boot,
     pub sequence: u16,
 }
 
@@ -171,8 +170,8 @@ pub(crate) struct VicinityRecord {
 pub(crate) struct KioskRecord {
     pub kiosk: KioskId,
     pub sequence: u16,
-    /// Random per boot. A change tells other kiosks that this resolver lost its bindings.
-    pub boot: u8,
+    /// A change tells other kiosks that this resolver lost its bindings.
+    pub boot: Boot,
     /// Whether the record adds connectivity, and so is flooded without batching.
     pub is_urgent: bool,
     /// Adjacent kiosks and their costs; at most [`MAX_EDGE_COUNT`].

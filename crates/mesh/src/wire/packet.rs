@@ -20,9 +20,10 @@ pub(crate) const MAX_REDIRECT_COUNT: u8 = 3;
 pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 const TYPICAL_HEADER_BYTES: usize = 32;
 
-const IS_CONTROL: u8 = 0x10;
-/// Two bits: zero if the packet may not be carried, else its [`Spread`] plus one.
+/// Three bits. If the upper two are zero, the lowest marks a control packet. Otherwise they are the
+/// [`Spread`] plus one of a packet that may be carried, and the lowest marks an urgent one.
 const SPREAD_SHIFT: u8 = 5;
+const IS_CONTROL_OR_URGENT: u8 = 0x10;
 const HAS_DETOUR: u8 = 0x80;
 const IS_DESCENDING: u8 = 0x10;
 const IS_BOUNCED: u8 = 0x20;
@@ -141,6 +142,7 @@ pub(crate) struct Packet {
     /// Present if the packet may be carried.
     pub commitment: Option<Commitment>,
     pub spread: Spread,
+    pub is_urgent: bool,
     pub expires_at: Instant,
     pub progress: Progress,
     pub detour: Detour,
@@ -177,6 +179,7 @@ impl Packet {
             is_control: false,
             commitment: None,
             spread: Spread::Narrow,
+            is_urgent: false,
             purge_token: None,
             is_replicated_here: false,
             topic: None,
@@ -238,7 +241,7 @@ impl Packet {
         let has_detour = self.detour != Detour::default();
         let mut bytes = Vec::with_capacity(TYPICAL_HEADER_BYTES + self.get_size_bytes());
         bytes.extend_from_slice(&[
-            encode_flag(self.is_control, IS_CONTROL)
+            encode_flag(self.is_control || self.is_urgent, IS_CONTROL_OR_URGENT)
                 | self.commitment.map_or(0, |_| self.spread as u8 + 1) << SPREAD_SHIFT
                 | encode_flag(has_detour, HAS_DETOUR),
             progress.lookup_count
@@ -260,7 +263,7 @@ impl Packet {
             bytes.extend(encode(&self.detour));
         }
         if let Some(tag) = self.replica {
-            bytes.extend(encode(&tag));
+            tag.encode(&mut bytes);
         }
         bytes.extend_from_slice(&self.payload);
         bytes
@@ -282,13 +285,14 @@ impl Packet {
         let detour: Detour =
             if flags & HAS_DETOUR != 0 { decode_prefix(&mut input)? } else { Detour::default() };
         let replica =
-            (state & HAS_REPLICA_TAG != 0).then(|| decode_prefix(&mut input)).transpose()?;
+            (state & HAS_REPLICA_TAG != 0).then(|| ReplicaTag::decode(&mut input)).transpose()?;
         check_length(detour.route.len(), MAX_ROUTE_LENGTH)?;
         check_length(detour.failed_edges.len(), MAX_FAILED_EDGE_COUNT)?;
         check_length(input.len(), MAX_PAYLOAD_BYTES)?;
         let expires_at = now + decode_lifetime(lifetime);
         Ok(Self {
-            is_control: flags & IS_CONTROL != 0,
+            is_control: flags & IS_CONTROL_OR_URGENT != 0 && commitment.is_none(),
+            is_urgent: flags & IS_CONTROL_OR_URGENT != 0 && commitment.is_some(),
             commitment,
             spread: spread.unwrap_or_default(),
             progress: Progress {

@@ -1,9 +1,11 @@
 //! What neighbors exchange to replicate packets.
 
+use bytes::{Buf, BufMut};
 use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::{WireError, encode_flag};
 use crate::PurgeToken;
 use crate::id::KioskId;
 
@@ -85,7 +87,7 @@ impl LandmarkId {
 }
 
 /// An age, in steps of 2 s up to 256 s, of 8 s up to 768 s, and then of 64 s.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct AgeCode(pub u8);
 
 impl AgeCode {
@@ -128,22 +130,71 @@ pub(crate) fn hash_parts(parts: &[&[u8]]) -> [u8; 8] {
 }
 
 /// The state of a packet of which replicas exist.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ReplicaTag {
     /// Whether this copy follows a live route. Otherwise its receiver stores it.
     pub is_routed: bool,
     /// Whether the destination is a phone that is a landmark itself.
     pub is_for_hub: bool,
+    /// Whether a kiosk that its holder reaches live has had the packet, and has routed it if it could.
+    pub is_at_kiosk: bool,
     /// The seconds since the replication began.
     pub age_s: u16,
     /// The freshest news of the target that this copy has passed.
     pub best_age: AgeCode,
     /// The time since `best_age` last fell.
     pub idle_time: AgeCode,
-    /// The links crossed since `best_age` last fell.
-    pub idle_link_count: u8,
     /// How long ago the destination was near the kiosk that the packet names.
     pub location_age: AgeCode,
     /// Purges the packet that this one replaces.
     pub superseded: Option<PurgeToken>,
+}
+
+const IS_ROUTED: u8 = 0x80;
+const IS_FOR_HUB: u8 = 0x40;
+const IS_AT_KIOSK: u8 = 0x20;
+const HAS_SUPERSEDED: u8 = 0x10;
+
+impl ReplicaTag {
+    /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
+    pub const INITIAL: Self = Self {
+        is_routed: false,
+        is_for_hub: false,
+        is_at_kiosk: false,
+        age_s: 0,
+        best_age: AgeCode::UNKNOWN,
+        idle_time: AgeCode(0),
+        location_age: AgeCode(128),
+        superseded: None,
+    };
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.put_u8(
+            encode_flag(self.is_routed, IS_ROUTED)
+                | encode_flag(self.is_for_hub, IS_FOR_HUB)
+                | encode_flag(self.is_at_kiosk, IS_AT_KIOSK)
+                | encode_flag(self.superseded.is_some(), HAS_SUPERSEDED),
+        );
+        output.put_u16(self.age_s);
+        output.put_slice(&[self.best_age.0, self.idle_time.0, self.location_age.0]);
+        output.extend(self.superseded.into_iter().flat_map(|token| token.0));
+    }
+
+    /// Decodes a tag from the start of `input` and advances `input` past it.
+    pub fn decode(input: &mut &[u8]) -> Result<Self, WireError> {
+        let flags = input.try_get_u8()?;
+        Ok(Self {
+            is_routed: flags & IS_ROUTED != 0,
+            is_for_hub: flags & IS_FOR_HUB != 0,
+            is_at_kiosk: flags & IS_AT_KIOSK != 0,
+            age_s: input.try_get_u16()?,
+            best_age: AgeCode(input.try_get_u8()?),
+            idle_time: AgeCode(input.try_get_u8()?),
+            location_age: AgeCode(input.try_get_u8()?),
+            superseded: match flags & HAS_SUPERSEDED {
+                0 => None,
+                _ => Some(PurgeToken(input.try_get_u64()?.to_be_bytes())),
+            },
+        })
+    }
 }

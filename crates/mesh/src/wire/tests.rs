@@ -64,7 +64,7 @@ proptest! {
     #[test]
     fn packets_round_trip(
         (source, destination, detour) in (generate_endpoint(), generate_endpoint(), generate_detour()),
-        (is_control, carry) in (any::<bool>(), option::of((any::<u64>(), 0..3usize))),
+        (is_marked, carry) in (any::<bool>(), option::of((any::<u64>(), 0..3usize))),
         (hop_count, distance, lookup_count, redirect_count) in (any::<u8>(), any::<u8>(), 0..4u8, 0..4u8),
         (is_descending, is_bounced, is_reported) in any::<(bool, bool, bool)>(),
         payload in vec(any::<u8>(), 0..64),
@@ -79,7 +79,7 @@ proptest! {
         });
         let commitment = carry.map(|carry| Commitment(carry.0));
         let spread = [Spread::Narrow, Spread::Wide, Spread::Epidemic][carry.map_or(0, |carry| carry.1)];
-        let packet = Packet { is_control, commitment, spread, progress, detour, replica, payload, ..packet };
+        let packet = Packet { is_control: is_marked && carry.is_none(), is_urgent: is_marked && carry.is_some(), commitment, spread, progress, detour, replica, payload, ..packet };
         let bytes = packet.encode(Instant(0));
         prop_assert_eq!(Packet::decode(Instant(0), Priority::Lock, &bytes), Ok(packet));
     }

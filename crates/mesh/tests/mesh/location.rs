@@ -240,3 +240,23 @@ fn a_lookup_that_failed_during_a_cut_starts_again_after_it() {
         assert!(network.find_delivery(BOB, b"held").is_some(), "kiosk {kiosk}");
     }
 }
+
+#[test]
+fn every_phone_is_reachable_seconds_after_a_restart_on_links_that_delay_and_duplicate() {
+    for seed in 0..400 {
+        let mut network = Network::new("KKKPPPPPPPP");
+        network.set_seed(seed);
+        (network.duplicate_rate, network.max_jitter) = (0.2, Duration::from_millis(300));
+        for path in [&[3, 0, 1, 2, 4][..], &[1, 5, 6, 7], &[0, 8, 9], &[2, 10]] {
+            network.connect_path(path);
+        }
+        network.run_for_ms(60_000);
+        let restarted = [1, 0, 5, 2][seed as usize % 4];
+        network.reboot_unnoticed(restarted);
+        network.run_for_ms(10_000);
+        for phone in 4..11 {
+            let is_delivered = network.is_delivered(3, phone, 8000);
+            assert!(is_delivered, "seed {seed}: phone {phone} after the restart of {restarted}");
+        }
+    }
+}

@@ -55,6 +55,9 @@ pub struct Network {
     pub meshes: Vec<Mesh>,
     pub links: Vec<Link>,
     pub loss_rate: f64,
+    /// The probability that a frame arrives twice, and the most by which each copy is delayed.
+    pub duplicate_rate: f64,
+    pub max_jitter: Duration,
     pub mtu_bytes: usize,
     /// The options of the meshes that are created from now on.
     pub options: MeshOptions,
@@ -75,6 +78,8 @@ impl Network {
             meshes: Vec::new(),
             links: Vec::new(),
             loss_rate: 0.0,
+            duplicate_rate: 0.0,
+            max_jitter: Duration::ZERO,
             mtu_bytes: 512,
             options: MeshOptions::default(),
             events: Vec::new(),
@@ -85,6 +90,10 @@ impl Network {
         };
         network.meshes = (0..kinds.len()).map(|node| network.create_mesh(node)).collect();
         network
+    }
+
+    pub fn set_seed(&mut self, seed: u64) {
+        self.rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     }
 
     pub fn create_mesh(&mut self, node: usize) -> Mesh {
@@ -137,6 +146,24 @@ impl Network {
         for link in links {
             self.connect(self.links[link].ends[0], self.links[link].ends[1]);
         }
+    }
+
+    /// Restarts `node` so fast that no link ends, as on UDP. Frames of its last boot may still arrive.
+    pub fn reboot_unnoticed(&mut self, node: usize) {
+        self.meshes[node] = self.create_mesh(node);
+        self.schedule.retain(|_, event| event.0 != node || event.2.is_some());
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if link.is_open && link.ends.contains(&node) {
+                link.queued_counts[usize::from(link.ends[1] == node)] = 0;
+                self.meshes[node].handle_link_up(
+                    self.now,
+                    LinkId(index as u32),
+                    LinkKind::Radio,
+                    self.mtu_bytes,
+                );
+            }
+        }
+        self.drain_outputs(node);
     }
 
     pub fn send(&mut self, node: usize, message: Message) {
@@ -220,11 +247,21 @@ impl Network {
             let duration = BYTE_TIME * (frame.bytes.len() + FRAME_OVERHEAD_BYTES) as u32;
             link.busy_until = link.busy_until.max(self.now) + duration;
             link.frames.push((link.busy_until, node, frame.payment_byte_count));
-            self.scheduled_count += 2;
+            self.scheduled_count += 3;
             self.schedule.insert((link.busy_until, self.scheduled_count), (node, index, None));
             if !link.is_silent && !self.rng.random_bool(self.loss_rate) {
-                let key = (link.busy_until + link.latency, self.scheduled_count + 1);
-                self.schedule.insert(key, (link.ends[1 - side], index, Some(frame.bytes)));
+                let is_duplicated =
+                    self.duplicate_rate > 0.0 && self.rng.random_bool(self.duplicate_rate);
+                for copy in 0..=u64::from(is_duplicated) {
+                    let jitter = match self.max_jitter {
+                        Duration::ZERO => Duration::ZERO,
+                        max => max.mul_f64(self.rng.random::<f64>().powi(4)),
+                    };
+                    let key =
+                        (link.busy_until + link.latency + jitter, self.scheduled_count + 1 + copy);
+                    self.schedule
+                        .insert(key, (link.ends[1 - side], index, Some(frame.bytes.clone())));
+                }
             }
         }
     }

@@ -32,15 +32,16 @@ impl Node {
                 }
             }
             meshpay_mesh::Event::Reachable(address) => {
-                let is_neighbor = matches!(
-                    self.mesh.estimate_path(instant, address, None),
-                    PathEstimate::Live { hop_count: 0 | 1, .. }
-                );
                 self.pathfinder.router.handle_reachability_changed(instant);
-                if is_neighbor {
-                    self.send_advert(now, address);
+                if let PathEstimate::Live { hop_count, .. } =
+                    self.mesh.estimate_path(instant, address, None)
+                {
+                    let is_neighbor = hop_count <= 1;
+                    if is_neighbor {
+                        self.send_advert(now, address);
+                    }
+                    self.retransmitter.handle_reachable(instant, address, is_neighbor);
                 }
-                self.retransmitter.handle_reachable(instant, address, is_neighbor)
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
                 let path = Path::estimate_carried(&self.mesh, instant, destination, None);
@@ -77,6 +78,7 @@ impl Node {
             }
             Some(Received::Protocol { sender, boot_nonce, message }) => {
                 if peer_key == Some(sender) {
+                    self.transport.record_urgency(instant, source, &message);
                     self.delayed_acks.handle_received(instant, source, &message);
                 }
                 self.call_engine(now, store, |engine, context| {
@@ -110,7 +112,8 @@ impl Node {
         {
             self.transport.remember_key(receiver, key);
         }
-        if let Some(message) = self.transport.pack(outgoing, retry_count, spread) {
+        self.transport.record_urgency(now, receiver, &outgoing.message);
+        if let Some(message) = self.transport.pack(now, outgoing, retry_count, spread) {
             self.counters.payment_message_count += 1;
             self.counters.payment_message_bytes += message.payload.len() as u64;
             self.mesh.send(now, message);
