@@ -136,14 +136,22 @@ mod defects {
     /// Each defect costs only the node that has it.
     #[test]
     fn honest_nodes_keep_every_promise_beside_a_broken_one() {
-        let defects = ["save_without_receipt", "refund_on_clock", "early_drop", "no_resume"];
-        let defects = defects.into_iter().chain(["no_fsync", "no_countersignature"]).cycle();
+        let defects = [
+            "save_without_receipt",
+            "refund_on_clock",
+            "early_drop",
+            "no_resume",
+            "no_fsync",
+            "no_countersignature",
+            "end_on_redeem",
+            "end_without_claim",
+        ];
         let cases = (0..).map(|seed| generate_case(seed, &[]).unwrap()).filter(|case| {
             let mut plans = case.options.crash_plans.iter();
             case.options.disruptions.allows_full_drain()
                 && plans.all(|plan| plan.disk_loss_share == 0.0)
         });
-        for (defect, mut case) in defects.zip(cases).take(12) {
+        for (defect, mut case) in defects.repeat(2).into_iter().zip(cases) {
             let seed = case.options.engine.seed;
             let settings = [format!("experiments.defect={defect}").parse().unwrap()];
             let config = Box::new(generate_case(seed, &settings).unwrap().options.config);
@@ -171,6 +179,16 @@ mod defects {
     #[test]
     fn failing_a_payment_after_a_boot_breaks_promise_2() {
         assert_caught("fail_after_boot", 2);
+    }
+
+    #[test]
+    fn ending_a_funding_lock_at_its_first_claim_breaks_promise_2() {
+        assert_caught("end_on_redeem", 2);
+    }
+
+    #[test]
+    fn ending_a_funding_lock_without_its_claim_breaks_promise_2() {
+        assert_caught("end_without_claim", 2);
     }
 
     #[test]
