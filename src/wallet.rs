@@ -10,6 +10,7 @@ pub mod output;
 mod overview;
 mod payee;
 mod payment;
+mod quote;
 mod receipt;
 mod refund;
 mod reservation;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_daemon::model::{
-    ErrorBody, ErrorCode, PayRequest, Payment, PaymentStatus, Wait, format_amount,
+    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
 };
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::PaymentId;
@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::output::{describe_memo, format_field, format_local_time};
 use super::payee::Payees;
+use super::quote::{report_quote, request_quote};
 use super::{Context, Outcome, create_seconds_parser, parse_amount};
 use crate::console::print_diagnostic;
 
@@ -51,6 +52,12 @@ pub struct PayArgs {
     /// The amount, such as 2.50 or 250c. Required for an address; must match an invoice
     #[arg(value_parser = parse_amount)]
     amount: Option<u64>,
+    /// Send the most that can reach the address: the whole balance, less the fees
+    #[arg(long, conflicts_with_all = ["amount", "repeat"])]
+    all: bool,
+    /// Show the amount and the fee, and pay nothing
+    #[arg(long, conflicts_with = "id")]
+    quote: bool,
     #[command(flatten)]
     limits: PaymentLimits,
     /// A note for your own history [default: the invoice's memo]
@@ -70,13 +77,20 @@ pub struct PayArgs {
 pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Result<Outcome> {
     let id = args.id.unwrap_or_else(|| PaymentId(rand::random()));
     let payees = Payees::load(context)?;
-    let request = PayRequest {
+    let mut request = PayRequest {
         amount_cents: args.amount,
         memo: args.memo,
         is_repeat: args.repeat,
         may_reuse_id: args.id.is_some() && !args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
+    if args.all || args.quote {
+        let quote = request_quote(context, &request, args.all).await?;
+        if args.quote || quote.failure.is_some() {
+            return report_quote(context, &quote);
+        }
+        request.amount_cents = Some(quote.amount_cents);
+    }
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
     let (client, target) = (args.limits.create_client(context)?, request.target.clone());
@@ -159,12 +173,22 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
         let path: Vec<String> = payment.path.iter().map(ToString::to_string).collect();
         lines.push(format_field("Fee", format_amount(fee_cents)));
         lines.push(format_field("Path", path.join(" > ")));
+        if payment.part_count > 1 {
+            lines.push(format_field(
+                "Parts",
+                format!("{}; the path is the largest's", payment.part_count),
+            ));
+        }
     }
     lines.extend(payment.reservation_id.map(|id| format_field("Reservation", id)));
     lines.extend(payment.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
-    if let Some(failure) = &payment.failure {
-        lines.push(format_field("Reason", format!("{} ({})", failure.message, failure.reason)));
-        lines.push(format_field("What to do", &failure.remedy));
-    }
+    lines.extend(payment.failure.iter().flat_map(describe_failure));
     lines
+}
+
+pub(super) fn describe_failure(failure: &Failure) -> [String; 2] {
+    [
+        format_field("Reason", format!("{} ({})", failure.message, failure.reason)),
+        format_field("What to do", &failure.remedy),
+    ]
 }

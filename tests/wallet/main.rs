@@ -23,6 +23,7 @@ mod process;
 mod recovery;
 mod reservations;
 mod runtime;
+mod split;
 mod storage;
 mod tutorial;
 mod vendor;

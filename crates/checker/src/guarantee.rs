@@ -38,7 +38,11 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
                 let payment = &run.payments[&index];
                 let is_status = finding.rule == Rule::FinalStatus;
                 let time = if is_status { finding.time } else { get_last_change(run, payment) };
-                let party_fault = payment.request.and_then(|it| find_party_fault(run, &it, time));
+                let party_fault = payment.request.and_then(|request| {
+                    find_party_fault(run, &request, time).or_else(|| {
+                        find_split_fault(run, payment, &request, time).filter(|_| !is_status)
+                    })
+                });
                 if let (Some(request), Some(fault)) = (payment.request, &party_fault) {
                     for node in [request.payer, request.payee] {
                         excused_payments.entry(node).or_default().insert(index, fault.clone());
@@ -91,7 +95,7 @@ fn find_shortfall_fault(
     });
     let payment_risks = payments.into_iter().map(|(index, fault)| {
         let payment = &run.payments[&index];
-        let fee = run.iter_attempts(payment).map(|attempt| attempt.fee).max().unwrap_or(0);
+        let fee = run.get_max_fee(payment);
         let amount = payment.request.map_or(0, |request| request.amount);
         (u128::from(amount) + u128::from(fee), fault)
     });
@@ -183,4 +187,18 @@ fn find_party_fault(run: &Run, request: &Request, time: Time) -> Option<String> 
             format!("payer {payer} lost its disk at {payer_time} and payee {payee} is dishonest")
         }),
     }
+}
+
+/// Returns the payee's disk loss, up to `time`, that may have left a part of a split `payment`
+/// without its secret: the payer or a relay does not bring the receipt back (M3).
+fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time) -> Option<String> {
+    let secret_time = run.iter_committed_parts(payment).filter_map(|it| it.secret_time).min()?;
+    let loss_time =
+        run.get_node(request.payee).find_disk_loss(secret_time).filter(|&it| it <= time)?;
+    let is_cooperative = run.is_cooperative(request.payer)
+        && run.iter_committed_parts(payment).all(|part| run.is_hash_cooperative(part.hash));
+    (!is_cooperative).then(|| {
+        let payee = request.payee;
+        format!("payee {payee} of a split payment lost its disk at {loss_time}, and a node on its routes is dishonest or absent")
+    })
 }

@@ -100,6 +100,20 @@ impl Run {
         })
     }
 
+    /// Returns the parts of a split `payment` that its payer committed.
+    pub fn iter_committed_parts<'a>(
+        &'a self,
+        payment: &'a Payment,
+    ) -> impl Iterator<Item = &'a Attempt> {
+        self.iter_attempts(payment).filter(|it| it.part.is_some() && it.commit_time.is_some())
+    }
+
+    /// Returns the most that the payer of `payment` may pay in fees: for one attempt, or for a set.
+    pub fn get_max_fee(&self, payment: &Payment) -> u64 {
+        let set_fee = self.iter_committed_parts(payment).map(|part| part.fee).sum();
+        self.iter_attempts(payment).map(|attempt| attempt.fee).fold(set_fee, u64::max)
+    }
+
     /// Returns the voucher attempt that the receipt of `payment` names or, if the payer has none,
     /// whose secret the payee took.
     pub fn find_paid_voucher<'a>(&'a self, payment: &'a Payment) -> Option<&'a Attempt> {
@@ -370,6 +384,8 @@ pub struct Attempt {
     pub route: Vec<NodeId>,
     /// The relays' fees in cents.
     pub fee: u64,
+    /// What the payee gets by it, in cents, if it is a part of a split payment.
+    pub part: Option<u64>,
     /// When the payer learned of its failure, the failed hop's index, and the cause.
     pub failure: Option<(Time, u8, String)>,
     /// When the payee accepted it.

@@ -2,6 +2,7 @@
 //! number of faults at every position. Each state must keep the promises, now and after healing.
 
 mod catalog;
+mod split_catalog;
 mod steps;
 mod virtual_channels;
 mod walk;

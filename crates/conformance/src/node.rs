@@ -64,6 +64,11 @@ pub(crate) enum Input {
         order: Order,
         id_use: IdUse,
     },
+    Part {
+        id: PaymentId,
+        route: Vec<Hop>,
+        amount: Amount,
+    },
     Attempt {
         id: PaymentId,
         route: Vec<Hop>,
@@ -157,6 +162,7 @@ impl Node {
                 let result = engine.start_payment(context, order, TIMEOUT, id_use);
                 assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }
+            Input::Part { id, route, amount } => engine.start_part(context, id, &route, amount),
             Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
             // A refusal shows in that the reservation does not exist.
             Input::Reserve { order, route } => {

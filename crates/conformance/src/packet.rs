@@ -47,7 +47,7 @@ impl Packet {
             Message::ChannelQuery => Kind::ChannelQuery,
             Message::Certificate(_) => Kind::Certificate,
             Message::Accept { .. } => Kind::Accept,
-            Message::Secret { .. } => Kind::Secret,
+            Message::Secret { .. } | Message::Secrets { .. } => Kind::Secret,
             Message::Abort { .. } => Kind::Abort,
             Message::ClosePayment { .. } => Kind::ClosePayment,
             Message::Receipt(_) => Kind::Receipt,

@@ -18,7 +18,8 @@ use crate::clock::{get_boot_time, get_system_time};
 use crate::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
     InvoicePage, InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
-    Refund, Reservation, ReservationRequest, Takings, Target, TextRequest, Wait, get_variant_name,
+    Quote, QuoteRequest, Refund, Reservation, ReservationRequest, Takings, Target, TextRequest,
+    Wait, get_variant_name,
 };
 use crate::{Home, HomeError};
 
@@ -149,6 +150,11 @@ impl Client {
     /// Makes an invoice take no new payment.
     pub async fn cancel_invoice(&self, id: InvoiceId) -> Result<Invoice, ClientError> {
         self.post(&format!("/v1/invoices/{id}/cancel"), &()).await
+    }
+
+    /// Returns what a payment would cost now, or the most that can be sent to an address.
+    pub async fn create_quote(&self, request: &QuoteRequest) -> Result<Quote, ClientError> {
+        self.post("/v1/quotes", request).await
     }
 
     /// Fails a payment if it is still pending.

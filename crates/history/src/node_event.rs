@@ -75,7 +75,15 @@ pub enum NodeEvent {
         change: FundingLockChange,
     },
     /// The payer started an attempt. `route` runs from the first hop to the payee.
-    Attempt { payment: PaymentName, hash: Fingerprint, route: Vec<Address>, fee: u64 },
+    Attempt {
+        payment: PaymentName,
+        hash: Fingerprint,
+        route: Vec<Address>,
+        fee: u64,
+        /// What the payee gets by this attempt, if it is a part of a split payment.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        part: Option<u64>,
+    },
     /// The funder started a virtual channel. `route` runs from the first hop to the beneficiary, and
     /// `fee` is what the relays earn if the whole capacity is spent.
     Reservation { reservation: Fingerprint, route: Vec<Address>, capacity: u64, fee: u64 },

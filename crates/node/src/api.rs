@@ -13,6 +13,7 @@ use meshpay_protocol::{
 pub use meshpay_protocol::{
     ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait, ProposalView,
 };
+pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
 
@@ -38,6 +39,9 @@ pub enum Request {
     /// [`Response::Payments`]: this node's payment of the `invoice` text, unless there is none or it
     /// has failed.
     FindInvoicePayment { invoice: String },
+    /// [`Response::Quote`]: what paying the invoice or address `target` would cost now. For an
+    /// address without `amount`, the quote is for the most that this node can send there.
+    Quote { target: String, amount: Option<Amount> },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
@@ -131,6 +135,8 @@ pub enum Response {
     Payment(Box<Payment>),
     LockedFunds(Amount),
     Payments(Vec<Payment>),
+    /// The cost, or why the payment would fail.
+    Quote(Result<Quote, meshpay_protocol::FailureReason>),
     History(Vec<HistoryEntry>),
     Channels(Vec<ChannelView>),
     Channel(Box<ChannelView>),
@@ -163,9 +169,9 @@ pub struct NodeInfo {
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
     pub reserved: ReservedFunds,
-    /// The largest amount that one usable channel can send.
+    /// The most that one payment can deliver over all usable channels, after their peers' fees.
     pub max_sendable: Amount,
-    /// The largest amount that one usable channel can receive.
+    /// The most that one payment can bring over all usable channels.
     pub max_receivable: Amount,
     /// The ledger account's balance at `ledger_time`.
     pub account_balance: Amount,

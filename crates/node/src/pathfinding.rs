@@ -9,8 +9,11 @@ use meshpay_protocol::{
     Amount, ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus,
     ReleaseCause, ReservationId,
 };
-use meshpay_routing::{ChannelInfo, Output, PathEstimate, Radio, Router, SearchId, SearchRequest};
+use meshpay_routing::{
+    ChannelInfo, Output, PathEstimate, Quote, Radio, Router, SearchId, SearchRequest,
+};
 
+use crate::io::RequestId;
 use crate::transport::pack_routing;
 
 /// The router's view of the mesh at one instant.
@@ -60,6 +63,8 @@ impl Radio for MeshRadio<'_> {
 pub(crate) enum SearchSubject {
     Payment(PaymentId),
     Reservation(ReservationId),
+    /// With whether the request is for the most that can be sent.
+    Quote(RequestId, bool),
 }
 
 /// The parameters of a search.
@@ -76,6 +81,8 @@ pub(crate) struct RouteRequest {
 /// What the pathfinder asks of the node.
 pub(crate) enum Step {
     Attempt(SearchSubject, Vec<Hop>),
+    Part(PaymentId, Vec<Hop>, Amount),
+    Quote(RequestId, Quote),
     GiveUp(SearchSubject, FailureReason),
     Send(meshpay_mesh::Message),
     AnnounceLocation,
@@ -125,14 +132,19 @@ impl Pathfinder {
             // Every funding lock that arrives stays, so none is hedged.
             max_open_attempt_count: match subject {
                 SearchSubject::Payment(_) => MAX_PARALLEL_ATTEMPT_COUNT,
-                SearchSubject::Reservation(_) => 1,
+                SearchSubject::Reservation(_) | SearchSubject::Quote(..) => 1,
             },
             deadline: request.deadline,
             is_invoice: request.is_invoice,
         };
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
-        self.router.start_search(radio.now, search_id, request, radio);
+        match subject {
+            SearchSubject::Quote(_, is_max) => {
+                self.router.start_quote(radio.now, search_id, request, is_max, radio)
+            }
+            _ => self.router.start_search(radio.now, search_id, request, radio),
+        }
         self.search_ids.insert(subject, search_id);
         self.subjects.insert(search_id, subject);
     }
@@ -173,12 +185,36 @@ impl Pathfinder {
         }
     }
 
-    pub fn poll_step(&mut self) -> Option<Step> {
+    /// Tells the router of a released part, with its route and amount.
+    pub fn handle_part_failed(
+        &mut self,
+        radio: &MeshRadio<'_>,
+        id: PaymentId,
+        part: (&[Address], Amount),
+        failure: (usize, ReleaseCause),
+    ) {
+        if let Some(&search_id) = self.search_ids.get(&SearchSubject::Payment(id)) {
+            self.router.handle_part_failed(radio.now, search_id, part, failure, radio);
+        }
+    }
+
+    pub fn poll_step(&mut self, now: Instant) -> Option<Step> {
         loop {
             let step = match self.router.poll_output()? {
                 Output::Attempt { search, route } => {
                     self.subjects.get(&search).map(|&subject| Step::Attempt(subject, route))
                 }
+                Output::Part { search, route, amount } => match self.subjects.get(&search) {
+                    Some(&SearchSubject::Payment(id)) => Some(Step::Part(id, route, amount)),
+                    _ => None,
+                },
+                Output::Quote { search, quote } => match self.subjects.get(&search) {
+                    Some(&subject @ SearchSubject::Quote(id, _)) => {
+                        self.finish_search(now, subject, None);
+                        Some(Step::Quote(id, quote))
+                    }
+                    _ => None,
+                },
                 Output::GiveUp { search, reason } => {
                     self.subjects.get(&search).map(|&subject| Step::GiveUp(subject, reason))
                 }

@@ -102,6 +102,7 @@ enum Outcome {
 struct Purchase {
     id: PaymentId,
     payee: Contact,
+    amount: Amount,
     due_at: Instant,
     outcome: Outcome,
 }
@@ -168,7 +169,13 @@ impl ReservationPolicy {
         self.habits.record_purchase(time, address, amount);
         if self.options.enabled && self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
             let (payee, due_at) = (payee.clone(), now + SLOW_PURCHASE_TIME);
-            self.purchases.push_back(Purchase { id, payee, due_at, outcome: Outcome::Slow });
+            self.purchases.push_back(Purchase {
+                id,
+                payee,
+                amount,
+                due_at,
+                outcome: Outcome::Slow,
+            });
         }
     }
 
@@ -208,7 +215,14 @@ impl ReservationPolicy {
             };
             if needs_reservation && self.options.enabled {
                 let target = self.habits.compute_target(purchase.payee.key.to_address(), None);
-                return self.refill(now, &get_funds(), purchase.payee, target);
+                let funds = get_funds();
+                let budget = self.compute_budget(&funds).0;
+                // A large purchase that is still under way may need all the money, in parts.
+                let needs_funds = purchase.outcome == Outcome::Slow
+                    && purchase.amount > budget.max(funds.balance.saturating_sub(budget));
+                if !needs_funds {
+                    return self.refill(now, &funds, purchase.payee, target);
+                }
             }
         } else if self.upkeep_at.take_if(|upkeep_at| *upkeep_at <= now).is_some() {
             return self.close_idle(now, &get_funds());

@@ -266,9 +266,9 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt) => derive(&receipt.hash.0),
         Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
-        Message::ClosePayment { payment_id, .. } | Message::Refusal { payment_id, .. } => {
-            derive(&payment_id.0)
-        }
+        Message::Secrets { payment_id, .. }
+        | Message::ClosePayment { payment_id, .. }
+        | Message::Refusal { payment_id, .. } => derive(&payment_id.0),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PART_COUNT, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
     Amount, ChannelId, ChannelPhase, Engine, FailureReason, InvoiceId, InvoiceRecord,
@@ -16,13 +16,14 @@ use crate::api::{
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
-use crate::pathfinding::{MeshRadio, RouteRequest};
+use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
 use crate::reserved_funds::sum_reserved_funds;
 use crate::transport::encode_locator;
 use crate::visits::LedgerRequest;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_DEFAULT_FEE_LIMIT: Amount = Amount(50);
 
 /// Why a request ended without a response.
@@ -103,6 +104,9 @@ impl Node {
                 let Invoice { payee, id, .. } = invoice.parse()?;
                 let payment = self.engine.find_invoice_payment(store, payee.key, id);
                 Response::Payments(Vec::from_iter(payment.map_err(Failure::Store)?))
+            }
+            Request::Quote { target, amount } => {
+                return self.start_quote(now, request_id, &target, amount);
             }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
@@ -242,6 +246,33 @@ impl Node {
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
     }
 
+    fn start_quote(
+        &mut self,
+        now: Now,
+        request_id: RequestId,
+        target: &str,
+        amount: Option<Amount>,
+    ) -> Outcome {
+        let target = target.parse()?;
+        let is_max = matches!(target, Target::Address(_)) && amount.is_none();
+        let (payee, _, amount, _) =
+            resolve_target(target, amount.or(is_max.then_some(Amount::MAX)))?;
+        self.check_other_node(&payee)?;
+        check_amount(amount)?;
+        let request = RouteRequest {
+            payee: payee.key.to_address(),
+            hints: payee.hints,
+            amount,
+            max_fee: Amount::MAX,
+            deadline: now.monotonic + QUOTE_TIMEOUT,
+            // The client waits, as for an invoice.
+            is_invoice: true,
+        };
+        let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
+        self.pathfinder.start_search(&radio, SearchSubject::Quote(request_id, is_max), &request);
+        Ok(None)
+    }
+
     fn wait_for_payment(
         &mut self,
         store: &dyn Store,
@@ -320,7 +351,9 @@ impl Node {
             channels.iter().filter(|it| filter(it.phase)).map(|it| it.own_balance).sum()
         };
         let proposals = self.engine.iter_proposals().filter(|proposal| proposal.is_outgoing);
-        let usable = || channels.iter().filter(|channel| channel.phase == ChannelPhase::Open);
+        let usable = channels.iter().filter(|channel| channel.phase == ChannelPhase::Open);
+        let mut inbound = Vec::from_iter(usable.map(|channel| channel.peer_balance));
+        inbound.sort_unstable();
         let locks = channels.iter().flat_map(|channel| &channel.locks);
         let (ledger_time, account_balance) = self.engine.get_account();
         NodeInfo {
@@ -337,8 +370,8 @@ impl Node {
             ledger_mismatch: self.visits.mismatch.clone(),
             locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
             reserved: sum_reserved_funds(&self.engine, &channels),
-            max_sendable: usable().map(|channel| channel.own_balance).max().unwrap_or_default(),
-            max_receivable: usable().map(|channel| channel.peer_balance).max().unwrap_or_default(),
+            max_sendable: self.pathfinder.router.estimate_max_sendable(now.monotonic),
+            max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
             account_balance,
             ledger_time,
             history: self.engine.get_history_state(),
@@ -348,17 +381,26 @@ impl Node {
     }
 }
 
-fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
-    let (payee, invoice_id, amount, memo) = match (request.target.parse()?, request.amount) {
+/// The payee, the invoice id, the amount and the memo of paying `amount` to `target`.
+fn resolve_target(
+    target: Target,
+    amount: Option<Amount>,
+) -> Result<(Contact, Option<InvoiceId>, Amount, String), ApiError> {
+    match (target, amount) {
         (Target::Invoice(invoice), Some(given)) if given != invoice.amount => {
-            return Err(ApiError::AmountMismatch { given, expected: invoice.amount });
+            Err(ApiError::AmountMismatch { given, expected: invoice.amount })
         }
         (Target::Invoice(invoice), _) => {
-            (invoice.payee, Some(invoice.id), invoice.amount, invoice.memo)
+            Ok((invoice.payee, Some(invoice.id), invoice.amount, invoice.memo))
         }
-        (Target::Address(contact), Some(amount)) => (contact, None, amount, String::new()),
-        (Target::Address(_), None) => return Err(ApiError::MissingAmount),
-    };
+        (Target::Address(contact), Some(amount)) => Ok((contact, None, amount, String::new())),
+        (Target::Address(_), None) => Err(ApiError::MissingAmount),
+    }
+}
+
+fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
+    let (payee, invoice_id, amount, memo) =
+        resolve_target(request.target.parse()?, request.amount)?;
     let memo = request.memo.clone().unwrap_or(memo);
     check_amount(amount)?;
     check_memo(&memo)?;

@@ -22,7 +22,7 @@ pub enum Party {
 pub enum FailureReason {
     /// No channel path to the payee was found.
     NoRoute,
-    /// A path lacked the funds. Only version 1, which did not keep the hop, recorded this.
+    /// The paths lacked the funds, and no single hop is the cause.
     NoLiquidity,
     /// The payee accepted no attempt before the deadline, and no hop is known to be the cause.
     Timeout,

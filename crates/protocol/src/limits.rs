@@ -42,6 +42,8 @@ pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
 pub const MAX_PARALLEL_ATTEMPT_COUNT: usize = 8;
 /// Virtual channels of one funder that are not finished.
 pub const MAX_RESERVATION_COUNT: usize = 256;
+/// Parts of one split payment (M1).
+pub const MAX_PART_COUNT: usize = 12;
 /// Invoices of one payee that are neither paid nor expired.
 pub const MAX_OPEN_INVOICE_COUNT: usize = 16_384;
 

@@ -61,6 +61,8 @@ struct Offer {
 #[derive(Serialize, Deserialize)]
 struct OfferExtension {
     hold_s: u64,
+    /// The amounts of the part and of the whole payment.
+    split: Option<[Amount; 2]>,
 }
 
 /// What a payer tells the payee in a lock, besides the terms.
@@ -70,6 +72,8 @@ pub struct LockDetails {
     pub payer_locator: Vec<u8>,
     /// How long after its arrival the payee keeps the lock without a secret (P11).
     pub hold_duration: Duration,
+    /// What the payee gets by this lock, if it is a part of a split payment (M1).
+    pub part: Option<Amount>,
 }
 
 impl LockDetails {
@@ -77,7 +81,7 @@ impl LockDetails {
     pub fn new(payer_locator: Vec<u8>, timeout: Duration, grace_period: Option<Duration>) -> Self {
         let [min, max] = GRACE_PERIOD_RANGE;
         let grace_period = grace_period.unwrap_or((5 * timeout).max(min)).min(max);
-        Self { payer_locator, hold_duration: timeout + grace_period }
+        Self { payer_locator, hold_duration: timeout + grace_period, part: None }
     }
 }
 
@@ -109,12 +113,17 @@ impl Lock {
             invoice_id: terms.invoice_id,
             payer_locator: details.payer_locator.clone(),
         };
-        let extension = OfferExtension { hold_s: details.hold_duration.as_secs() + 1 };
+        let extension = OfferExtension {
+            hold_s: details.hold_duration.as_secs() + 1,
+            split: details.part.map(|part| [part, terms.amount]),
+        };
         let sealed = derive_cipher(payer, &terms.payee, &condition)?
             .encrypt(0, &encode(&(offer, extension)));
         Some(Self {
             condition,
-            amount: route.iter().try_fold(terms.amount, |sum, hop| sum.checked_add(hop.fee))?,
+            amount: route.iter().try_fold(details.part.unwrap_or(terms.amount), |sum, hop| {
+                sum.checked_add(hop.fee)
+            })?,
             deadline: terms.deadline,
             route,
             reference: None,
@@ -140,9 +149,15 @@ impl Lock {
         let plaintext = derive_cipher(reader, other, &self.condition)?.decrypt(0, sealed)?;
         let (offer, rest) = postcard::take_from_bytes::<Offer>(&plaintext).ok()?;
         let mut details = LockDetails { payer_locator: offer.payer_locator, ..Default::default() };
+        let mut amount = self.amount.checked_sub(self.sum_fees())?;
         if !rest.is_empty() {
-            let OfferExtension { hold_s } = decode(rest).ok()?;
+            let OfferExtension { hold_s, split } = decode(rest).ok()?;
             details.hold_duration = details.hold_duration.min(Duration::from_secs(hold_s));
+            if let Some([part, whole]) = split {
+                // The terms hash covers only the whole, so a relay could otherwise shrink the part.
+                (part == amount && whole <= Amount::MAX).then_some(())?;
+                (details.part, amount) = (Some(part), whole);
+            }
         }
         let terms = Terms {
             payer,
@@ -150,7 +165,7 @@ impl Lock {
             payment_id: offer.payment_id,
             invoice_id: offer.invoice_id,
             hash: self.condition.hash,
-            amount: self.amount.checked_sub(self.sum_fees())?,
+            amount,
             deadline: self.deadline,
         };
         (terms.to_digest() == self.condition.terms_hash).then_some((terms, details))

@@ -65,6 +65,17 @@ pub enum Message {
     Beneficiary(Box<BeneficiaryMessage>),
     /// Answers a message on a channel that the sender has left to the ledger (L8).
     CloseNotice(ChannelId),
+    /// Payer to payee: this set of parts is committed (M2).
+    Secrets { payment_id: PaymentId, set: Box<PartSet> },
+}
+
+/// The committed parts of a split payment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartSet {
+    /// Each part's secret, and the node from which its lock arrives.
+    pub secrets: Vec<(Secret, Address)>,
+    /// The receipt of one of the parts, if the payer has one (M3).
+    pub receipt: Option<CompactReceipt>,
 }
 
 /// The sender's position in a channel (C1).

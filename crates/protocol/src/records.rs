@@ -36,8 +36,10 @@ pub struct Payment {
 pub struct Path {
     /// From the first hop to the payee.
     pub nodes: Vec<Address>,
-    /// What the payer pays on top of the amount.
+    /// What the payer pays on top of the amount, for all parts together.
     pub fee: Amount,
+    /// Above 1 if the payment is split. `nodes` is then the route of the largest part.
+    pub part_count: u8,
     /// Present if a voucher paid. `nodes` is then the route of the reservation's funding lock.
     pub reservation: Option<ReservationId>,
 }

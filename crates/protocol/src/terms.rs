@@ -40,7 +40,7 @@ pub struct Terms {
     /// Absent in a payment to a static address.
     pub invoice_id: Option<InvoiceId>,
     pub hash: SecretHash,
-    /// What the payee receives.
+    /// What the payee receives, in all parts together if the payment is split (M1).
     pub amount: Amount,
     pub deadline: Timestamp,
 }

@@ -99,7 +99,8 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Returns the settled path of a saved payment and what its payer paid. A system that reports no
+/// Returns the settled path of a saved payment, or of one of its parts, and what its payer paid.
+/// A system that reports no
 /// locks is taken at its word: the path is the route of the committed attempt.
 fn find_path(run: &Run, payment: &Payment) -> (Vec<NodeId>, Option<u64>) {
     let committed = || run.iter_attempts(payment).find(|attempt| attempt.commit_time.is_some());
@@ -112,7 +113,9 @@ fn find_path(run: &Run, payment: &Payment) -> (Vec<NodeId>, Option<u64>) {
     if path.last().copied() != payment.request.map(|request| request.payee) {
         path.splice(1.., attempt.route.iter().copied());
     }
-    (path, chain.first().map(|lock| lock.amount))
+    let parts = run.iter_committed_parts(payment).filter(|_| attempt.part.is_some());
+    let part_cents = parts.filter_map(|part| Some(part.part? + part.fee));
+    (path, part_cents.reduce(|sum, cents| sum + cents).or(chain.first().map(|lock| lock.amount)))
 }
 
 fn format_cell(value: Option<impl ToString>) -> String {

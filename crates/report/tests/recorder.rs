@@ -103,8 +103,13 @@ impl Fixture {
     /// Starts an attempt of payment 0, and signs its lock.
     fn sign_lock(&mut self, time_s: f64) {
         let (hash, peer) = (Fingerprint([1; 8]), Address([1; 6]));
-        let attempt =
-            NodeEvent::Attempt { payment: build_payment_name(0), hash, route: vec![peer], fee: 0 };
+        let attempt = NodeEvent::Attempt {
+            part: None,
+            payment: build_payment_name(0),
+            hash,
+            route: vec![peer],
+            fee: 0,
+        };
         let lock = NodeEvent::Lock {
             channel: ChannelName([0; 8]),
             peer,

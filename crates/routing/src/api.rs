@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_protocol::{FailureReason, Hop};
+use meshpay_protocol::{Amount, FailureReason, Hop};
 
 /// Names one payment's search. The node chooses the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,7 +25,7 @@ pub struct SearchRequest<'a> {
     pub deadline: Instant,
     /// Whether the payment is for an invoice, so that the payee waits for it.
     pub is_invoice: bool,
-    /// The most attempts that may be open at once. The router may use fewer.
+    /// The most attempts that may be open at once. The router may use fewer. With 1 it does not split.
     pub max_open_attempt_count: usize,
 }
 
@@ -94,6 +94,17 @@ pub trait Radio {
     }
 }
 
+/// What a payment would cost now. Nothing is reserved for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quote {
+    /// What the payee would get.
+    pub amount: Amount,
+    /// What the relays would keep.
+    pub fee: Amount,
+    /// The number of routes that the payment needs.
+    pub part_count: usize,
+}
+
 /// An action for the node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -103,6 +114,22 @@ pub enum Output {
         search: SearchId,
         /// From the first hop to the payee, with the relays' fees.
         route: Vec<Hop>,
+    },
+    /// Start a part of a split payment.
+    Part {
+        /// The payment.
+        search: SearchId,
+        /// From the first hop to the payee, with the relays' fees.
+        route: Vec<Hop>,
+        /// What the payee gets by it.
+        amount: Amount,
+    },
+    /// The result of [`Router::start_quote`](crate::Router::start_quote). Finish the search.
+    Quote {
+        /// The request.
+        search: SearchId,
+        /// What a payment would cost now.
+        quote: Quote,
     },
     /// Fail the payment and abort its open attempts. The router has forgotten the search.
     GiveUp {

@@ -63,7 +63,7 @@ impl FeeDemands {
         self.0.retain(|&(other, ..)| other != relay);
     }
 
-    fn get_policy(&self, now: Instant, graph: &Graph, relay: Address) -> FeePolicy {
+    pub fn get_policy(&self, now: Instant, graph: &Graph, relay: Address) -> FeePolicy {
         let mut current = self.0.iter().filter(|&&(.., at)| now - at < DEMAND_LIFETIME);
         let demanded = current.find_map(|&(other, policy, _)| (other == relay).then_some(policy));
         let get_advertised = || Some(graph.get_vertices()[graph.find_vertex(relay)?].fees?.into());

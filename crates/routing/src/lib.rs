@@ -29,7 +29,7 @@ mod units;
 mod upkeep;
 mod wire;
 
-pub use api::{ChannelInfo, Output, PathEstimate, Radio, SearchId, SearchRequest};
+pub use api::{ChannelInfo, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest};
 pub use config::{RouterConfig, RouterOptions};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;

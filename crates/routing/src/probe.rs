@@ -3,7 +3,7 @@
 use meshpay_protocol::ReleaseCause;
 
 use crate::context::Shared;
-use crate::wire::{Message, Probe};
+use crate::wire::{Message, Probe, RelayReport};
 use crate::{ChannelInfo, Radio};
 
 /// Whether `channel` could take a lock now.
@@ -22,14 +22,18 @@ fn check_channel(
 
 fn send_result(shared: &mut Shared, probe: &Probe, failed_hop: Option<(u8, ReleaseCause)>) {
     if let [payer, route @ ..] = probe.path.as_slice() {
-        let result =
-            Message::ProbeResult { search: probe.search, route: route.to_vec(), failed_hop };
+        let result = Message::ProbeResult {
+            search: probe.search,
+            route: route.to_vec(),
+            failed_hop,
+            reports: probe.reports.clone(),
+        };
         shared.send_message(*payer, &result);
     }
 }
 
 /// Passes `probe` to the next node of its path, or tells the payer the result.
-pub fn forward_probe(shared: &mut Shared, probe: Probe, radio: &dyn Radio) {
+pub fn forward_probe(shared: &mut Shared, mut probe: Probe, radio: &dyn Radio) {
     let position = probe.path.iter().position(|&address| address == shared.config.address);
     let is_too_long = probe.path.len() > usize::from(shared.config.max_hop_count) + 1;
     // Only the last occurrence counts, so a path with a cycle cannot keep a probe alive.
@@ -42,6 +46,11 @@ pub fn forward_probe(shared: &mut Shared, probe: Probe, radio: &dyn Radio) {
         return send_result(shared, &probe, None);
     };
     let channel = shared.table.get_own_channels().get(&next);
+    if let Some((reports, channel)) = probe.reports.as_mut().zip(channel) {
+        reports.truncate(position.saturating_sub(1));
+        reports
+            .push(RelayReport { outbound_cents: channel.outbound_cents, fees: shared.config.fees });
+    }
     match check_channel(channel, probe.amount_cents, radio) {
         Ok(()) => shared.send_message(next, &Message::Probe(probe)),
         Err(cause) => send_result(shared, &probe, Some((position as u8, cause))),

@@ -53,6 +53,10 @@ pub fn encode_hints(
 ) -> Vec<u8> {
     let graph = shared.create_snapshot(&Graph::default(), now, radio);
     let address = shared.config.address;
+    // An amount that fits no channel arrives in parts, on any of them.
+    let fits =
+        shared.table.get_own_channels().values().any(|own| own.inbound_cents >= amount_cents);
+    let amount_cents = if fits { amount_cents } else { 1 };
     let edges =
         select_access_edges(&graph, address, Direction::Inbound, amount_cents, MAX_HINT_EDGE_COUNT);
     let all = graph.select_edges(edges.iter().copied());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
-use meshpay_protocol::ReleaseCause;
+use meshpay_protocol::{Amount, ReleaseCause};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,7 +17,7 @@ use crate::neighbours::Neighbours;
 use crate::pacing::Pacer;
 use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
-use crate::search::Search;
+use crate::search::{Search, estimate_max_sendable};
 use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::Tick;
@@ -160,7 +160,12 @@ impl Router {
             {
                 forward_probe(&mut self.shared, probe, radio);
             }
-            Message::ProbeResult { search, route, failed_hop } => {
+            Message::ProbeResult { search, route, failed_hop, reports: Some(reports) } => {
+                self.update_search(now, SearchId(search), radio, |search, shared| {
+                    search.handle_survey(shared, now, (&route, failed_hop), &reports, radio);
+                });
+            }
+            Message::ProbeResult { search, route, failed_hop, reports: None } => {
                 self.update_search(now, SearchId(search), radio, |search, shared| {
                     search.handle_probe_result(shared, now, route, failed_hop, radio);
                 });
@@ -280,6 +285,41 @@ impl Router {
         let hints = decode_hints(request.hints, tick).unwrap_or_default();
         self.searches.insert(search, Search::new(search, request, hints, now));
         self.update_search(now, search, radio, |_, _| {});
+    }
+
+    /// Finds out what a payment would cost, and locks nothing. With `is_max`, the amount of
+    /// `request` is only a limit, and the quote is for the most that can be sent.
+    pub fn start_quote(
+        &mut self,
+        now: Instant,
+        id: SearchId,
+        request: SearchRequest<'_>,
+        is_max: bool,
+        radio: &dyn Radio,
+    ) {
+        let hints = decode_hints(request.hints, self.shared.get_tick(now)).unwrap_or_default();
+        self.searches.insert(id, Search::new(id, request, hints, now).into_quote(is_max));
+        self.update_search(now, id, radio, |_, _| {});
+    }
+
+    /// As [`Self::handle_attempt_failed`], for the [`Output::Part`] with `route` and `amount`.
+    pub fn handle_part_failed(
+        &mut self,
+        now: Instant,
+        search: SearchId,
+        (route, amount): (&[Address], Amount),
+        failure: (usize, ReleaseCause),
+        radio: &dyn Radio,
+    ) {
+        self.update_search(now, search, radio, |search, shared| {
+            search.handle_part_failed(shared, now, (route, amount), failure, radio);
+        });
+    }
+
+    /// The most that this node's channels can deliver in one payment, after the fees of their peers.
+    /// Further relays may charge more.
+    pub fn estimate_max_sendable(&self, now: Instant) -> Amount {
+        estimate_max_sendable(&self.shared, now)
     }
 
     /// Handles the end of an attempt. The node before `route[failed_hop_index]` released it: this

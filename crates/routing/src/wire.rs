@@ -1,7 +1,7 @@
 //! The encoding of routing messages and hints: one version byte, then postcard.
 
 use meshpay_base::{Address, NodeKind};
-use meshpay_protocol::ReleaseCause;
+use meshpay_protocol::{FeePolicy, ReleaseCause};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,16 @@ pub struct Probe {
     pub amount_cents: u64,
     /// From the payer to the payee.
     pub path: Vec<Address>,
+    /// Present if the payer wants to split: what each relay so far has reported.
+    pub reports: Option<Vec<RelayReport>>,
+}
+
+/// What a relay tells a payer that has to size the parts of a split payment exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayReport {
+    /// What the relay can lock toward the next node.
+    pub outbound_cents: u64,
+    pub fees: FeePolicy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +106,7 @@ pub enum Message {
         search: u64,
         route: Vec<Address>,
         failed_hop: Option<(u8, ReleaseCause)>,
+        reports: Option<Vec<RelayReport>>,
     },
     /// What a channel peer knows about the size of the town.
     Sketch(Sketch),

@@ -190,6 +190,7 @@ export_operations! {
     get_payment(id: PaymentId, query: WaitQuery) -> Payment;
     list_active_payments() -> Vec<Payment>;
     cancel_payment(id: PaymentId) -> Payment;
+    create_quote(request: QuoteRequest) -> Quote;
     prepare_refund(request: TextRequest) -> Refund;
     list_history(query: HistoryQuery) -> HistoryPage;
     get_takings(query: TakingsQuery) -> Takings;

@@ -83,10 +83,10 @@ fn register_node_state(registry: &mut Registry, info: &Info) {
     for (name, help, value) in [
         ("balance_cents", "Own funds in channels, without locks", balance.balance_cents),
         ("locked_cents", "Own funds in open locks", balance.locked_cents),
-        ("max_sendable_cents", "The most that one channel can send", balance.max_sendable_cents),
+        ("max_sendable_cents", "The most that one payment can deliver", balance.max_sendable_cents),
         (
             "max_receivable_cents",
-            "The most that one channel can receive",
+            "The most that one payment can bring",
             balance.max_receivable_cents,
         ),
         ("ledger_visit_timestamp_seconds", "The last ledger-signed time", info.ledger_time),

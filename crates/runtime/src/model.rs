@@ -9,6 +9,7 @@ mod invoice;
 mod node;
 mod payee;
 mod payment;
+mod quote;
 mod refund;
 mod reservation;
 mod takings;
@@ -26,6 +27,7 @@ pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
+pub use quote::{Quote, QuoteRequest};
 pub use refund::{Refund, derive_payment_id};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};

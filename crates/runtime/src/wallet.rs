@@ -5,6 +5,7 @@ mod history;
 mod invoices;
 mod payees;
 mod payments;
+mod quotes;
 mod refunds;
 mod reservations;
 mod takings;

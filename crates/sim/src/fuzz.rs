@@ -165,6 +165,11 @@ pub fn run_case(case: &Case) -> Outcome {
                 Ok((verdict, run)) => {
                     let vouchers = run.payments.values().filter_map(|it| run.find_paid_voucher(it));
                     coverage.add_count("voucher that was paid".into(), vouchers.count() as u64);
+                    let parts =
+                        run.payments.values().map(|it| run.iter_committed_parts(it).count());
+                    let split_count = parts.filter(|count| *count > 0).count();
+                    coverage
+                        .add_count("split payment that was committed".into(), split_count as u64);
                     let is_excused = verdict.outside_guarantee_count > 0;
                     coverage.add_count(
                         "seed with a breach outside the guarantee".into(),

@@ -113,7 +113,7 @@ impl Town<'_> {
         let addresses = route[1..].iter().map(get_address).collect();
         (order.attempt_count, order.route, order.fee_cents) = (id.attempt_index + 1, route, fee);
         let (name, hash) = name_attempt(id);
-        let event = NodeEvent::Attempt { payment: name, hash, route: addresses, fee };
+        let event = NodeEvent::Attempt { part: None, payment: name, hash, route: addresses, fee };
         self.push_record(Entry::Node { node: payment.payer, event });
         Ok(())
     }

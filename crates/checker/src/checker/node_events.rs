@@ -22,10 +22,10 @@ impl Checker {
                     self.handle_channel_event(node, (channel, peer), event)?;
                 }
             }
-            NodeEvent::Attempt { payment, hash, ref route, fee } => {
+            NodeEvent::Attempt { payment, hash, ref route, fee, part } => {
                 let route = self.resolve_route(route);
                 let attempt = self.get_attempt_mut(node, payment, hash);
-                (attempt.route, attempt.fee) = (route, fee);
+                (attempt.route, attempt.fee, attempt.part) = (route, fee, part);
             }
             NodeEvent::Reservation { reservation, ref route, capacity, fee } => {
                 let route = self.resolve_route(route);
@@ -215,6 +215,7 @@ impl Checker {
                 failure: None,
                 accept_time: None,
                 commit_time: None,
+                part: None,
                 secret_time: None,
                 voucher: None,
                 name,

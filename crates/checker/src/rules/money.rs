@@ -17,8 +17,8 @@ pub(super) fn check_node_balances(run: &Run, findings: &mut Findings, end_time: 
         let credit = payment.paid.map(|(_, amount)| amount).or(saved.map(|_| request.amount));
         changes[request.payee as usize] += i128::from(credit.unwrap_or(0));
         if payment.find_answer(PaymentStatus::Failed).is_none() {
-            let offered_fee = || run.iter_attempts(payment).map(|attempt| attempt.fee).max();
-            let fee = saved.and_then(|answer| answer.fee).or_else(offered_fee).unwrap_or(0);
+            let fee =
+                saved.and_then(|answer| answer.fee).unwrap_or_else(|| run.get_max_fee(payment));
             changes[request.payer as usize] -= i128::from(request.amount) + i128::from(fee);
         }
     }

@@ -225,12 +225,16 @@ impl Case<'_> {
             (lock.offerer, lock.outcome, lock.reference) == (request.payer, Outcome::Settled, None)
         };
         let debits: Vec<_> = self.iter_locks().filter(is_debit).collect();
+        let list_part_cents = |lock: &&Lock| run.find_attempt(lock)?.part;
+        let part_cents: Vec<u64> = debits.iter().filter_map(list_part_cents).collect();
+        // Parts count as one payment as far as they add up to its amount.
+        let set_count = part_cents.iter().sum::<u64>().div_ceil(request.amount.max(1)) as usize;
+        let count = debits.len() - part_cents.len() + set_count;
         let is_virtual = run.find_paid_voucher(payment).is_some();
         let max_count = usize::from(!self.has_status(PaymentStatus::Failed) && !is_virtual);
-        findings.check_rule(Rule::PaidAtMostOnce, context, debits.len() <= max_count, || {
-            let count = debits.len();
+        findings.check_rule(Rule::PaidAtMostOnce, context, count <= max_count, || {
             format!(
-                "{count} locks of payer {} are settled; expected at most {max_count}",
+                "{count} locks or sets of payer {} are settled; expected at most {max_count}",
                 request.payer
             )
         });
@@ -238,23 +242,52 @@ impl Case<'_> {
         let Some(answer) = payment.find_answer(PaymentStatus::Saved).filter(|_| !is_virtual) else {
             return;
         };
+        let settled = run.find_settled_attempt(payment).or_else(|| {
+            let mut attempts = self.iter_attempts().filter(|it| it.commit_time.is_some());
+            attempts.find(|it| run.iter_locks(it.hash).any(|lock| run.may_be_paid(lock)))
+        });
+        if settled.is_some_and(|attempt| attempt.part.is_some()) {
+            return self.check_saved_set(answer, &debits, findings);
+        }
         if let (Some(debit), Some(fee)) = (debits.first(), answer.fee) {
             let expected = request.amount.saturating_add(fee);
             findings.check_rule(Rule::PaidAtMostOnce, context, debit.amount == expected, || {
                 format!("the payer paid {} cents; its client saw {expected}", debit.amount)
             });
         }
-        let attempt = run.find_settled_attempt(payment).or_else(|| {
-            let mut attempts = self.iter_attempts().filter(|it| it.commit_time.is_some());
-            attempts.find(|it| run.iter_locks(it.hash).any(|lock| run.may_be_paid(lock)))
-        });
-        if attempt.map_or(self.is_honest(), |attempt| run.is_hash_honest(attempt.hash)) {
-            let chain = attempt.map(|attempt| run.list_chain(attempt)).unwrap_or_default();
+        if settled.map_or(self.is_honest(), |attempt| run.is_hash_honest(attempt.hash)) {
+            let chain = settled.map(|attempt| run.list_chain(attempt)).unwrap_or_default();
             let is_met = chain.last().is_some_and(|lock| lock.receiver == request.payee)
                 && chain.iter().all(|lock| run.may_be_paid(lock));
             findings.check_rule(Rule::SavedIsSettled, context, is_met, || {
                 let hops: Vec<_> = chain.iter().map(|lock| (lock.receiver, lock.outcome)).collect();
                 format!("it is saved, but its locks to payee {} are {hops:?}", request.payee)
+            });
+        }
+    }
+
+    /// Checks that the parts of a saved split payment are settled on every hop, and add up to it.
+    fn check_saved_set(&self, answer: &Answer, debits: &[&Lock], findings: &mut Findings) {
+        let Self { run, payment, request, context } = *self;
+        if let Some(fee) = answer.fee {
+            let paid: u64 = debits.iter().map(|debit| debit.amount).sum();
+            let expected = request.amount.saturating_add(fee);
+            findings.check_rule(Rule::PaidAtMostOnce, context, paid <= expected, || {
+                format!("the payer paid {paid} cents; its client saw {expected}")
+            });
+        }
+        if run.iter_committed_parts(payment).all(|part| run.is_hash_honest(part.hash)) {
+            let settled = run.iter_committed_parts(payment).filter(|part| {
+                let chain = run.list_chain(part);
+                chain.last().is_some_and(|lock| lock.receiver == request.payee)
+                    && chain.iter().all(|lock| run.may_be_paid(lock))
+            });
+            let cents: u64 = settled.filter_map(|part| part.part).sum();
+            findings.check_rule(Rule::SavedIsSettled, context, cents >= request.amount, || {
+                format!(
+                    "it is saved, but its settled parts bring {cents} of {} cents",
+                    request.amount
+                )
             });
         }
     }
@@ -273,12 +306,18 @@ impl Case<'_> {
         if run.find_paid_voucher(payment).is_some() {
             return;
         }
-        let is_credited = self.iter_locks().any(|lock| {
-            run.may_be_paid(lock) && lock.receiver == request.payee && lock.amount >= amount
+        let credits =
+            self.iter_locks().filter(|it| run.may_be_paid(it) && it.receiver == request.payee);
+        // A dishonest payer's attempts are not on record, so any of its locks may be a part.
+        let (parts, wholes): (Vec<&Lock>, Vec<&Lock>) = credits.partition(|lock| {
+            !run.is_honest(request.payer)
+                || run.find_attempt(lock).is_some_and(|it| it.part.is_some())
         });
+        let is_credited = wholes.iter().any(|lock| lock.amount >= amount)
+            || parts.iter().map(|lock| lock.amount).sum::<u64>() >= amount;
         findings.check_rule(Rule::SavedIsSettled, context, is_credited, || {
             format!(
-                "it is shown as paid, but no lock of {amount} cents to payee {} is settled",
+                "it is shown as paid, but no lock or set of {amount} cents to payee {} is settled",
                 request.payee
             )
         });

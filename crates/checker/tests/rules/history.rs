@@ -121,7 +121,8 @@ impl History {
             is_repeat: false,
         });
         let route = [RELAY, PAYEE].map(|node| get_identity(node).address()).to_vec();
-        let event = NodeEvent::Attempt { payment: PAYMENT, hash: HASH, route, fee: FEE };
+        let event =
+            NodeEvent::Attempt { part: None, payment: PAYMENT, hash: HASH, route, fee: FEE };
         history.push(Entry::Node { node: PAYER, event });
         history
     }

@@ -59,6 +59,7 @@ pub fn list_models() -> Vec<Model> {
         list_honest_models(),
         list_disk_models(),
         list_payee_models(),
+        super::split_catalog::list_split_models(),
         list_ledger_models(),
         list_dishonest_models(),
         super::virtual_channels::list_models(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meshpay_protocol::funding::FundingCondition;
 use meshpay_protocol::ledger::{Action, Consent};
-use meshpay_protocol::message::FunderRequest;
+use meshpay_protocol::message::{FunderRequest, PartSet};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
 
@@ -27,6 +27,8 @@ pub(super) enum Request {
     /// Closes the first reservation at this end.
     CloseReservation(NodeIndex),
     PassExpiry,
+    /// Starts a part of the first payment.
+    Part(&'static [NodeIndex], u64),
     PassDeadline,
     /// Lets a payee's locks time out (P11).
     PassGracePeriod,
@@ -69,6 +71,8 @@ pub(super) enum Fault {
     ForgedVouchers(&'static [NodeIndex]),
     /// The dishonest beneficiary of the reservation along the path refuses what it may have taken.
     ForgedAnswers(&'static [NodeIndex]),
+    /// The dishonest payer of the set that is in flight at the start changes or aborts it.
+    ForgedSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -142,6 +146,7 @@ impl Forged {
             match fault {
                 Fault::ForgedVouchers(path) => steps.extend(forge_vouchers(world, path)),
                 Fault::ForgedAnswers(path) => condition = Some(world.get_condition(path)),
+                Fault::ForgedSet => steps.extend(list_forged_sets(world)),
                 _ => {}
             }
             let Fault::ForgedPayment(path) = fault else { continue };
@@ -162,6 +167,29 @@ impl Forged {
         }
         Self { steps, condition }
     }
+}
+
+/// Each part of the set in flight alone, twice and aborted.
+fn list_forged_sets(world: &World) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for packet in world.get_packets() {
+        let &Message::Secrets { payment_id, ref set } = packet.get_message() else { continue };
+        for &(secret, last_hop) in &set.secrets {
+            let build_set = |count| {
+                let set = PartSet { secrets: vec![(secret, last_hop); count], receipt: None };
+                Message::Secrets { payment_id, set: Box::new(set) }
+            };
+            let messages = [
+                build_set(1),
+                build_set(2),
+                Message::Secret { payment_id, secret, last_hop },
+                Message::Abort { payment_id, hash: secret.to_hash() },
+            ];
+            let ends = [packet.sender, packet.receiver];
+            steps.extend(messages.map(|message| Step::ForgeMessage(ends, Box::new(message))));
+        }
+    }
+    steps
 }
 
 fn is_first_on_link(world: &World, index: usize) -> bool {
@@ -242,7 +270,7 @@ impl Search {
                     list_forgeries(world, node, steps);
                 }
             }
-            Fault::ForgedPayment(_) | Fault::ForgedVouchers(_) => {
+            Fault::ForgedPayment(_) | Fault::ForgedVouchers(_) | Fault::ForgedSet => {
                 steps.extend(self.forged.steps.iter().cloned())
             }
             Fault::ForgedAnswers(path) => {
@@ -407,6 +435,7 @@ impl Request {
             Self::Voucher => world.request_voucher(0),
             Self::CloseReservation(node) => world.close_reservation(node, 0),
             Self::PassExpiry => world.pass_expiry(),
+            Self::Part(path, cents) => world.start_part(0, path, cents),
             Self::PassDeadline => world.advance_time(TIMEOUT),
             Self::PassGracePeriod => world.advance_time(HOLD_DURATION),
             Self::CancelInvoice(node) => {

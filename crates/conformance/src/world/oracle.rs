@@ -27,6 +27,8 @@ pub enum Violation {
     /// An invoice of this node was shown as expired or cancelled, and also as paid. Or its status
     /// is still `checking` after healing, or is unknown although the node lost nothing.
     WrongInvoiceStatus(NodeIndex),
+    /// The payee of a split payment kept its disk, and took only some of its parts.
+    PartlyPaid(PaymentIndex),
     /// A payment is pending after its deadline.
     PastDeadline(PaymentIndex),
     /// A payment between honest nodes is not final after healing.
@@ -262,6 +264,13 @@ impl World {
         payment: &ObservedPayment,
         are_secrets_in_time: bool,
     ) -> Result<(), Violation> {
+        let is_payee_intact =
+            self.is_honest(payment.payee) && !self.hosts[payment.payee].has_lost_disk;
+        if payment.is_split && is_payee_intact && self.observations.payments.len() == 1 {
+            let shortfall = 1..payment.order.amount.0 as i64;
+            let is_partial = shortfall.contains(&self.compute_gain(payment.payee));
+            require(!is_partial, Violation::PartlyPaid(index))?;
+        }
         if !self.is_honest(payment.payer) || !self.is_honest(payment.payee) {
             return Ok(());
         }
@@ -277,7 +286,7 @@ impl World {
                         == (payment.payer, payment.order.invoice_id)
             });
         require(is_final || is_refused, Violation::Undecided(index))?;
-        let is_paid = self.count_sales(index) > 0;
+        let is_paid = self.count_sales(index) > 0 || self.is_paid_unseen(index);
         require(
             is_paid || !payment.shown.contains(&Status::Saved),
             Violation::SavedButUnpaid(index),
@@ -294,12 +303,27 @@ impl World {
         require(is_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
     }
 
+    /// Whether the payment is saved, and its payee cannot show that: it lost its disk, and with it
+    /// the settlement of one part (M2). [`check_balance`](Self::check_balance) still expects the money.
+    fn is_paid_unseen(&self, index: PaymentIndex) -> bool {
+        let payment = &self.observations.payments[index];
+        payment.is_split
+            && payment.shown.contains(&Status::Saved)
+            && self.hosts[payment.payee].has_lost_disk
+            && self.count_sales(index) == 0
+    }
+
     /// A node has at least what its sales and saved payments explain. If all are honest it also has
     /// no more than that and its relay fees.
     fn check_balance(&self, node: NodeIndex) -> Result<(), Violation> {
         let key = self.get_identity(node).key();
         let sales = self.observations.sales.values().filter(|terms| terms.payee == key);
         let mut min_gain = sales.map(|terms| terms.amount.0 as i64).sum::<i64>();
+        for (index, payment) in self.observations.payments.iter().enumerate() {
+            if payment.payee == node && self.is_paid_unseen(index) {
+                min_gain += payment.order.amount.0 as i64;
+            }
+        }
         let mut max_gain = min_gain;
         for payment in &self.observations.payments {
             match payment.shown.contains(&Status::Saved) {

@@ -45,6 +45,8 @@ pub(super) struct ObservedPayment {
     pub order: Order,
     /// The fee of its longest route.
     pub max_fee: u64,
+    /// Whether it has parts. `max_fee` is then the sum of their fees.
+    pub is_split: bool,
     /// Each of `Committed`, `Saved` and `Failed` that any boot of the payer showed.
     pub shown: BTreeSet<Status>,
     /// Why its attempts failed.
@@ -134,7 +136,8 @@ impl World {
             memo: String::new(),
         };
         let (shown, causes) = Default::default();
-        let observed = ObservedPayment { payer, payee, order, max_fee: 0, shown, causes };
+        let observed =
+            ObservedPayment { payer, payee, order, max_fee: 0, is_split: false, shown, causes };
         self.observations.edit(|observations| observations.payments.push(observed));
         self.request_payment(payment, false);
         payment
@@ -159,6 +162,16 @@ impl World {
         }
         let route = self.build_route(&path[1..]);
         self.apply_input(path[0], Input::Attempt { id: convert_to_id(payment), route });
+    }
+
+    /// Starts a part of `cents` along `path`, which runs from the payer to the payee.
+    pub fn start_part(&mut self, payment: PaymentIndex, path: &[NodeIndex], cents: u64) {
+        self.observations.edit(|observations| {
+            observations.payments[payment].max_fee += FEE * (path.len() as u64 - 2);
+            observations.payments[payment].is_split = true;
+        });
+        let (id, route) = (convert_to_id(payment), self.build_route(&path[1..]));
+        self.apply_input(path[0], Input::Part { id, route, amount: Amount(cents) });
     }
 
     /// The hops to `nodes`, each with the standard fee.

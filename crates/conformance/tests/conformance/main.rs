@@ -14,6 +14,7 @@ mod models;
 mod payment;
 mod pruning;
 mod restart;
+mod split;
 mod timeout;
 mod voucher;
 

@@ -71,6 +71,16 @@ pub(super) async fn cancel_payment(
     Ok(Json(wallet.cancel_payment(id).await?))
 }
 
+/// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
+#[utoipa::path(post, path = "/v1/quotes",
+    responses((status = OK, description = "The cost, or why there is none", body = Quote)))]
+pub(super) async fn create_quote(
+    State(wallet): State<Wallet>,
+    Json(request): Json<QuoteRequest>,
+) -> Answer<Quote> {
+    Ok(Json(wallet.create_quote(request).await?))
+}
+
 /// Decodes an invoice or an address without paying it.
 #[utoipa::path(post, path = "/v1/decode",
     responses((status = OK, description = "The content", body = Target)))]

@@ -21,6 +21,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/payments", get(list_active_payments).post(create_payment))
         .route("/v1/payments/{id}", get(get_payment))
         .route("/v1/payments/{id}/cancel", post(cancel_payment))
+        .route("/v1/quotes", post(create_quote))
         .route("/v1/decode", post(decode_target))
         .route("/v1/refunds", post(prepare_refund))
         .route("/v1/reservations", get(list_reservations).post(open_reservation))
@@ -49,7 +50,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
-        list_reservations, open_reservation, close_reservation
+        list_reservations, open_reservation, close_reservation, create_quote
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

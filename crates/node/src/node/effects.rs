@@ -27,7 +27,7 @@ impl Node {
     }
 
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
-        while let Some(step) = self.pathfinder.poll_step() {
+        while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
             self.take_step(now, store, step);
         }
     }
@@ -48,6 +48,18 @@ impl Node {
             Step::GiveUp(SearchSubject::Payment(id), reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
             }
+            Step::Part(id, hops, amount) => self.call_engine(now, store, |engine, context| {
+                engine.start_part(context, id, &hops, amount)
+            }),
+            Step::Quote(id, quote) => {
+                self.outputs.push_back(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
+            }
+            Step::GiveUp(subject @ SearchSubject::Quote(id, _), reason) => {
+                self.pathfinder.finish_search(now.monotonic, subject, None);
+                self.outputs
+                    .push_back(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
+            }
+            Step::Attempt(SearchSubject::Quote(..), _) => unreachable!("a quote locks nothing"),
             Step::StoreTable(bytes) => self.engine.store_routing_table(&bytes),
             Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
             Step::Send(message) => self.mesh.send(now.monotonic, message),
@@ -66,7 +78,14 @@ impl Node {
                     }
                 }
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
-                Effect::AttemptFailed { id, route, hop_index, cause } => {
+                Effect::AttemptFailed { id, part: Some(amount), route, hop_index, cause } => {
+                    // The new plan needs the refunded balance, whose own effect comes later.
+                    self.announce_channel(instant, route[0]);
+                    let (radio, part) =
+                        (MeshRadio { mesh: &self.mesh, now: instant }, (&route[..], amount));
+                    self.pathfinder.handle_part_failed(&radio, id, part, (hop_index, cause));
+                }
+                Effect::AttemptFailed { id, part: None, route, hop_index, cause } => {
                     let subject = SearchSubject::Payment(id);
                     self.report_failed_route(instant, subject, (&route, hop_index), cause)
                 }

@@ -98,7 +98,12 @@ impl Reservation {
         let fee = lock.amount.saturating_sub(condition.capacity);
         Self {
             condition,
-            path: Path { nodes, fee, reservation: Some(condition.id.to_reservation_id()) },
+            path: Path {
+                part_count: 1,
+                nodes,
+                fee,
+                reservation: Some(condition.id.to_reservation_id()),
+            },
             beneficiary_locator: Vec::new(),
             phase,
             claim: None,

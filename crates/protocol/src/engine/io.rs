@@ -94,8 +94,14 @@ pub enum Effect {
     /// A payment of this node has a new status.
     Payment(Box<Payment>),
     /// An attempt was released. The node before `route[hop_index]` refused it: the payer for index
-    /// 0, and the payee for `route.len()`.
-    AttemptFailed { id: PaymentId, route: Vec<Address>, hop_index: usize, cause: ReleaseCause },
+    /// 0, and the payee for `route.len()`. `part` is its amount if it was a part.
+    AttemptFailed {
+        id: PaymentId,
+        part: Option<Amount>,
+        route: Vec<Address>,
+        hop_index: usize,
+        cause: ReleaseCause,
+    },
     /// No voucher will pay the pending payment `id`. `cause` is present if the payee rejected one.
     VoucherFailed { id: PaymentId, cause: Option<ReleaseCause> },
     /// A virtual channel of which this node is an end has a new phase.

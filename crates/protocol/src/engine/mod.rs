@@ -118,10 +118,13 @@ impl Engine {
             }
             Message::Accept { payment_id, hash, is_recovered, history, signature } => {
                 let key = (sender, payment_id);
-                roles.payer.handle_accept(scope, key, hash, (is_recovered, history), &signature);
+                roles.payer.handle_accept(scope, key, hash, (is_recovered, history), &signature)?;
             }
             Message::Secret { payment_id, secret, last_hop } => {
                 roles.payee.handle_secret(scope, (sender, payment_id), secret, last_hop)?;
+            }
+            Message::Secrets { payment_id, set } => {
+                roles.payee.handle_secrets(scope, (sender, payment_id), *set)?;
             }
             Message::Abort { payment_id, hash } => {
                 roles.payee.handle_abort(scope, (sender, payment_id), hash)?;

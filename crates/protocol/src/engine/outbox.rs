@@ -58,6 +58,8 @@ pub(crate) enum Key {
     Wallet,
     /// An index of the finished virtual channels of both ends, by big-endian claim expiry.
     ReservationExpiry([u8; 8], ReservationKey),
+    /// The secrets of a committed split payment (M3).
+    PaymentParts(PaymentId),
 }
 
 impl Key {

@@ -2,6 +2,7 @@
 
 mod invoices;
 mod outcome;
+mod parts;
 mod recovery;
 mod vouchers;
 
@@ -15,11 +16,12 @@ pub(super) use vouchers::Payability;
 
 use super::outbox::Key;
 use super::{Scope, Services, Topic};
+use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
-use crate::message::{Message, hash_accept};
+use crate::message::{Message, PartSet, hash_accept};
 use crate::store::StoreError;
 use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 
@@ -39,6 +41,8 @@ pub(crate) enum IncomingRecord {
     Paid(Box<Receipt>),
     /// The payer closed the payment unpaid (S6).
     Closed,
+    /// The payee signed receipts for these parts, and the countersigned ones fall short (M2).
+    Parts(Vec<parts::SettledPart>),
 }
 
 /// The payments with a lock whose resolution is not countersigned.
@@ -60,12 +64,16 @@ struct IncomingPayment {
     outcome_requests: BTreeSet<Option<SecretHash>>,
     /// A secret, with its last hop, that waits for the fence of a recovered lock's channel (P12).
     deferred_secret: Option<(Secret, Address)>,
+    /// The same for the secrets of a split payment.
+    deferred_set: Option<PartSet>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct IncomingLock {
     lock: Arc<Lock>,
     terms: Terms,
+    /// Its amount, if it is a part of a split payment.
+    part: Option<Amount>,
     phase: Phase,
     /// Whether the ledger may have paid the channel out without this lock (L8).
     is_refund_only: bool,
@@ -173,6 +181,10 @@ impl Payee {
         {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
             Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
+            // It may be of the set that a lost disk took, and only the payer can tell (M3).
+            None if matches!(record, Some(IncomingRecord::Parts(_))) && deadline.is_none() => {
+                Phase::Accepted { timeout: None }
+            }
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
             None => self.validate_lock(scope, lock, (&terms, &details), deadline)?,
         };
@@ -181,8 +193,13 @@ impl Payee {
         payment.locks.insert(reference);
         let hash = terms.hash;
         let is_refund_only = scope.channels[reference.channel].is_refund_only();
-        let tracked =
-            IncomingLock { lock: lock.clone(), terms, phase: phase.clone(), is_refund_only };
+        let tracked = IncomingLock {
+            lock: lock.clone(),
+            terms,
+            part: details.part,
+            phase: phase.clone(),
+            is_refund_only,
+        };
         self.locks.insert(reference, tracked);
         self.set_phase(scope, reference, phase);
         if self.send_accept(scope.services, reference) {
@@ -241,8 +258,13 @@ impl Payee {
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
-        let Some(IncomingLock { lock, terms, phase: Phase::Accepted { timeout }, is_refund_only }) =
-            self.locks.get(&reference)
+        let Some(IncomingLock {
+            lock,
+            terms,
+            phase: Phase::Accepted { timeout },
+            is_refund_only,
+            ..
+        }) = self.locks.get(&reference)
         else {
             return false;
         };
@@ -266,11 +288,8 @@ impl Payee {
         last_hop: Address,
     ) -> Result<(), StoreError> {
         let hash = secret.to_hash();
-        let mut accepted = self.list_accepted(key, Some(hash));
-        // Prefer the lock that came by the payer's route to a copy that another peer offers.
-        accepted
-            .sort_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop);
-        if let Some(reference) = accepted.first() {
+        let accepted = self.select_accepted(scope, key, secret, last_hop);
+        if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
             if self.is_awaiting_fence(scope, *reference) {
                 self.payments.entry(key).or_default().deferred_secret = Some((secret, last_hop));
             } else {
@@ -283,6 +302,19 @@ impl Payee {
             return Ok(());
         }
         self.request_outcome(scope, key, Some(hash))
+    }
+
+    /// The accepted lock of `secret`. One that came by the payer's route, from `last_hop`, is
+    /// preferred to a copy that another peer offers.
+    fn select_accepted(
+        &self,
+        scope: &Scope<'_>,
+        key: PaymentKey,
+        secret: Secret,
+        last_hop: Address,
+    ) -> Option<LockReference> {
+        let accepted = self.list_accepted(key, Some(secret.to_hash())).into_iter();
+        accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
     }
 
     /// Whether a list on another copy of the disk may still release the lock at `reference` (P12).
@@ -300,12 +332,24 @@ impl Payee {
     ) -> Result<(), StoreError> {
         for reference in self.list_locks_on(id) {
             let Terms { payer, payment_id, .. } = self.locks[&reference].terms;
-            let payment = self.payments.get_mut(&(payer, payment_id));
-            if let Some((secret, last_hop)) = payment.and_then(|it| it.deferred_secret.take()) {
-                self.handle_secret(scope, (payer, payment_id), secret, last_hop)?;
+            let key = (payer, payment_id);
+            let payment = self.payments.entry(key).or_default();
+            let (secret, set) = (payment.deferred_secret.take(), payment.deferred_set.take());
+            if let Some((secret, last_hop)) = secret {
+                self.handle_secret(scope, key, secret, last_hop)?;
+            }
+            if let Some(set) = set {
+                self.handle_secrets(scope, key, set)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a settlement of `lock` can be enforced, since it gives the receipt away. If not, a
+    /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
+    fn can_settle(scope: &Scope<'_>, reference: LockReference, lock: &Lock) -> bool {
+        scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
+            && scope.channels[reference.channel].can_enforce_locks()
     }
 
     /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
@@ -317,11 +361,7 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        // A settlement gives the receipt away, so there must be time to enforce it. A release is
-        // wrong too, since an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
-        if lock.get_claim_expiry() <= scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN
-            || !scope.channels[reference.channel].can_enforce_locks()
-        {
+        if !Self::can_settle(scope, reference, &lock) {
             return Ok(());
         }
         if self.invoices.check_commit(scope, &terms)?.is_none()

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod outcome;
+mod parts;
 mod recovery;
 mod vouchers;
 
@@ -10,11 +11,12 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, Timestamp};
 
+use self::parts::CommittedLock;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
-use crate::message::Message;
+use crate::message::{Message, PartSet};
 use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
 };
@@ -30,8 +32,8 @@ pub(super) struct Payer {
     attempts: BTreeMap<SecretHash, Attempt>,
     /// Of the pending payments.
     deadlines: BTreeSet<(Instant, PaymentId)>,
-    /// The committed payments whose attempt the payee refused.
-    refused: BTreeSet<PaymentId>,
+    /// The committed payments, with their attempts or parts that the payee refused.
+    refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
     /// The recovering payments that the store held as pending.
     recoveries: BTreeMap<PaymentId, recovery::Recovery>,
     /// Where this node is, for payees that answer it.
@@ -48,6 +50,10 @@ struct ActivePayment {
     /// The payment uses only the channels that the node knew at its start, since an old copy of the
     /// store could not verify the others (S10).
     channel_count: usize,
+    /// The committed set, if the payment is split.
+    parts: Vec<CommittedLock>,
+    /// Whether a part of the set can no longer be paid, so that the others are aborted (M3).
+    is_aborting: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +61,10 @@ struct Attempt {
     terms: Terms,
     secret: Secret,
     path: Path,
+    /// Its amount, if it is a part.
+    part: Option<crate::Amount>,
+    /// Whether it is a part that waits for the accepts of the others.
+    is_accepted: bool,
 }
 
 impl Order {
@@ -204,8 +214,15 @@ impl Payer {
     ) -> &mut ActivePayment {
         let (attempts, channel_count) =
             (BTreeSet::new(), scope.services.completeness.get_channel_count());
-        let active =
-            ActivePayment { payment, deadline, attempts, may_reuse_id: false, channel_count };
+        let active = ActivePayment {
+            payment,
+            deadline,
+            attempts,
+            may_reuse_id: false,
+            channel_count,
+            parts: Vec::new(),
+            is_aborting: false,
+        };
         self.active.entry(active.payment.order.id).or_insert(active)
     }
 
@@ -241,24 +258,43 @@ impl Payer {
 
     /// Sends the secret of a committed payment, or the request to close a recovering one.
     pub fn send_message(&self, services: &mut Services, payment_id: PaymentId) -> bool {
-        let Some(ActivePayment { payment, .. }) = self.active.get(&payment_id) else {
-            return false;
-        };
-        let message = match &payment.status {
-            // The funder repeats the commit of a voucher.
-            PaymentStatus::Committed { secret, path } if path.reservation.is_none() => {
-                let last_hop = path.nodes.iter().nth_back(1).copied();
-                let last_hop = last_hop.unwrap_or(services.identity.address());
-                Message::Secret { payment_id, secret: *secret, last_hop }
-            }
-            PaymentStatus::Recovering => {
-                Message::ClosePayment { payment_id, payer_locator: self.locator.clone() }
-            }
-            _ => return false,
-        };
-        let (payee, locator) = (payment.order.payee, payment.order.payee_locator.clone());
-        services.send_to(payee, &locator, message, Some(Topic::Payment(payment_id)));
+        let Some(active) = self.active.get(&payment_id) else { return false };
+        let messages =
+            match (&active.payment.status, &self.list_committed(services, payment_id)[..]) {
+                (PaymentStatus::Recovering, _) => {
+                    vec![Message::ClosePayment { payment_id, payer_locator: self.locator.clone() }]
+                }
+                (_, []) => return false,
+                (_, [CommittedLock { secret, last_hop, .. }]) if active.parts.is_empty() => {
+                    vec![Message::Secret { payment_id, secret: *secret, last_hop: *last_hop }]
+                }
+                (_, parts) if active.is_aborting => {
+                    let hashes = parts.iter().map(|part| part.secret.to_hash());
+                    hashes.map(|hash| Message::Abort { payment_id, hash }).collect()
+                }
+                (_, parts) => {
+                    vec![Message::Secrets { payment_id, set: Box::new(PartSet::new(parts, None)) }]
+                }
+            };
+        let (order, mut topic) = (&active.payment.order, Some(Topic::Payment(payment_id)));
+        for message in messages {
+            services.send_to(order.payee, &order.payee_locator, message, topic.take());
+        }
         true
+    }
+
+    /// The locks of the committed payment `id`. It has none if it uses a voucher, whose commit the
+    /// funder repeats.
+    fn list_committed(&self, services: &Services, id: PaymentId) -> Vec<CommittedLock> {
+        let ActivePayment { payment, parts, .. } = &self.active[&id];
+        match &payment.status {
+            PaymentStatus::Committed { secret, path }
+                if parts.is_empty() && path.reservation.is_none() =>
+            {
+                vec![CommittedLock::new(services, *secret, path)]
+            }
+            _ => parts.clone(),
+        }
     }
 
     pub fn expire_payments(&mut self, scope: &mut Scope<'_>) {
@@ -271,6 +307,10 @@ impl Payer {
 
     fn is_committed_hash(&self, id: PaymentId, hash: SecretHash) -> bool {
         matches!(self.get_active_status(id), Some(PaymentStatus::Committed { secret, .. }) if secret.to_hash() == hash)
+            || self
+                .active
+                .get(&id)
+                .is_some_and(|active| active.parts.iter().any(|part| part.secret.to_hash() == hash))
     }
 }
 

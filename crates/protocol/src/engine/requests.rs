@@ -60,7 +60,20 @@ impl Engine {
     /// the attempt cannot start, [`Effect::AttemptFailed`](super::Effect::AttemptFailed) follows.
     pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[Hop]) {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payer.start_attempt(scope, id, route);
+        roles.payer.start_attempt(scope, id, route, None);
+    }
+
+    /// As [`start_attempt`](Self::start_attempt), for a part of the payment that gives the payee
+    /// `amount`. The payment is committed once accepted parts add up to its amount (M1).
+    pub fn start_part(
+        &mut self,
+        context: Context<'_>,
+        id: PaymentId,
+        route: &[Hop],
+        amount: Amount,
+    ) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.start_attempt(scope, id, route, Some(amount));
     }
 
     /// Pays the pending payment `id` with a voucher, if an open reservation covers it for at most

@@ -170,8 +170,15 @@ impl Services {
         self.trace(|| describe_lock(channel, lock, change, cause));
     }
 
-    pub fn trace_attempt(&mut self, id: PaymentId, hash: &SecretHash, path: &Path) {
+    pub fn trace_attempt(
+        &mut self,
+        id: PaymentId,
+        hash: &SecretHash,
+        path: &Path,
+        part: Option<crate::Amount>,
+    ) {
         self.trace(|| NodeEvent::Attempt {
+            part: part.map(|amount| amount.0),
             payment: PaymentName(id.0),
             hash: to_fingerprint(hash),
             route: path.nodes.clone(),

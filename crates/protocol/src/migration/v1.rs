@@ -167,7 +167,7 @@ freeze! {
         amount: Amount,
         memo: String,
     }
-    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None }
+    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None, part_count: 1 }
     pub enum FailureReason => crate::FailureReason {
         NoRoute,
         NoLiquidity,

@@ -24,7 +24,7 @@ pub fn sum_balances(shared: &Shared) -> Amount {
 
 impl Search {
     /// The reason why no own channel covers the amount now, if none does.
-    fn diagnose_own_channels(&self, shared: &Shared) -> Option<FailureReason> {
+    pub(super) fn diagnose_own_channels(&self, shared: &Shared) -> Option<FailureReason> {
         let Some(max_cents) = iter_open_channels(shared).map(|own| own.outbound_cents).max() else {
             return Some(FailureReason::NoChannel);
         };
@@ -99,7 +99,7 @@ impl Search {
     }
 
     /// A hop into the payee, if a report or a release shows each of them short of the amount.
-    fn find_full_payee_channel(&self, plan: &Plan) -> Option<[Address; 2]> {
+    pub(super) fn find_full_payee_channel(&self, plan: &Plan) -> Option<[Address; 2]> {
         let (graph, payee) = (&plan.graph, plan.graph.find_vertex(self.payee)?);
         let mut full_hop = None;
         for edge in graph.get_edges().iter().filter(|edge| !edge.state.is_closed()) {

@@ -230,7 +230,8 @@ impl Search {
         now: Instant,
         graph: &Graph,
     ) -> Vec<[Address; 2]> {
-        let mut hops = self.failures.get_recent_hops();
+        let mut hops = [self.failures.get_recent_hops(), self.saturated_hops.clone()].concat();
+        hops.truncate(MAX_EXCLUDED_HOP_COUNT);
         for route in self.probes.iter_overdue_routes(now).take(MAX_EXCLUDED_HOP_COUNT - hops.len())
         {
             let suspects = iter_hops(shared.config.address, route)

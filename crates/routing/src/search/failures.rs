@@ -16,6 +16,7 @@ const HOP_PENALTY_MS: u32 = 2500;
 /// Added to every hop into a relay that one of its peers could not reach.
 const RELAY_PENALTY_MS: u32 = 1200;
 
+#[derive(Clone)]
 struct Failure {
     hop: [Address; 2],
     cause: ReleaseCause,
@@ -23,7 +24,7 @@ struct Failure {
     excluded_until: Instant,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Failures {
     entries: Vec<Failure>,
 }
@@ -80,6 +81,11 @@ impl Failures {
                 _ => {}
             }
         }
+    }
+
+    /// Forgets the hops that failed for lack of funds, since they may carry a smaller amount.
+    pub fn remove_liquidity_failures(&mut self) {
+        self.entries.retain(|entry| entry.cause != ReleaseCause::NoLiquidity);
     }
 
     pub fn is_excluded(&self, now: Instant, hop: [Address; 2]) -> bool {

@@ -3,10 +3,12 @@
 mod diagnosis;
 mod discovery;
 mod failures;
+mod flow;
 mod plan;
 mod pricing;
 mod probing;
 mod schedule;
+mod split;
 
 use std::time::Duration;
 
@@ -16,11 +18,13 @@ use rand::RngExt;
 
 use self::discovery::Discovery;
 use self::failures::Failures;
+pub use self::flow::estimate_max_sendable;
 use self::plan::Plan;
 use self::pricing::Unaffordable;
 use self::probing::Probes;
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
 use self::schedule::{INTERACTIVE_DURATION, Schedule};
+use self::split::Split;
 use crate::context::Shared;
 use crate::fees::sum_fees;
 use crate::graph::Graph;
@@ -64,6 +68,7 @@ struct Attempt {
 pub struct Search {
     id: SearchId,
     payee: Address,
+    /// What one route has to carry: the amount, unless the search is splitting it.
     amount_cents: u64,
     max_fee: Amount,
     is_invoice: bool,
@@ -94,6 +99,11 @@ pub struct Search {
     failures: Failures,
     discovery: Discovery,
     probes: Probes,
+    split: Option<Box<Split>>,
+    /// No split starts before this time.
+    next_split_at: Instant,
+    /// The hops that the planned parts fill, which a query for further routes excludes.
+    saturated_hops: Vec<[Address; 2]>,
     /// When an attempt may start beside the open ones.
     hedge_at: Instant,
     /// Since when no attempt has been open.
@@ -134,6 +144,9 @@ impl Search {
             failures: Failures::default(),
             discovery: Discovery::default(),
             probes: Probes::default(),
+            split: None,
+            next_split_at: now,
+            saturated_hops: Vec::new(),
             hedge_at: now,
             idle_since: now,
             deferred_until: now,
@@ -336,6 +349,9 @@ impl Search {
     ) -> Result<(), FailureReason> {
         self.final_reason.map_or(Ok(()), Err)?;
         self.wake_at = self.give_up_at;
+        if self.advance_split(shared, now, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT), radio)? {
+            return Ok(());
+        }
         self.check_own_channels(shared, now)?;
         let mut peers = shared.table.get_own_channels().keys();
         let has_link = !radio.get_neighbours().is_empty()
@@ -347,6 +363,9 @@ impl Search {
         let mut plan = self.create_plan(shared, now, radio);
         if now >= self.give_up_at || self.payee == shared.config.address {
             return Err(self.diagnose_failure(shared, &plan));
+        }
+        if self.start_split_for_other_channels(shared, now, &plan) {
+            return self.advance(shared, now, max_edge_count, radio);
         }
         self.watch_carried_attempts(now, &plan);
         if now < self.deferred_until {

@@ -192,6 +192,7 @@ impl Search {
 
     fn create_probe(&self, shared: &Shared, route: &[Address]) -> Probe {
         Probe {
+            reports: None,
             search: self.id.0,
             amount_cents: self.amount_cents,
             path: [&[shared.config.address], route].concat(),

@@ -94,6 +94,8 @@ pub struct Payment {
     pub result: Option<Result<Vec<usize>, FailureReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
+    /// The route and the cents of each part, if the payment is split.
+    pub parts: Vec<(Vec<usize>, u64)>,
     /// What the newest attempt offered the relays.
     pub fee_cents: u64,
     /// The messages before the first lock, without those between radio neighbours.
@@ -390,7 +392,8 @@ impl Network {
                 Output::Attempt { search, route } if search == self.search => {
                     self.send_lock(node, search, route)
                 }
-                Output::Attempt { .. } => {}
+                Output::Part { route, amount, .. } => self.add_part(node, &route, amount),
+                Output::Attempt { .. } | Output::Quote { .. } => {}
                 Output::AnnounceLocation => {}
                 Output::StoreTable(bytes) => {
                     self.stored_tables.insert(node, bytes);
@@ -406,6 +409,23 @@ impl Network {
         {
             self.timers[node] = Some(deadline);
             self.schedule_event(deadline, node, Event::Timeout);
+        }
+    }
+
+    /// Moves the funds of a part at once, and ends the payment once its parts add up.
+    fn add_part(&mut self, payer: usize, hops: &[Hop], amount: Amount) {
+        let route = Vec::from_iter(hops.iter().map(|hop| get_node(hop.node)));
+        let mut cents = amount.0 + hops.iter().map(|hop| hop.fee.0).sum::<u64>();
+        self.payment.fee_cents += cents - amount.0;
+        for ((&from, &to), hop) in std::iter::once(&payer).chain(&route).zip(&route).zip(hops) {
+            cents -= hop.fee.0;
+            let rest = self.balances[from][&to].checked_sub(cents).expect("the part fits the hop");
+            self.set_channel([from, to], [rest, self.balances[to][&from] + cents]);
+        }
+        self.payment.parts.push((route.clone(), amount.0));
+        if self.payment.parts.iter().map(|part| part.1).sum::<u64>() == self.payment.amount_cents {
+            self.routers[payer].finish_search(self.now, self.search, None);
+            self.payment.result = Some(Ok(route));
         }
     }
 

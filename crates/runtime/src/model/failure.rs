@@ -113,9 +113,11 @@ fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
             "Ask the payee whether their wallet has an open channel, and pay a new invoice of \
              theirs.",
         ),
-        FailureReason::NoLiquidity => {
-            (None, "No path to the payee had enough funds for this amount.", RELAY_FUNDS_REMEDY)
-        }
+        FailureReason::NoLiquidity => (
+            None,
+            "The paths to the payee have too little funds for this amount, even together.",
+            RELAY_FUNDS_REMEDY,
+        ),
         FailureReason::Timeout => (
             None,
             "The payment did not reach the payee in time, or the payee did not answer.",

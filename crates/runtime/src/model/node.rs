@@ -62,9 +62,9 @@ pub struct Balance {
     pub unredeemed_cents: u64,
     /// What payers can still pay from their reservations at this node.
     pub reserved_by_payers_cents: u64,
-    /// The largest amount that one usable channel can send.
+    /// The most that one payment can deliver over all channels, after their peers' fees.
     pub max_sendable_cents: u64,
-    /// The largest amount that one usable channel can receive.
+    /// The most that one payment can bring over all channels.
     pub max_receivable_cents: u64,
     /// The ledger account's balance at the last ledger visit.
     pub account_cents: u64,

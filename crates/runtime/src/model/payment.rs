@@ -179,6 +179,9 @@ pub struct Payment {
     /// The reservation that it was paid from, if any. `path` is then the reservation's.
     #[schema(value_type = Option<String>)]
     pub reservation_id: Option<protocol::ReservationId>,
+    /// Above 1 if the payment is split; `path` is then that of its largest part. 0 without `path`.
+    #[serde(default)]
+    pub part_count: u8,
     /// The receipt (`mpr1...`) of a saved payment.
     pub receipt: Option<String>,
     /// Why a failed payment failed.
@@ -209,6 +212,7 @@ impl From<&protocol::Payment> for Payment {
             payee: payment.order.payee.to_address(),
             payee_key: payment.order.payee,
             amount_cents: payment.order.amount.0,
+            part_count: path.map_or(0, |path| path.part_count),
             fee_cents: path.map(|path| path.fee.0),
             memo: payment.order.memo.clone(),
             created_at: payment.created_at.0,

@@ -71,6 +71,11 @@ impl ChannelSet {
         self.has_ledger_work |= channel.is_frozen();
     }
 
+    /// Forgets the resolution that is queued for the incoming lock at `reference`.
+    pub fn withdraw_resolution(&mut self, reference: LockReference) {
+        self.touch(reference.channel).resolutions.remove(&reference.index);
+    }
+
     /// Whether channel `id` may show a lock as open that was resolved long ago.
     pub fn is_old_copy(&self, id: ChannelId) -> bool {
         let channel = &self[id];

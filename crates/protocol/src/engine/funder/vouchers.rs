@@ -148,7 +148,7 @@ impl Funder {
             scope,
             offer.payment_id,
             secret,
-            Path { fee, ..reservation.path.clone() },
+            Path { part_count: 1, fee, ..reservation.path.clone() },
         ) {
             reservation.commit = Some(VoucherCommit { offer, secret });
         }

@@ -1,13 +1,15 @@
 //! What the payee shows and tells the payer once the last hop has countersigned (P6, P10).
 
+use super::parts::SettledPart;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
+use crate::amount::Amount;
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
-use crate::lock::ChannelId;
+use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::{Activity, HistoryState};
 use crate::store::StoreError;
-use crate::terms::{Receipt, SecretHash};
+use crate::terms::{Proof, Receipt, SecretHash, Terms};
 
 impl Payee {
     /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
@@ -31,7 +33,7 @@ impl Payee {
         let record = load_record(scope, key)?;
         let (payer, payment_id) = key;
         let history = match record {
-            Some(IncomingRecord::Settling { .. }) => HistoryState::Lost,
+            Some(IncomingRecord::Settling { .. } | IncomingRecord::Parts(_)) => HistoryState::Lost,
             _ => scope.services.get_history_state(),
         };
         if let Some(IncomingRecord::Paid(receipt)) = &record
@@ -49,8 +51,11 @@ impl Payee {
             let is_refused = match &record {
                 // The lock is gone, and this store never saw its settlement countersigned (P12).
                 Some(IncomingRecord::Settling { reference, hash: settling, .. }) => {
-                    let channel = scope.channels.get(reference.channel);
-                    !covers(settling) || channel.is_some_and(|it| it.is_resumed || it.is_closed())
+                    !covers(settling) || is_current(scope, reference.channel)
+                }
+                Some(IncomingRecord::Parts(parts)) => {
+                    let mut covered = parts.iter().filter(|part| covers(&part.receipt.terms.hash));
+                    covered.all(|part| is_current(scope, part.reference.channel))
                 }
                 None => hash.is_some(),
                 _ => true,
@@ -95,6 +100,23 @@ impl Payee {
         Ok(())
     }
 
+    /// Acts on the countersigned settlement of the lock at `reference`, which is a `part` or whole.
+    pub(super) fn confirm_lock(
+        &mut self,
+        scope: &mut Scope<'_>,
+        reference: LockReference,
+        terms: Terms,
+        part: Option<Amount>,
+        proof: &Proof,
+    ) -> Result<(), StoreError> {
+        let (receipt, secret) = (Receipt { terms, signature: proof.receipt }, proof.secret);
+        let Some(amount) = part else { return self.confirm_payment(scope, receipt) };
+        self.record_part(
+            scope,
+            SettledPart { reference, amount, secret, receipt, is_countersigned: true },
+        )
+    }
+
     /// Finishes the tracked locks on channel `id` whose resolution is countersigned (P10, L6).
     pub fn finish_resolved_locks(
         &mut self,
@@ -112,13 +134,13 @@ impl Payee {
                     .iter_locks(channel.peer_side())
                     .any(|known| known.index == reference.index);
             let has_expired = channel.has_refunded(reference.index);
-            let IncomingLock { terms, phase, .. } = self.remove_lock(reference);
+            let IncomingLock { terms, part, phase, .. } = self.remove_lock(reference);
             let key = (terms.payer, terms.payment_id);
             match phase {
                 Phase::Settling(proof) if !is_refunded => {
-                    self.confirm_payment(scope, Receipt { terms, signature: proof.receipt })?;
+                    self.confirm_lock(scope, reference, terms, part, &proof)?;
                 }
-                Phase::Settling(_) if has_expired => {
+                Phase::Settling(_) if has_expired && part.is_none() => {
                     scope
                         .services
                         .outbox
@@ -130,4 +152,9 @@ impl Payee {
         }
         Ok(())
     }
+}
+
+/// Whether channel `id` is known, and shows every lock that is open on it.
+fn is_current(scope: &Scope<'_>, id: ChannelId) -> bool {
+    scope.channels.get(id).is_some_and(|channel| channel.is_resumed || channel.is_closed())
 }

@@ -5,7 +5,6 @@ use crate::channel::Resolution;
 use crate::engine::Scope;
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::store::StoreError;
-use crate::terms::Receipt;
 
 impl Payee {
     /// Tracks the last-hop locks on channel `id` that this boot has not seen arrive (S4).
@@ -41,22 +40,23 @@ impl Payee {
         let signed = &channel.replica.record.evidence.state.sides[channel.peer_side()].locks;
         let dropped =
             signed.iter().filter(|(index, _)| !channel.peer_state().locks.contains_key(index));
-        let receipts: Vec<_> = dropped
-            .filter_map(|(_, entry)| {
-                let signature = entry.proof.as_ref()?.receipt;
-                Some(Receipt {
-                    terms: entry.lock.open_terms(&scope.services.identity)?.0,
-                    signature,
-                })
-            })
-            .collect();
-        receipts.into_iter().try_for_each(|receipt| self.confirm_payment(scope, receipt))
+        let settled = dropped.filter_map(|(index, entry)| {
+            let (terms, details) = entry.lock.open_terms(&scope.services.identity)?;
+            let reference = LockReference { channel: id, index: *index };
+            Some((reference, terms, details.part, entry.proof.clone()?))
+        });
+        for (reference, terms, part, proof) in Vec::from_iter(settled) {
+            self.confirm_lock(scope, reference, terms, part, &proof)?;
+        }
+        Ok(())
     }
 
     /// Stops tracking the locks of channel `id`, whose copy turned out to be old.
     pub fn forget_locks(&mut self, scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
         for reference in self.list_locks_on(id) {
             let IncomingLock { terms, .. } = self.remove_lock(reference);
+            // A newer disk may have decided otherwise, and settled the other parts of a set (P12).
+            scope.channels.withdraw_resolution(reference);
             let key = (terms.payer, terms.payment_id);
             // The payer asks again, after the locks of the new copy are tracked.
             self.payments.entry(key).and_modify(|payment| payment.outcome_requests.clear());
@@ -81,6 +81,11 @@ pub(super) fn find_earlier_resolution(
             if (*settling, *hash) == (reference, lock.condition.hash) =>
         {
             Some(Resolution::Settle(proof.clone()))
+        }
+        Some(IncomingRecord::Parts(parts)) => {
+            let mut parts = parts.iter().filter(|part| part.reference == reference);
+            let part = parts.find(|part| part.receipt.terms.hash == lock.condition.hash);
+            part.map(|part| Resolution::Settle(part.to_proof()))
         }
         _ => None,
     };

@@ -25,7 +25,9 @@ impl Payee {
     ) -> Result<Payability, StoreError> {
         Ok(match load_record(scope, (terms.payer, terms.payment_id))? {
             Some(IncomingRecord::Paid(receipt)) => Payability::Paid(receipt),
-            Some(IncomingRecord::Settling { .. }) => Payability::Undecided(ReleaseCause::Aborted),
+            Some(IncomingRecord::Settling { .. } | IncomingRecord::Parts(_)) => {
+                Payability::Undecided(ReleaseCause::Aborted)
+            }
             Some(IncomingRecord::Closed) => Payability::Refused(ReleaseCause::Aborted),
             None => match self.invoices.check_commit(scope, terms)? {
                 Some(cause) => Payability::Refused(cause),

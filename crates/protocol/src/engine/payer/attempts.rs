@@ -5,12 +5,14 @@ use std::sync::Arc;
 use meshpay_base::Address;
 
 use super::{Attempt, Payer};
+use crate::amount::Amount;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
-use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT};
+use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
 use crate::lock::{Hop, Lock, LockDetails, ReleaseCause, ReleaseReason};
 use crate::message::{Message, hash_accept};
 use crate::records::{HistoryState, Path, PaymentStatus};
+use crate::store::StoreError;
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
 impl Payer {
@@ -24,8 +26,14 @@ impl Payer {
         (active.payment.order.make_terms(payer, secret.to_hash(), date), secret)
     }
 
-    /// Offers a lock along `route` if the payment `id` is pending.
-    pub fn start_attempt(&mut self, scope: &mut Scope<'_>, id: PaymentId, route: &[Hop]) {
+    /// Offers a lock along `route` if the payment `id` is pending: for `part` of its amount, or all.
+    pub fn start_attempt(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        route: &[Hop],
+        part: Option<Amount>,
+    ) {
         let Some(active) = self.active.get(&id) else { return };
         let Some((first, rest)) = route.split_first() else { return };
         if active.payment.status != PaymentStatus::Pending {
@@ -34,30 +42,42 @@ impl Payer {
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
         let (terms, secret) = self.draw_attempt(scope, id);
         let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
-        let path = Path { nodes, fee: rest.iter().map(|hop| hop.fee).sum(), reservation: None };
-        scope.services.trace_attempt(id, &terms.hash, &path);
-        let details = LockDetails::new(
+        let path = Path {
+            part_count: 1,
+            nodes,
+            fee: rest.iter().map(|hop| hop.fee).sum(),
+            reservation: None,
+        };
+        scope.services.trace_attempt(id, &terms.hash, &path, part);
+        let mut details = LockDetails::new(
             self.locator.clone(),
             active.payment.deadline - active.payment.created_at,
             scope.services.config.grace_period,
         );
+        details.part = part;
+        let max_count = if part.is_some() { MAX_PART_COUNT } else { MAX_PARALLEL_ATTEMPT_COUNT };
         let is_channel_usable = scope.channels.get_newest(first.node).is_some_and(|channel| {
             scope.services.completeness.is_among_first(channel.id, active.channel_count)
         });
         let result = match Lock::new(&scope.services.identity, &terms, rest.to_vec(), &details) {
-            _ if attempt_count >= MAX_PARALLEL_ATTEMPT_COUNT => Err(ReleaseCause::TooManyLocks),
+            _ if attempt_count >= max_count => Err(ReleaseCause::TooManyLocks),
+            _ if part.is_some_and(|part| part.0 == 0 || part > self.get_unassigned_amount(id)) => {
+                Err(ReleaseCause::InvalidTerms)
+            }
             Some(lock) if is_channel_usable && route.len() <= MAX_HOP_COUNT => {
                 scope.offer_lock(first.node, Arc::new(lock), deadline)
             }
             _ => Err(ReleaseCause::UnknownPeer),
         };
+        let (hash, attempt) =
+            (terms.hash, Attempt { terms, secret, path, part, is_accepted: false });
         if let Err(cause) = result {
-            return report_failed_attempt(scope, id, &terms.hash, path.nodes, 0, cause);
+            return report_failed_attempt(scope, attempt, 0, cause);
         }
         if let Some(active) = self.active.get_mut(&id) {
-            active.attempts.insert(terms.hash);
+            active.attempts.insert(hash);
         }
-        self.attempts.insert(terms.hash, Attempt { terms, secret, path });
+        self.attempts.insert(hash, attempt);
     }
 
     /// Commits the attempt if it still can, and otherwise aborts it (P5).
@@ -68,18 +88,18 @@ impl Payer {
         hash: SecretHash,
         (is_recovered, payee_history): (bool, HistoryState),
         signature: &Signature,
-    ) {
+    ) -> Result<(), StoreError> {
         self.expire_payments(scope);
         if let Some(active) = self.get_payment_to((payee, id)) {
             if self.is_committed_hash(id, hash) {
                 self.send_message(scope.services, id);
-                return;
+                return Ok(());
             }
             if active.attempts.contains(&hash) {
                 let terms = self.attempts[&hash].terms.clone();
                 if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
                     scope.services.reject_message();
-                    return;
+                    return Ok(());
                 }
                 if is_recovered
                     && !scope.services.config.has_defect(Defect::CommitOnRecoveredAccept)
@@ -96,11 +116,18 @@ impl Payer {
                 {
                     self.set_status(scope, id, PaymentStatus::Unknown);
                 } else {
-                    return self.commit_attempt(scope, terms);
+                    match self.attempts[&hash].part {
+                        Some(_) => self.accept_part(scope, id, hash),
+                        None => self.commit_attempt(scope, terms),
+                    }
+                    return Ok(());
                 }
             }
+        } else if self.answer_saved_part(scope, (payee, id), hash)? {
+            return Ok(());
         }
         scope.services.send_to(payee, &[], Message::Abort { payment_id: id, hash }, None);
+        Ok(())
     }
 
     fn commit_attempt(&mut self, scope: &mut Scope<'_>, terms: Terms) {
@@ -132,6 +159,10 @@ impl Payer {
     pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, hash: SecretHash) {
         let Some(attempt) = self.attempts.remove(&hash) else { return };
         scope.channels.cancel_own_lock(attempt.path.nodes[0], hash);
+        let Terms { payee, payment_id, .. } = attempt.terms;
+        if attempt.is_accepted && !self.is_committed_hash(payment_id, hash) {
+            scope.services.send_to(payee, &[], Message::Abort { payment_id, hash }, None);
+        }
     }
 
     fn fail_attempt(
@@ -141,24 +172,23 @@ impl Payer {
         remaining_hop_count: usize,
         cause: ReleaseCause,
     ) {
-        let Some(Attempt { terms, path, .. }) = self.attempts.remove(&hash) else { return };
-        let id = terms.payment_id;
-        if let Some(active) = self.active.get_mut(&id) {
+        let Some(attempt) = self.attempts.remove(&hash) else { return };
+        if let Some(active) = self.active.get_mut(&attempt.terms.payment_id) {
             active.attempts.remove(&hash);
         }
-        let hop_index = path.nodes.len().saturating_sub(remaining_hop_count);
-        report_failed_attempt(scope, id, &hash, path.nodes, hop_index, cause);
+        let hop_index = attempt.path.nodes.len().saturating_sub(remaining_hop_count);
+        report_failed_attempt(scope, attempt, hop_index, cause);
     }
 }
 
 fn report_failed_attempt(
     scope: &mut Scope<'_>,
-    id: PaymentId,
-    hash: &SecretHash,
-    route: Vec<Address>,
+    attempt: Attempt,
     hop_index: usize,
     cause: ReleaseCause,
 ) {
-    scope.services.trace_failed_attempt(id, hash, hop_index.min(route.len() - 1), cause);
-    scope.services.outbox.push(Effect::AttemptFailed { id, route, hop_index, cause });
+    let Attempt { terms, path: Path { nodes: route, .. }, part, .. } = attempt;
+    let id = terms.payment_id;
+    scope.services.trace_failed_attempt(id, &terms.hash, hop_index.min(route.len() - 1), cause);
+    scope.services.outbox.push(Effect::AttemptFailed { id, part, route, hop_index, cause });
 }

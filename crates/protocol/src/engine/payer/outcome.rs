@@ -1,6 +1,6 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
-use super::{Payer, index_by_invoice};
+use super::{CommittedLock, Payer, index_by_invoice};
 use crate::engine::Scope;
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
@@ -58,8 +58,8 @@ impl Payer {
     pub(super) fn save_payment(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
         let id = receipt.terms.payment_id;
         let path = match self.get_active_status(id) {
-            Some(PaymentStatus::Committed { secret, path })
-                if secret.to_hash() == receipt.terms.hash =>
+            Some(PaymentStatus::Committed { path, .. })
+                if self.is_committed_hash(id, receipt.terms.hash) =>
             {
                 Some(path.clone())
             }
@@ -91,27 +91,25 @@ impl Payer {
         } else if is_recovering {
             self.handle_payment_refusal(scope, id, payee_history);
         } else if !is_voucher {
-            self.refused.insert(id);
+            self.refused.entry(id).or_default().extend(hash);
             self.fail_refused_payments(scope);
         }
     }
 
-    /// Fails each committed payment that the payee refused, once its first-hop lock is gone (P9).
+    /// Fails each committed payment that the payee refused, once its first-hop locks are gone (P9).
+    /// When that of a refused part is gone, it aborts the other parts (M3).
     pub(super) fn fail_refused_payments(&mut self, scope: &mut Scope<'_>) {
-        for id in self.refused.clone() {
-            let Some(PaymentStatus::Committed { secret, path }) = self.get_active_status(id) else {
+        for (id, refused) in self.refused.clone() {
+            let locks = self.list_committed(scope.services, id);
+            let gone = Vec::from_iter(locks.iter().filter(|lock| is_first_hop_gone(scope, lock)));
+            if !gone.iter().any(|lock| refused.contains(&lock.secret.to_hash())) {
                 continue;
-            };
-            let hash = secret.to_hash();
-            let is_own = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
-            let peer = path.nodes[0];
-            let is_gone = scope.channels.get_newest(peer).is_some()
-                && scope.channels.iter_with(peer).all(|channel| {
-                    (channel.is_resumed || channel.is_closed())
-                        && channel.find_outgoing(is_own).is_none()
-                });
-            if is_gone {
+            }
+            if gone.len() == locks.len() {
                 self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Refused));
+            } else if !self.active[&id].is_aborting {
+                self.active.entry(id).and_modify(|active| active.is_aborting = true);
+                self.send_message(scope.services, id);
             }
         }
     }
@@ -133,4 +131,14 @@ impl Payer {
         self.fail_refused_payments(scope);
         Ok(())
     }
+}
+
+/// Whether no channel with the first hop of `committed` holds its lock, open or settled.
+fn is_first_hop_gone(scope: &Scope<'_>, committed: &CommittedLock) -> bool {
+    let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
+    let is_own = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
+    scope.channels.get_newest(peer).is_some()
+        && scope.channels.iter_with(peer).all(|channel| {
+            (channel.is_resumed || channel.is_closed()) && channel.find_outgoing(is_own).is_none()
+        })
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Payer;
+use super::parts::load_parts;
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
@@ -54,7 +55,7 @@ impl Payer {
             if let Some(recovery) = scope.load(Key::PaymentRecovery(id))? {
                 self.recoveries.insert(id, recovery);
             }
-            self.insert_payment(scope, payment, scope.now.monotonic);
+            self.insert_payment(scope, payment, scope.now.monotonic).parts = load_parts(scope, id)?;
             self.set_status(scope, id, status);
         }
         Ok(())

@@ -1,0 +1,100 @@
+//! The models of split payments (M1 to M3). Node 0 pays node 2, directly and through node 1.
+
+use super::Model;
+use super::steps::Fault::{self, DiskLoss, ForgedSet, Forgery, Network, Reboot};
+use super::steps::Request::{Attempt, BackUp, CancelInvoice, Close, Part, PassDeadline, Visit};
+use crate::{Kind, World};
+
+const DIRECT: &[usize] = &[0, 2];
+const RELAYED: &[usize] = &[0, 1, 2];
+
+fn create_model(name: &'static str, fault_count: u8, faults: &[Fault]) -> Model {
+    Model::new(name, 3, fault_count, faults).with_channels(&[[0, 1], [1, 2], [0, 2]])
+}
+
+fn start_payment(world: &mut World) {
+    world.start_payment([0, 2], 10, world.get_newest_invoice(2));
+}
+
+/// One part is accepted, and the other has not started.
+fn accept_first_part(world: &mut World) {
+    start_payment(world);
+    world.start_part(0, RELAYED, 5);
+    world.deliver_all();
+}
+
+/// Two equal parts are committed, and the secrets are in flight.
+fn commit_parts(world: &mut World) {
+    accept_first_part(world);
+    world.start_part(0, DIRECT, 5);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+}
+
+pub(super) fn list_split_models() -> Vec<Model> {
+    // The payer is no peer of the payee, whose disk loss would then be outside the guarantee.
+    let commit_dishonestly = |world: &mut World| {
+        accept_first_part(world);
+        world.start_part(0, &[0, 3, 2], 5);
+        world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+        world.make_dishonest(0);
+    };
+    vec![
+        create_model("split", 0, &[Network, Reboot])
+            .with_preparation(accept_first_part)
+            .with_script(&[Part(DIRECT, 5), PassDeadline]),
+        create_model("split-or-whole", 0, &[Network, Reboot])
+            .with_preparation(accept_first_part)
+            .with_script(&[Part(DIRECT, 5)])
+            .with_script(&[Attempt(DIRECT)]),
+        create_model("split-payer-or-relay-disk", 1, &[DiskLoss(&[0, 1])]).with_preparation(
+            |world| {
+                accept_first_part(world);
+                world.back_up(0);
+                world.start_part(0, DIRECT, 5);
+            },
+        ),
+        create_model("split-payee-disk", 1, &[DiskLoss(&[2])])
+            .with_preparation(commit_parts)
+            .with_script(&[BackUp(2)]),
+        // The backup holds an undelivered release of the first part.
+        create_model("split-old-release", 2, &[DiskLoss(&[2])]).with_preparation(|world| {
+            commit_parts(world);
+            let secrets = world.take_packet(0, Kind::Secret);
+            world.advance_time(crate::HOLD_DURATION);
+            world.drop_packets();
+            world.back_up(2);
+            world.send(secrets);
+        }),
+        create_model("split-timeout", 1, &[DiskLoss(&[2])])
+            .with_preparation(|world| {
+                accept_first_part(world);
+                world.advance_time(crate::TIMEOUT / 2);
+                world.start_part(0, DIRECT, 5);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+                // Half a timeout from now, only the first part has been held for too long.
+                world.advance_time(crate::HOLD_DURATION - crate::TIMEOUT * 5 / 4);
+            })
+            .with_script(&[PassDeadline]),
+        // Three parts of an invoice, two of them on one channel.
+        create_model("split-invoice", 1, &[Reboot, DiskLoss(&[2])])
+            .with_preparation(|world| {
+                world.create_invoice(2, 10);
+                world.back_up(2);
+                accept_first_part(world);
+                world.start_part(0, DIRECT, 2);
+                world.start_part(0, DIRECT, 3);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+            })
+            .with_script(&[CancelInvoice(2)]),
+        create_model("split-close", 0, &[DiskLoss(&[2])])
+            .with_preparation(commit_parts)
+            .with_script(&[Close { ends: [1, 2], force: true }, Visit(1)]),
+        create_model("split-dishonest-payer", 1, &[ForgedSet, DiskLoss(&[2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
+            .with_preparation(commit_dishonestly),
+        create_model("split-dishonest-payee", 1, &[Forgery]).with_preparation(|world| {
+            world.make_dishonest(2);
+            commit_parts(world);
+        }),
+    ]
+}

@@ -1,0 +1,186 @@
+//! The parts of a split payment at its payee, which takes all of them or none (M2).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
+use crate::amount::Amount;
+use crate::engine::Scope;
+use crate::engine::outbox::Key;
+use crate::limits::MAX_PART_COUNT;
+use crate::lock::LockReference;
+use crate::message::PartSet;
+use crate::store::StoreError;
+use crate::terms::{Proof, Receipt, Secret, Terms};
+
+/// A part for which the payee has signed a receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SettledPart {
+    pub reference: LockReference,
+    pub amount: Amount,
+    pub secret: Secret,
+    pub receipt: Receipt,
+    /// Whether this store saw the last hop countersign the settlement.
+    pub is_countersigned: bool,
+}
+
+impl SettledPart {
+    pub(super) fn to_proof(&self) -> Proof {
+        Proof { secret: self.secret, receipt: self.receipt.signature }
+    }
+}
+
+/// Whether two attempts of one payment ask for the same thing.
+fn is_same_order(first: &Terms, second: &Terms) -> bool {
+    (first.invoice_id, first.amount) == (second.invoice_id, second.amount)
+}
+
+impl Payee {
+    /// Settles the open parts of `set` if the set is complete, or was when a receipt was signed.
+    pub fn handle_secrets(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        set: PartSet,
+    ) -> Result<(), StoreError> {
+        let hashes = BTreeSet::from_iter(set.secrets.iter().map(|(secret, _)| secret.to_hash()));
+        if hashes.len() != set.secrets.len() || hashes.len() > MAX_PART_COUNT {
+            scope.services.reject_message();
+            return Ok(());
+        }
+        let (mut open, mut requests) = (Vec::new(), Vec::new());
+        for &(secret, last_hop) in &set.secrets {
+            let reference = self.select_accepted(scope, key, secret, last_hop);
+            let reference = reference.filter(|reference| self.locks[reference].part.is_some());
+            open.extend(reference.map(|reference| (reference, secret)));
+            // A lock may be missing only because this node's disk is old.
+            if reference.is_some() || scope.channels.check_up_to_date(scope.services, last_hop) {
+                requests.push(Some(secret.to_hash()));
+            }
+        }
+        let record = load_record(scope, key)?;
+        if matches!(record, Some(IncomingRecord::Paid(_))) {
+            requests.push(None);
+        }
+        if open.iter().any(|(reference, _)| self.is_awaiting_fence(scope, *reference)) {
+            self.payments.entry(key).or_default().deferred_set = Some(set);
+        } else if let Some(terms) = self.find_receipt_terms(scope, key, &set, record.as_ref()) {
+            // A part that arrived in this boot cannot belong to a set that an earlier one took.
+            open.retain(|(reference, _)| {
+                let tracked = &self.locks[reference];
+                tracked.phase.get_timeout().is_none()
+                    && is_same_order(&tracked.terms, &terms)
+                    && Self::can_settle(scope, *reference, &tracked.lock)
+            });
+            self.settle_parts(scope, key, &open)?;
+        } else if record.is_none() && open.len() == hashes.len() {
+            self.decide_set(scope, key, &open)?;
+        }
+        self.payments.entry(key).or_default().outcome_requests.extend(requests);
+        self.answer_outcome_requests(scope, key)
+    }
+
+    /// The terms of a receipt of this node for a part of `set`: from its disk, a channel or the payer.
+    fn find_receipt_terms(
+        &self,
+        scope: &Scope<'_>,
+        key: PaymentKey,
+        set: &PartSet,
+        record: Option<&IncomingRecord>,
+    ) -> Option<Terms> {
+        let stored = match record {
+            Some(IncomingRecord::Parts(parts)) => &parts[..],
+            _ => &[],
+        };
+        let settling =
+            self.iter_locks(key).filter(|(_, it)| matches!(it.phase, Phase::Settling(_)));
+        let presented =
+            set.receipt.clone().map(|it| it.expand(key.0, scope.services.identity.key()));
+        let presented = presented.filter(|it| it.terms.payment_id == key.1 && it.verify());
+        let mut candidates = (stored.iter().map(|part| &part.receipt.terms))
+            .chain(settling.map(|(_, tracked)| &tracked.terms))
+            .chain(presented.as_ref().map(|receipt| &receipt.terms));
+        candidates
+            .find(|terms| set.secrets.iter().any(|(secret, _)| secret.to_hash() == terms.hash))
+            .cloned()
+    }
+
+    /// Signs the first receipts if the accepted `parts` add up to the amount in each of their terms.
+    fn decide_set(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        parts: &[(LockReference, Secret)],
+    ) -> Result<(), StoreError> {
+        let locks = parts.iter().map(|(reference, _)| (*reference, &self.locks[reference]));
+        let Some(terms) = locks.clone().next().map(|(_, first)| first.terms.clone()) else {
+            return Ok(());
+        };
+        let is_payable = locks.clone().filter_map(|(_, it)| it.part).sum::<Amount>()
+            == terms.amount
+            && locks.clone().all(|(reference, tracked)| {
+                is_same_order(&tracked.terms, &terms)
+                    && Self::can_settle(scope, reference, &tracked.lock)
+            });
+        if !is_payable {
+            return Ok(());
+        }
+        if self.invoices.check_commit(scope, &terms)?.is_none() {
+            self.invoices.take(scope, &terms)?;
+            self.settle_parts(scope, key, parts)?;
+        }
+        self.release_accepted(scope, key, None);
+        Ok(())
+    }
+
+    /// Signs a receipt for each of `parts` and settles it, all in one commit.
+    fn settle_parts(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        parts: &[(LockReference, Secret)],
+    ) -> Result<(), StoreError> {
+        for &(reference, secret) in parts {
+            let tracked = &self.locks[&reference];
+            let amount = tracked.part.expect("the lock is a part");
+            let receipt = Receipt::sign(&scope.services.identity, tracked.terms.clone());
+            let part = SettledPart { reference, amount, secret, receipt, is_countersigned: false };
+            scope.services.trace_secret(key, &part.receipt.terms.hash);
+            self.set_phase(scope, reference, Phase::Settling(part.to_proof()));
+            self.record_part(scope, part)?;
+        }
+        Ok(())
+    }
+
+    /// Stores `part`, and shows its payment as paid once the countersigned parts add up to it (P10).
+    pub(super) fn record_part(
+        &mut self,
+        scope: &mut Scope<'_>,
+        part: SettledPart,
+    ) -> Result<(), StoreError> {
+        let terms = part.receipt.terms.clone();
+        let mut parts = match load_record(scope, (terms.payer, terms.payment_id))? {
+            Some(IncomingRecord::Paid(_)) => return Ok(()),
+            Some(IncomingRecord::Parts(parts)) => parts,
+            _ => Vec::new(),
+        };
+        parts.retain(|other| other.reference != part.reference);
+        parts.push(part);
+        // A copy of a part counts once, and every boot shows the same receipt.
+        let countersigned = parts
+            .iter()
+            .filter(|part| part.is_countersigned && is_same_order(&part.receipt.terms, &terms));
+        let by_hash =
+            BTreeMap::from_iter(countersigned.map(|part| (part.receipt.terms.hash, part)));
+        let total: Amount = by_hash.values().map(|part| part.amount).sum();
+        match by_hash.values().next().filter(|_| total >= terms.amount) {
+            Some(first) => self.confirm_payment(scope, first.receipt.clone()),
+            None => {
+                let key = Key::IncomingPayment(terms.payer, terms.payment_id);
+                scope.services.outbox.put(key, &IncomingRecord::Parts(parts));
+                Ok(())
+            }
+        }
+    }
+}

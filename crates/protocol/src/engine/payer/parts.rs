@@ -1,0 +1,106 @@
+//! The parts of a split payment at its payer (M1, M3).
+
+use meshpay_base::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Payer};
+use crate::amount::Amount;
+use crate::engine::outbox::Key;
+use crate::engine::{Scope, Services};
+use crate::keys::NodeKey;
+use crate::message::{CompactReceipt, Message, PartSet};
+use crate::records::{Path, Payment, PaymentStatus};
+use crate::store::StoreError;
+use crate::terms::{PaymentId, Secret, SecretHash};
+
+/// A lock whose secret the payer has given out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct CommittedLock {
+    pub secret: Secret,
+    pub first_hop: Address,
+    /// The node before the payee.
+    pub last_hop: Address,
+}
+
+impl CommittedLock {
+    pub fn new(services: &Services, secret: Secret, path: &Path) -> Self {
+        let last_hop = path.nodes.iter().nth_back(1).copied();
+        let last_hop = last_hop.unwrap_or(services.identity.address());
+        Self { secret, first_hop: path.nodes[0], last_hop }
+    }
+}
+
+impl PartSet {
+    pub(super) fn new(parts: &[CommittedLock], receipt: Option<CompactReceipt>) -> Self {
+        Self { secrets: parts.iter().map(|part| (part.secret, part.last_hop)).collect(), receipt }
+    }
+}
+
+impl Payer {
+    fn iter_parts(&self, id: PaymentId) -> impl Iterator<Item = (&Attempt, Amount)> {
+        let attempts = self.active[&id].attempts.iter().map(|hash| &self.attempts[hash]);
+        attempts.filter_map(|attempt| Some((attempt, attempt.part?)))
+    }
+
+    /// What the open parts of the pending payment `id` leave of its amount. They never exceed it, so
+    /// the set is complete when they add up to it and all are accepted.
+    pub(super) fn get_unassigned_amount(&self, id: PaymentId) -> Amount {
+        let assigned = self.iter_parts(id).map(|(_, amount)| amount).sum();
+        let amount = self.active[&id].payment.order.amount;
+        amount.checked_sub(assigned).expect("the parts do not exceed the amount")
+    }
+
+    /// Notes the accept of the part with `hash`, and commits the set if that completes it (M1).
+    pub(super) fn accept_part(&mut self, scope: &mut Scope<'_>, id: PaymentId, hash: SecretHash) {
+        self.attempts.entry(hash).and_modify(|attempt| attempt.is_accepted = true);
+        let parts = Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt));
+        if self.get_unassigned_amount(id) > Amount::ZERO || !parts.iter().all(|it| it.is_accepted) {
+            return;
+        }
+        let locks = parts.iter().map(|it| CommittedLock::new(scope.services, it.secret, &it.path));
+        let locks = Vec::from_iter(locks);
+        let largest = parts.iter().max_by_key(|part| part.part).expect("a part was accepted");
+        let fee = parts.iter().map(|part| part.path.fee).sum();
+        let path = Path { fee, part_count: locks.len() as u8, ..largest.path.clone() };
+        let status = PaymentStatus::Committed { secret: largest.secret, path };
+        for lock in &locks {
+            scope.services.trace_commit(id, &lock.secret.to_hash());
+        }
+        // The record outlives the payment: a payee that lost its disk needs the secrets again (M3).
+        scope.services.outbox.put(Key::PaymentParts(id), &locks);
+        self.active.entry(id).and_modify(|active| active.parts = locks);
+        self.set_status(scope, id, status);
+    }
+
+    /// Answers the accept of a part of the saved payment `id` to `payee` with the secrets and the
+    /// receipt (M3). Returns whether `hash` is that of such a part.
+    pub(super) fn answer_saved_part(
+        &self,
+        scope: &mut Scope<'_>,
+        (payee, id): (NodeKey, PaymentId),
+        hash: SecretHash,
+    ) -> Result<bool, StoreError> {
+        let parts = load_parts(scope, id)?;
+        if !parts.iter().any(|part| part.secret.to_hash() == hash) {
+            return Ok(false);
+        }
+        let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
+        let Some(Payment { order, status: PaymentStatus::Saved { receipt, .. }, .. }) =
+            payment.filter(|payment| payment.order.payee == payee)
+        else {
+            return Ok(false);
+        };
+        let set = Box::new(PartSet::new(&parts, Some(CompactReceipt::new(&receipt))));
+        let message = Message::Secrets { payment_id: id, set };
+        scope.services.send_to(payee, &order.payee_locator, message, None);
+        Ok(true)
+    }
+}
+
+/// The committed parts of the payment `id`; empty unless it was split.
+pub(super) fn load_parts(
+    scope: &Scope<'_>,
+    id: PaymentId,
+) -> Result<Vec<CommittedLock>, StoreError> {
+    Ok(scope.load(Key::PaymentParts(id))?.unwrap_or_default())
+}

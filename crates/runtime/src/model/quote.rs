@@ -1,0 +1,31 @@
+//! The cost of a payment, before it is made.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Failure;
+
+/// A question about the cost of a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct QuoteRequest {
+    /// An invoice (`mpi1...`) or an address (`mpa1...`).
+    pub target: String,
+    /// Without it, the quote for an address is for the most that this node can send there.
+    pub amount_cents: Option<u64>,
+}
+
+/// What a payment would cost now. The payment itself may take other routes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct Quote {
+    /// What the payee would get.
+    pub amount_cents: u64,
+    /// What the relays would keep.
+    pub fee_cents: u64,
+    /// The number of routes that the payment needs.
+    pub part_count: u8,
+    /// Why the payment would fail. The other fields are then zero.
+    pub failure: Option<Failure>,
+}

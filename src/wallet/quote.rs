@@ -1,0 +1,50 @@
+//! `pay --quote` and `pay --all`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use meshpay_daemon::model::{PayRequest, Quote, QuoteRequest, format_amount};
+use meshpay_protocol::text::Target;
+
+use super::output::format_field;
+use super::payment::describe_failure;
+use super::{Context, Outcome};
+
+/// The longest time that a node takes for a quote.
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The cost of `request`, or with `is_all` of the most that can be sent to its target.
+pub(super) async fn request_quote(
+    context: &Context,
+    request: &PayRequest,
+    is_all: bool,
+) -> anyhow::Result<Quote> {
+    match request.target.parse() {
+        Ok(Target::Invoice(_)) => {
+            ensure!(!is_all, "--all needs an address; an invoice sets the amount")
+        }
+        Ok(Target::Address(_)) => {
+            ensure!(is_all || request.amount_cents.is_some(), "an address needs an amount or --all")
+        }
+        // The node names the cause.
+        Err(_) => {}
+    }
+    let request =
+        QuoteRequest { target: request.target.clone(), amount_cents: request.amount_cents };
+    Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
+}
+
+pub(super) fn report_quote(context: &Context, quote: &Quote) -> anyhow::Result<Outcome> {
+    context.printer.print_result(quote, || match &quote.failure {
+        Some(failure) => {
+            [&["The payment would fail.".to_owned()][..], &describe_failure(failure)].concat()
+        }
+        None => vec![
+            format_field("Amount", format_amount(quote.amount_cents)),
+            format_field("Fee", format_amount(quote.fee_cents)),
+            format_field("Parts", quote.part_count),
+            "Nothing was paid.".to_owned(),
+        ],
+    })?;
+    Ok(if quote.failure.is_some() { Outcome::Negative } else { Outcome::Success })
+}
