@@ -1,6 +1,8 @@
 //! Passes what happens on a channel to the role that it concerns: payer, payee, relay, funder or
 //! beneficiary.
 
+use std::collections::BTreeSet;
+
 use super::beneficiary::Beneficiary;
 use super::channel_set::{ChannelChange, LockDeadlines, find_deadline};
 use super::funder::Funder;
@@ -40,8 +42,17 @@ impl Roles {
         for event in events {
             self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
         }
+        let is_own_end = |event: &&FundingEvent| {
+            event.is_outgoing && !event.is_relayed() && matches!(event.step, FundingStep::Ended(_))
+        };
+        let own_ends = funding_events.iter().filter(is_own_end);
+        let ended_indices: BTreeSet<u64> = own_ends.map(|event| event.index).collect();
         for event in funding_events {
             scope.services.trace_funding_event(&scope.channels[id], &event);
+            // The funder reads the newest state, and would find its lock gone without the reason.
+            if event.is_outgoing && ended_indices.contains(&event.index) && !is_own_end(&&event) {
+                continue;
+            }
             // An earlier boot may have forwarded such a lock, so it is reported as recovered (S4).
             if !is_recovery || event.step != FundingStep::Added {
                 self.handle_funding_event(scope, id, &event)?;
