@@ -288,6 +288,16 @@ pub(super) fn list_walk_models() -> Vec<Model> {
             prepare(world);
             world.make_dishonest(2);
         }),
+        combine("virtual-dishonest-funder", &[Network, Reboot, Forgery, ForgedVouchers(LONG_PATH)])
+            .with_preparation(|world| {
+                prepare(world);
+                world.make_dishonest(0);
+            }),
+        combine("virtual-dishonest-payee", &[Network, Reboot, Forgery, ForgedAnswers(LONG_PATH)])
+            .with_preparation(|world| {
+                prepare(world);
+                world.make_dishonest(3);
+            }),
         dishonest("virtual-dishonest-ends").with_preparation(|world| {
             prepare(world);
             world.make_dishonest(0);

@@ -294,7 +294,7 @@ impl World {
         let must_be_paid = payment.shown.contains(&Status::Committed)
             && self.are_all_honest()
             && !self.hosts[payment.payer].has_lost_disk
-            && are_secrets_in_time
+            && (are_secrets_in_time || payment.is_virtual && !self.has_passed_unrequested_end())
             && !self
                 .observations
                 .cancelled_invoices

@@ -49,6 +49,8 @@ pub(super) struct ObservedPayment {
     pub is_split: bool,
     /// Each of `Committed`, `Saved` and `Failed` that any boot of the payer showed.
     pub shown: BTreeSet<Status>,
+    /// Whether its commit was a voucher.
+    pub is_virtual: bool,
     /// Why its attempts failed.
     pub causes: Vec<ReleaseCause>,
 }
@@ -135,9 +137,17 @@ impl World {
             amount: Amount(cents),
             memo: String::new(),
         };
-        let (shown, causes) = Default::default();
-        let observed =
-            ObservedPayment { payer, payee, order, max_fee: 0, is_split: false, shown, causes };
+        let (shown, is_split, is_virtual, causes) = Default::default();
+        let observed = ObservedPayment {
+            payer,
+            payee,
+            order,
+            max_fee: 0,
+            is_split,
+            shown,
+            is_virtual,
+            causes,
+        };
         self.observations.edit(|observations| observations.payments.push(observed));
         self.request_payment(payment, false);
         payment
@@ -234,6 +244,10 @@ impl World {
             Effect::Payment(record) if Status::from(&record.status) >= Status::Committed => {
                 let (payment, status) =
                     (convert_to_index(record.order.id), (&record.status).into());
+                if let PaymentStatus::Committed { path, .. } = &record.status {
+                    let is_virtual = path.reservation.is_some();
+                    self.observations.edit(|all| all.payments[payment].is_virtual = is_virtual);
+                }
                 if !self.was_shown(payment, status) {
                     self.observations.edit(|all| all.payments[payment].shown.insert(status));
                 }

@@ -100,8 +100,14 @@ impl World {
     /// ended a lock without the funder's claim (V7).
     pub(super) fn may_have_ended_unasked(&self, node: NodeIndex) -> bool {
         self.hosts[node].has_lost_disk
-            && self.faults_end.unwrap_or(self.elapsed) >= LIFETIME + UNREQUESTED_END_DELAY
+            && self.has_passed_unrequested_end()
             && self.is_beneficiary(node)
+    }
+
+    /// Whether the faults lasted until a beneficiary may end a lock unasked. No earlier time fails a
+    /// commit (V5).
+    pub(super) fn has_passed_unrequested_end(&self) -> bool {
+        self.faults_end.unwrap_or(self.elapsed) >= LIFETIME + UNREQUESTED_END_DELAY
     }
 
     pub(super) fn is_beneficiary(&self, node: NodeIndex) -> bool {

@@ -3,9 +3,11 @@
 use meshpay_conformance::{
     DAY, Forgery, HOLD_DURATION, Kind, LIFETIME, Packet, Setup, Status, World,
 };
-use meshpay_protocol::message::{FunderRequest, VoucherCommit};
+use meshpay_protocol::message::{FunderRequest, VoucherCommit, VoucherOffer};
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{FundingLimits, InvoiceId, InvoiceStatus, Message, ReservationPhase};
+use meshpay_protocol::{
+    Amount, FundingLimits, InvoiceId, InvoiceStatus, Message, ReservationPhase,
+};
 
 use crate::funding::*;
 
@@ -380,4 +382,19 @@ fn beneficiary_that_recovers_its_lock_late_waits_for_the_close_request() {
     world.exchange(RELAY, BENEFICIARY);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(world.compute_gain(BENEFICIARY), 4);
+}
+
+#[test]
+fn commit_pays_an_invoice_only_in_full_and_once() {
+    let mut world = create_open(3);
+    let (condition, invoice) =
+        (world.get_condition(&FUNDING_PATH), world.create_invoice(BENEFICIARY, 3));
+    for (seed, cents, total, expected_total) in [(1, 2, 2, 0), (2, 3, 3, 3), (3, 3, 6, 3)] {
+        let (_, terms, proof) =
+            world.forge_lock_with(&ENDS, cents, seed, |terms| terms.invoice_id = Some(invoice));
+        let offer =
+            VoucherOffer::sign(world.get_identity(FUNDER), &condition, Amount(total), &terms);
+        deliver_commit(&mut world, VoucherCommit { offer, secret: proof.secret });
+        assert_eq!(world.get_reservation(BENEFICIARY, 0).unwrap().paid, Amount(expected_total));
+    }
 }
