@@ -3,112 +3,29 @@
 
 mod encoding;
 mod funding;
+mod opening;
+mod signed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meshpay_base::{NodeKind, define_bytes};
+use meshpay_base::define_bytes;
+pub use opening::{Opening, Party, Side};
 use serde::{Deserialize, Serialize};
+pub use signed::{SignedState, hash_signed_state};
 
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingLock, FundingSet};
-use crate::keys::{NodeKey, Signature};
 use crate::limits::{
     MAX_FUNDING_LOCK_COUNT, MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES,
 };
-use crate::lock::{ChannelId, Lock, ReleaseReason};
+use crate::lock::{Lock, ReleaseReason};
 use crate::terms::Proof;
 
 define_bytes! {
     /// The random value that names one boot of a node (S1).
     BootNonce, 8
-}
-
-/// One end of a channel. `A` has the smaller key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Side {
-    A,
-    B,
-}
-
-impl Side {
-    /// Both sides, in the order of every two-element array in this crate.
-    pub const BOTH: [Side; 2] = [Side::A, Side::B];
-
-    /// The other end.
-    pub fn opposite(self) -> Side {
-        match self {
-            Side::A => Side::B,
-            Side::B => Side::A,
-        }
-    }
-}
-
-impl<T> std::ops::Index<Side> for [T; 2] {
-    type Output = T;
-
-    fn index(&self, side: Side) -> &T {
-        &self[side as usize]
-    }
-}
-
-impl<T> std::ops::IndexMut<Side> for [T; 2] {
-    fn index_mut(&mut self, side: Side) -> &mut T {
-        &mut self[side as usize]
-    }
-}
-
-/// One party of an [`Opening`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Party {
-    pub key: NodeKey,
-    pub kind: NodeKind,
-    /// What the party moves from its ledger account into the channel.
-    pub deposit: Amount,
-}
-
-/// What both parties sign to open a channel.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Opening {
-    pub parties: [Party; 2],
-    /// The number of earlier channels of this pair. The ledger opens a channel only after all of
-    /// them have closed.
-    pub generation: u32,
-}
-
-impl Opening {
-    /// Orders `first` and `second` by key.
-    pub fn new(first: Party, second: Party, generation: u32) -> Self {
-        let parties = if first.key < second.key { [first, second] } else { [second, first] };
-        Self { parties, generation }
-    }
-
-    /// Whether the keys are ordered and distinct, and the total is at most [`Amount::MAX`].
-    pub fn is_valid(&self) -> bool {
-        let [a, b] = &self.parties;
-        a.key < b.key && a.deposit.checked_add(b.deposit).is_some()
-    }
-
-    /// The total of the channel.
-    pub fn sum_deposits(&self) -> Amount {
-        self.parties.iter().map(|party| party.deposit).sum()
-    }
-
-    /// What each party signs.
-    pub fn to_digest(&self) -> Digest {
-        hash("opening", self)
-    }
-
-    /// The id of the channel.
-    pub fn to_channel_id(&self) -> ChannelId {
-        ChannelId(self.to_digest().truncate())
-    }
-
-    /// The side of `key`, if it is a party.
-    pub fn find_side(&self, key: &NodeKey) -> Option<Side> {
-        Side::BOTH.into_iter().find(|side| self.parties[*side].key == *key)
-    }
 }
 
 /// One change to a channel.
@@ -433,48 +350,5 @@ impl ChannelState {
         let balance = &mut self.sides[side].balance;
         *balance = balance.checked_add(amount).ok_or(ListError::Overflow)?;
         Ok(())
-    }
-}
-
-/// What `signer` signs: that it holds the state with `state_hash`, and its `list` for the next
-/// version if it has one. The state hash covers the version.
-pub fn hash_signed_state(
-    opening_hash: &Digest,
-    signer: Side,
-    state_hash: &Digest,
-    list: Option<&OperationList>,
-) -> Digest {
-    hash("signed-state", &(opening_hash, signer, state_hash, list))
-}
-
-/// A state, and perhaps a list for the next version, that one end signed. The newest one that an
-/// end holds from its peer is its evidence in a resume and at the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SignedState {
-    pub state: ChannelState,
-    pub list: Option<OperationList>,
-    /// Absent only for version 0 without a list, which the opening stands for.
-    pub signature: Option<Signature>,
-}
-
-impl SignedState {
-    /// The evidence that both ends hold when the channel opens.
-    pub fn new(opening: &Opening) -> Self {
-        Self { state: ChannelState::new(opening), list: None, signature: None }
-    }
-
-    /// Whether `signer` of the channel of `opening` signed this. It does not validate the list.
-    #[must_use]
-    pub fn verify(&self, opening: &Opening, signer: Side) -> bool {
-        let Some(signature) = &self.signature else { return *self == Self::new(opening) };
-        let state_hash = self.state.to_digest();
-        let digest =
-            hash_signed_state(&opening.to_digest(), signer, &state_hash, self.list.as_ref());
-        opening.parties[signer].key.verify(&digest, signature)
-    }
-
-    /// Orders evidence by age: a list is newer than its base state and older than its result.
-    pub fn get_rank(&self) -> (u64, bool) {
-        (self.state.version, self.list.is_some())
     }
 }

@@ -108,30 +108,22 @@ fn second_voucher_waits_for_the_first() {
     assert_saved(&mut world, 1, &[-3, 0, 3]);
 }
 
-/// X48
+/// X48 and X49
 #[test]
-fn close_request_carries_the_commit() {
-    let mut world = create_open(3);
-    pay_and_wipe_beneficiary(&mut world, 1);
-    resume_channels(&mut world);
-    world.close_reservation(FUNDER, 0);
-    world.deliver_all();
-    assert_eq!(list_totals(&world, FUNDER), [1]);
-    assert_saved(&mut world, 0, &[-1, 0, 1]);
-}
-
-/// X49
-#[test]
-fn close_request_carries_the_claim() {
-    let mut world = create_open(3);
-    save_voucher(&mut world, 1);
-    world.drop_packets();
-    world.wipe(BENEFICIARY);
-    resume_channels(&mut world);
-    world.close_reservation(FUNDER, 0);
-    world.deliver_all();
-    assert_eq!(list_totals(&world, FUNDER), [1]);
-    assert_saved(&mut world, 0, &[-1, 0, 1]);
+fn close_request_carries_the_commit_or_the_claim() {
+    for has_receipt in [false, true] {
+        let mut world = create_open(3);
+        let [_, commit] = commit_voucher(&mut world, 1, None);
+        world.deliver(&commit);
+        world.deliver_matching(|packet| has_receipt && is_direct(packet));
+        world.drop_packets();
+        world.wipe(BENEFICIARY);
+        resume_channels(&mut world);
+        world.close_reservation(FUNDER, 0);
+        world.deliver_all();
+        assert_eq!(list_totals(&world, FUNDER), [1]);
+        assert_saved(&mut world, 0, &[-1, 0, 1]);
+    }
 }
 
 /// X50

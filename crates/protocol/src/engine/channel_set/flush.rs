@@ -16,8 +16,10 @@ use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::state::Operation;
 use crate::terms::Proof;
 
-/// How often a channel with deferred claims checks whether its peer has become reachable.
-const REACHABILITY_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a channel with deferred claims checks whether its peer has become reachable. The
+/// interval doubles from the first value to the second.
+const REACHABILITY_POLL_INTERVALS: [Duration; 2] =
+    [Duration::from_secs(1), Duration::from_secs(10)];
 
 impl ChannelSet {
     /// Touches the channels whose `flush_deadline` has come.
@@ -64,8 +66,10 @@ impl ChannelSet {
         let needs_slot = channel.can_propose() && !channel.queued_locks.is_empty();
         let is_busy = channel.iter_unresolved_locks().next().is_some()
             || channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
-        let is_deferring = channel.can_propose() && channel.funding_queue.has_claims();
-        let poll_at = is_deferring.then(|| now + REACHABILITY_POLL_INTERVAL);
+        let [min_interval, max_interval] = REACHABILITY_POLL_INTERVALS;
+        let deferred_since = channel.funding_queue.claims_since.filter(|_| channel.can_propose());
+        let poll_at =
+            deferred_since.map(|since| now + (now - since).clamp(min_interval, max_interval));
         let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);
         let funding = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
         let deadline = ordinary.chain(funding).chain(poll_at).min();

@@ -1,0 +1,95 @@
+//! The two ends of a channel, and what they sign to open it.
+
+use meshpay_base::NodeKind;
+use serde::{Deserialize, Serialize};
+
+use crate::amount::Amount;
+use crate::codec::{Digest, hash};
+use crate::keys::NodeKey;
+use crate::lock::ChannelId;
+
+/// One end of a channel. `A` has the smaller key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Side {
+    A,
+    B,
+}
+
+impl Side {
+    /// Both sides, in the order of every two-element array in this crate.
+    pub const BOTH: [Side; 2] = [Side::A, Side::B];
+
+    /// The other end.
+    pub fn opposite(self) -> Side {
+        match self {
+            Side::A => Side::B,
+            Side::B => Side::A,
+        }
+    }
+}
+
+impl<T> std::ops::Index<Side> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        &self[side as usize]
+    }
+}
+
+impl<T> std::ops::IndexMut<Side> for [T; 2] {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        &mut self[side as usize]
+    }
+}
+
+/// One party of an [`Opening`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Party {
+    pub key: NodeKey,
+    pub kind: NodeKind,
+    /// What the party moves from its ledger account into the channel.
+    pub deposit: Amount,
+}
+
+/// What both parties sign to open a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Opening {
+    pub parties: [Party; 2],
+    /// The number of earlier channels of this pair. The ledger opens a channel only after all of
+    /// them have closed.
+    pub generation: u32,
+}
+
+impl Opening {
+    /// Orders `first` and `second` by key.
+    pub fn new(first: Party, second: Party, generation: u32) -> Self {
+        let parties = if first.key < second.key { [first, second] } else { [second, first] };
+        Self { parties, generation }
+    }
+
+    /// Whether the keys are ordered and distinct, and the total is at most [`Amount::MAX`].
+    pub fn is_valid(&self) -> bool {
+        let [a, b] = &self.parties;
+        a.key < b.key && a.deposit.checked_add(b.deposit).is_some()
+    }
+
+    /// The total of the channel.
+    pub fn sum_deposits(&self) -> Amount {
+        self.parties.iter().map(|party| party.deposit).sum()
+    }
+
+    /// What each party signs.
+    pub fn to_digest(&self) -> Digest {
+        hash("opening", self)
+    }
+
+    /// The id of the channel.
+    pub fn to_channel_id(&self) -> ChannelId {
+        ChannelId(self.to_digest().truncate())
+    }
+
+    /// The side of `key`, if it is a party.
+    pub fn find_side(&self, key: &NodeKey) -> Option<Side> {
+        Side::BOTH.into_iter().find(|side| self.parties[*side].key == *key)
+    }
+}
