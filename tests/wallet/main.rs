@@ -11,6 +11,7 @@ mod closes;
 mod commands;
 mod compatibility;
 mod discovery;
+mod embedding;
 mod failures;
 mod ledger;
 mod link;

@@ -116,6 +116,10 @@ impl Process {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn has_failed(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some_and(|status| !status.success())
+    }
+
     /// Returns the exit code, or `None` after a fatal signal.
     #[track_caller]
     pub fn wait_for_exit(&mut self) -> Option<i32> {
