@@ -164,8 +164,8 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
              used, pay with a new one and add --first."
         ),
         PaymentStatus::Recovering => format!(
-            "Recovering: the node restarted while it paid {subject}, and only the payee can tell \
-             the result.\n{advice}"
+            "Recovering: the node restarted or has lost history, and only the payee can tell \
+             whether {subject} was paid.\n{advice}"
         ),
     }];
     lines.extend(describe_memo(&payment.memo));

@@ -1,8 +1,8 @@
 //! What a node concludes from its store, and when it says that it cannot know (S10).
 
-use meshpay_conformance::Status;
+use meshpay_conformance::{Status, TIMEOUT};
 use meshpay_protocol::HistoryState::{Complete, Lost, Unverified};
-use meshpay_protocol::IdUse;
+use meshpay_protocol::{Activity, IdUse, PaymentStatus};
 
 use crate::*;
 
@@ -57,7 +57,24 @@ fn payment_that_both_have_forgotten_is_neither_failed_nor_paid_again() {
             world.run_until_stable(|_| true).unwrap();
             assert_eq!(world.get_status(PAYMENT), Some(Status::Unknown));
             assert_eq!(world.compute_gain(PAYEE), 2 * AMOUNT as i64);
+            let is_unknown = |it: &Activity| matches!(it, Activity::Sent(it) if it.status == PaymentStatus::Unknown);
+            assert!(!world.list_activities(PAYER).iter().any(is_unknown));
         }
+    }
+}
+
+#[test]
+fn timeout_of_an_id_that_may_have_been_used_is_settled_by_the_payee() {
+    for (is_paid, expected) in [(true, Status::Saved), (false, Status::Failed)] {
+        let mut world = create_forgotten_payment();
+        let payment = if is_paid { PAYMENT } else { world.start_payment([PAYER, PAYEE], 1, None) };
+        world.restore(PAYER);
+        world.deliver_all();
+        world.request_payment_as(payment, IdUse::Unspecified);
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.get_status(payment), Some(Status::Recovering));
+        world.deliver_all();
+        assert_eq!(world.get_status(payment), Some(expected));
     }
 }
 

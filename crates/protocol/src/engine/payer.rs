@@ -47,6 +47,8 @@ struct ActivePayment {
     attempts: BTreeSet<SecretHash>,
     /// Whether the client does not know if it has used the id before (S8).
     may_reuse_id: bool,
+    /// Why its attempts failed, while it is recovering only because of an earlier request.
+    failure: Option<FailureReason>,
     /// The payment uses only the channels that the node knew at its start, since an old copy of the
     /// store could not verify the others (S10).
     channel_count: usize,
@@ -146,7 +148,7 @@ impl Payer {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
             // A payee that has its history would have answered a paid id with the receipt. No
-            // other failure says anything about an earlier request.
+            // other failure says anything about an earlier request, so the payee is asked (S8).
             let is_answered = matches!(
                 reason,
                 FailureReason::Refused
@@ -154,9 +156,12 @@ impl Payer {
                     | FailureReason::InvoiceTaken
                     | FailureReason::InvoiceCancelled
             );
-            let is_unknown = !is_answered && self.may_be_paid(scope, id);
-            let status =
-                if is_unknown { PaymentStatus::Unknown } else { PaymentStatus::Failed(reason) };
+            let status = if !is_answered && self.may_be_paid(scope, id) {
+                self.active.entry(id).and_modify(|active| active.failure = Some(reason));
+                PaymentStatus::Recovering
+            } else {
+                PaymentStatus::Failed(reason)
+            };
             self.set_status(scope, id, status);
         }
     }
@@ -219,6 +224,7 @@ impl Payer {
             deadline,
             attempts,
             may_reuse_id: false,
+            failure: None,
             channel_count,
             parts: Vec::new(),
             is_aborting: false,
@@ -248,7 +254,10 @@ impl Payer {
             }
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
-            scope.append_history(Activity::Sent(Box::new(payment.clone())));
+            // The history accounts for the balance, and nobody knows what this payment did to it.
+            if payment.status != PaymentStatus::Unknown {
+                scope.append_history(Activity::Sent(Box::new(payment.clone())));
+            }
         } else {
             scope.services.outbox.put(Key::ActivePayment(id), &payment);
         }

@@ -98,7 +98,9 @@ impl Payer {
             // The payer asks again, and a resume may have told by then.
             (Lost, Unverified) | (Unverified, Lost) if can_wait => return,
             (Unverified, Unverified) if can_wait && !has_record => return,
-            _ => PaymentStatus::Failed(FailureReason::Interrupted),
+            _ => PaymentStatus::Failed(
+                self.active[&id].failure.unwrap_or(FailureReason::Interrupted),
+            ),
         };
         self.set_status(scope, id, status);
     }
