@@ -239,3 +239,31 @@ fn lock_that_is_pending_at_the_ledger_stays_in_the_balance_and_the_history() {
     assert_eq!(get_funds(), [0, 0, 0, 10_000]);
     assert!(!node.list_history_kinds().contains(&"adjustment".into()));
 }
+
+#[test]
+fn channel_with_a_reservation_closes_at_once_and_the_reservation_ends_later() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    network.nodes[0].run_json(&["reservation", "open", &address, "20.00"]);
+    assert!(network.pay_invoice(0, 2, "10.00")["reservation_id"].is_string());
+    network.nodes[0].kill();
+    network.start_ledger();
+    close_channel(&network, [1, 2], &[]);
+    wait_until("the vendor has its sale", || {
+        wait_for_payout(&network, [2, 1]) == DEPOSIT_CENTS + 1000
+    });
+    let get_pending = |network: &Network| {
+        network.run_ledger_command(&["audit"]).parse_json()["in_pending_locks"].clone()
+    };
+    assert_eq!(get_pending(&network), 1000);
+
+    network.nodes[0].start();
+    wait_until("the funder has the rest", || {
+        network.nodes[0].get_balance() == DEPOSIT_CENTS - 1000 - FEE_CENTS / 2
+    });
+    assert_eq!(get_pending(&network), 0);
+    assert_eq!(get_totals(&network)[1], 2 * DEPOSIT_CENTS + FEE_CENTS / 2);
+    for node in &network.nodes {
+        assert!(!node.list_history_kinds().contains(&"adjustment".into()));
+    }
+}

@@ -96,6 +96,11 @@ fn end_that_has_consented_signs_no_receipt_for_a_later_lock() {
         let forgery = if is_rebooted { Forgery::Resume(newest) } else { Forgery::Concurrent };
         world.deliver_forged_list(path, forgery, &[Add(lock)]);
         assert_eq!(count_locks(&world, 1, 0), 1);
+        if is_rebooted {
+            // The countersigned fence leaves only L8 to withhold the receipt (P12).
+            world.deliver_forged_list(path, Forgery::Countersigning, &[]);
+            assert!(!world.get_channel(1, 0).is_pending);
+        }
         reveal_secret(&mut world, &path, &terms, &proof);
         assert_eq!(world.list_known_proofs(0), []);
         assert_eq!(world.assert_heals(), [0, 0]);
