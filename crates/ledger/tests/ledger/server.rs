@@ -214,3 +214,17 @@ async fn damaged_database_is_reported() {
         assert!(matches!(result, Err(ServerError::Database { .. })));
     }
 }
+
+#[tokio::test]
+async fn ledger_of_another_version_is_named() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(listener.local_addr().unwrap());
+    let answer = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        let response: Response = Err(RequestError::Malformed("format version".into()));
+        stream.write_all(&encode_versioned(1, &response)).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(client.visit(sign_visit(&create_identity(1), vec![])), answer);
+    assert!(matches!(result, Err(ClientError::OtherVersion(1))), "{result:?}");
+}

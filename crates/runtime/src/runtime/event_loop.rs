@@ -207,6 +207,11 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                 Some(address) => meshpay_ledger::Client::new(address)
                     .visit(*visit)
                     .await
+                    .inspect_err(|cause| {
+                        if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
+                            tracing::warn!(%cause, "the ledger runs another release");
+                        }
+                    })
                     .map_err(|it| it.to_string()),
                 None => Err("config.toml sets no `ledger` address".to_owned()),
             };

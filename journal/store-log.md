@@ -1,0 +1,30 @@
+# A log in front of redb
+
+**Problem.** A relay commits four times per payment, and changes under 1 kB each time. redb copies a path of pages and its
+own tables for each, and syncs twice. That wears out a kiosk's flash.
+
+Bytes per payment from `/proc/PID/io`, on ext4; 150 payments, one at a time, over one relay that charges a fee:
+
+| store | relay, `write_bytes` | relay, `wchar` | payer, `write_bytes` | payee, `write_bytes` |
+| --- | ---: | ---: | ---: | ---: |
+| release 0.1.0 | 121,160 | 90,963 | 170,940 | 108,380 |
+| just before the log | 121,324 | 91,100 | 171,131 | 108,517 |
+| with the log | 16,684 | 3,771 | 21,272 | 12,971 |
+
+The floor for buffered writes is one 4 KiB page per commit, or 16,384 bytes. An entry that would likely cross a page starts
+a new one. Payments per second were not measured for this change alone.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Where the log lives | a second file; the start of the store's file | One file. A copy of it is a whole backup, and the simulator's torn-write device covers the log too. Release 0.1.0 then calls a migrated store corrupt instead of newer. |
+| Telling a damaged last commit from a torn one | a second sync; a checksum per sector; an unsynced marker after each sync | The marker. Sector checksums would report corruption after a power loss on a device that tears a sector. |
+| When the log is verified | after redb opens; before | Before: redb repairs an unclean file as it opens, and a corrupt store must stay untouched. So the log carries its own generation, which a checkpoint syncs before it overwrites an entry. |
+| Finding entries after a damaged one | a fixed tag; a random one per store | Random. A peer could otherwise put a valid entry into a lock's payload, and make the next start report corruption. |
+
+**What is weaker.** If the power fails before the marker reaches the disk *and* that last commit is damaged, the store takes
+it for torn. The node then boots one commit old, which the protocol treats like any old disk.
+
+## Pruning
+
+Unpaid invoices are deleted by count, not by age, because no wall clock is trusted. Finished reservations are deleted by
+the ledger's signed time. Payments, receipts and refusals stay: a repeated request must get the same answer at any time.
