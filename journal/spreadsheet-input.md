@@ -43,3 +43,16 @@ numbers above the header is an error.
 The remaining one is the id `Ana.` beside `Ana`, which may well be another node. The other variants change the content
 on purpose or are refused with their line and value: missing columns, `NaN`, units in cells, rows of totals. Text is
 decoded as UTF-8 only, and an error says so.
+
+## Real traces
+
+Real traces broke four assumptions that the clean samples shared.
+
+| case | before | options | choice |
+| --- | --- | --- | --- |
+| a header with unknown names | read as a title, and columns by position: 43,452 nodes instead of 86 | more aliases only; refuse every unknown header | aliases, and positions only if the header leaves no choice. A `t` that counts the rows is refused too |
+| a few odd rows | the first one aborted | skip all; a flag | skip up to a tenth and say so. Beyond that the format is probably wrong. A number with two readings is never skipped, since it would drop only the large values |
+| contacts of no length | dropped silently | a default length; infer it | infer the scan interval only if all lengths are its multiples; otherwise count them and name `--step-s` |
+| vehicles outside their records | parked, and in contact with each other | always drop; a flag | drop if records come at a fixed step. BonnMotion's ns-2 files leave a pausing node without records, so "always" would lose real contacts |
+
+The four public traces give the same figures as before.
