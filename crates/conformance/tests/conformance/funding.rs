@@ -146,7 +146,9 @@ fn restored_relay_fetches_only_the_pages_that_changed() {
 
 #[test]
 fn relay_caps_the_share_of_one_funder_and_of_all() {
-    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [3, 1], [4, 1]]));
+    let funding = FundingLimits { max_channel_percent: 50, ..Default::default() };
+    let mut world =
+        World::new(&Setup { funding, ..Setup::build_graph(&[[0, 1], [1, 2], [3, 1], [4, 1]]) });
     let mut reserve = |funder, cents| {
         let reservation = world.reserve(&[funder, RELAY, BENEFICIARY], cents);
         world.deliver_all();

@@ -36,7 +36,7 @@ pub struct FundingLimits {
 
 impl Default for FundingLimits {
     fn default() -> Self {
-        Self { max_channel_percent: 50, max_funder_percent: 25, max_redeem_delay_s: 1800 }
+        Self { max_channel_percent: 80, max_funder_percent: 25, max_redeem_delay_s: 1800 }
     }
 }
 
