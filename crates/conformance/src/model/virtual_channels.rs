@@ -2,10 +2,11 @@
 
 use super::Model;
 use super::steps::Fault::{
-    self, Clock, DiskLoss, ForgedAnswers, ForgedVouchers, Forgery, Network, Reboot, Stall,
+    self, Clock, DiskLoss, ForgedAnswers, ForgedPayment, ForgedVouchers, Forgery, Network, Reboot,
+    Stall,
 };
 use super::steps::Request::{
-    self, Attempt, BackUp, CancelInvoice, Close, CloseReservation, PassDeadline, PassExpiry,
+    self, Attempt, BackUp, CancelInvoice, Close, CloseReservation, Part, PassDeadline, PassExpiry,
     PassGracePeriod, PassVisitInterval, Pay, PayByVoucher, Reserve, Visit, Voucher,
 };
 use crate::{Kind, World};
@@ -124,6 +125,17 @@ fn list_honest_models() -> Vec<Model> {
             })
             .with_script(&[Voucher])
             .with_script(&[Attempt(PATH)]),
+        // One part is accepted. The other races with a voucher for the whole payment (V11).
+        Model::new("voucher-or-split", 3, 0, &[Reboot, DiskLoss(&[0, 2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_preparation(|world| {
+                open_scattered(world);
+                world.start_payment([0, 2], 4, None);
+                world.start_part(0, PATH, 2);
+                world.deliver_all();
+            })
+            .with_script(&[Voucher])
+            .with_script(&[Part(&[0, 2], 2)]),
     ]
 }
 
@@ -202,6 +214,12 @@ fn list_dishonest_models() -> Vec<Model> {
                 open(world);
                 world.make_dishonest(0);
             }),
+        // The lock and the first voucher have one payment id and one secret.
+        create_model("voucher-and-lock", 3, &[ForgedVouchers(PATH), ForgedPayment(PATH)])
+            .with_preparation(|world| {
+                open_scattered(world);
+                world.make_dishonest(0);
+            }),
         create_model("dishonest-beneficiary", 2, &[ForgedAnswers(PATH), Forgery])
             .with_preparation(|world| {
                 open(world);
@@ -256,6 +274,7 @@ pub(super) fn list_walk_models() -> Vec<Model> {
         Model::new(name, 5, 8, faults)
             .with_channels(&[[0, 1], [1, 2], [2, 3], [1, 3], [4, 2]])
             .with_script(&[Voucher, Attempt(&[0, 1, 3]), Voucher])
+            .with_script(&[Part(&[0, 1, 3], 1), Part(LONG_PATH, 2)])
             .with_script(&[
                 Reserve(&[4, 2, 3], CAPACITY),
                 PayByVoucher([4, 3], 3),
