@@ -2,6 +2,7 @@
 //! number of faults at every position. Each state must keep the promises, now and after healing.
 
 mod catalog;
+mod forgeries;
 mod split_catalog;
 mod steps;
 mod virtual_channels;
@@ -11,7 +12,8 @@ use meshpay_protocol::Experiments;
 use stateright::{Checker, HasDiscoveries, Model as _, Property};
 
 pub use self::catalog::{list_models, list_walk_models};
-use self::steps::{Fault, Forged, Request, Step};
+use self::forgeries::Forged;
+use self::steps::{Fault, Request, Step};
 use crate::{NodeIndex, Setup, Violation, World};
 
 const PROMISES: &str = "the promises hold";

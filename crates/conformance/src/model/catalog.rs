@@ -242,7 +242,7 @@ fn list_ledger_models() -> Vec<Model> {
 }
 
 /// The dishonest node 0 has a lock open up to node 2.
-fn offer_forged_lock(world: &mut World) {
+pub(super) fn offer_forged_lock(world: &mut World) {
     let lock = Operation::Add(world.forge_lock(TWO_HOPS, 10, 1).0);
     world.deliver_forged_list([0, 1], crate::Forgery::Concurrent, &[lock]);
     world.deliver_matching(|packet| !packet.involves(0));

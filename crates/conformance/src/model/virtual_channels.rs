@@ -215,10 +215,10 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.make_dishonest(0);
             }),
         // The lock and the first voucher have one payment id and one secret.
-        create_model("voucher-and-lock", 3, &[ForgedVouchers(PATH), ForgedPayment(PATH)])
+        create_model("voucher-and-lock", 2, &[ForgedVouchers(PATH), ForgedPayment(PATH)])
             .with_preparation(|world| {
                 open_scattered(world);
-                world.make_dishonest(0);
+                super::catalog::offer_forged_lock(world);
             }),
         create_model("dishonest-beneficiary", 2, &[ForgedAnswers(PATH), Forgery])
             .with_preparation(|world| {
