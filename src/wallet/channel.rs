@@ -187,5 +187,13 @@ fn describe_channels(channels: &[Channel], payees: &Payees) -> Vec<String> {
         |it: &&Channel| !matches!(it.phase, ChannelPhase::Open | ChannelPhase::Closed);
     let notes =
         channels.iter().filter(is_in_transition).map(|it| format!("{}: {}", it.id, it.explanation));
-    [table].into_iter().chain(notes).chain(channels.iter().flat_map(describe_locks)).collect()
+    let reserved = channels.iter().filter(|it| it.reserved_cents > 0).map(|it| {
+        format!("{}: {} more is held for reservations.", it.id, format_amount(it.reserved_cents))
+    });
+    [table]
+        .into_iter()
+        .chain(notes)
+        .chain(reserved)
+        .chain(channels.iter().flat_map(describe_locks))
+        .collect()
 }

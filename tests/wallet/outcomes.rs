@@ -142,6 +142,8 @@ fn restored_nodes_never_call_a_paid_payment_unpaid() {
         payer.run(&["status", id]).expect_code(4);
     }
     assert_eq!(network.get_idle_balances(), balances);
+    let rows = payer.export_history();
+    assert!(rows.iter().all(|row| row["kind"] != "sent" || !row["receipt"].is_empty()), "{rows:?}");
     pay(payer, PAYMENT_ID, &["--first"]).expect_code(0);
 }
 

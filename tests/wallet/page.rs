@@ -51,6 +51,7 @@ async fn resident_pays_the_code_on_the_vendors_till() {
     resident.click_label("Pay").await;
     resident.enter_target(&invoice).await;
     resident.wait_for_text("Water, 20 litres").await;
+    resident.wait_for_text("2.52").await;
     resident.capture_view("pay-confirm").await;
     resident.click_label("Pay now").await;
     for (browser, name) in [(&resident, "pay-paid"), (&vendor, "till-paid")] {

@@ -118,7 +118,7 @@ async fn vendor_refunds_a_payment_from_the_history_once() {
     for label in labels {
         browser.click_label(label).await;
     }
-    browser.wait_for_text("21.00").await;
+    browser.wait_for_text("0.00 (limit 1.00)").await;
     browser.capture_view("refund-confirm").await;
     browser.click_label("Pay now").await;
     browser.wait_for_text("Paid").await;

@@ -9,6 +9,9 @@ const NO_ANSWER_TEXT = "The node does not answer. Check that it is running.";
 /** The query of a call that waits for a final status. */
 export const WAIT_QUERY = `wait=final&timeout_ms=${POLL_INTERVAL_MS}`;
 
+/** A quote waits for the network, so its delay says nothing of the node. */
+export const QUOTE_PATH = "/v1/quotes";
+
 /** An error response, or with the code `disconnected` the lack of a response. */
 export class ApiError extends Error {
   /**
@@ -67,7 +70,7 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
     "content-type": "application/json",
   };
   const timeoutMs = RESPONSE_TIMEOUT_MS + (path.endsWith(WAIT_QUERY) ? POLL_INTERVAL_MS : 0);
-  const timer = setTimeout(() => setOutage(NO_ANSWER_TEXT), timeoutMs);
+  const timer = setTimeout(() => path !== QUOTE_PATH && setOutage(NO_ANSWER_TEXT), timeoutMs);
   let response;
   let content;
   try {
@@ -94,8 +97,8 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
 }
 
 /** @param {AbortSignal} signal */
-async function waitForNextPoll(signal) {
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+export async function sleep(signal, durationMs = POLL_INTERVAL_MS) {
+  await new Promise((resolve) => setTimeout(resolve, durationMs));
   signal.throwIfAborted();
 }
 
@@ -116,7 +119,7 @@ export async function retryCall(call, signal) {
       }
       setOutage(error.message.replace(/\.?$/, "."));
     }
-    await waitForNextPoll(signal);
+    await sleep(signal);
   }
 }
 
@@ -129,7 +132,7 @@ export async function retryCall(call, signal) {
  * @param {AbortSignal} signal
  */
 export async function watchData(load, show, signal) {
-  for (let shown = ""; ; await waitForNextPoll(signal)) {
+  for (let shown = ""; ; await sleep(signal)) {
     const data = await retryCall(load, signal);
     if (JSON.stringify(data) !== shown) {
       shown = JSON.stringify(data);

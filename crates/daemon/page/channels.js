@@ -46,6 +46,8 @@ function createChannelCard(channel) {
   const amounts = [
     createRow("Yours", formatAmount(channel.own_balance_cents)),
     createRow("Theirs", formatAmount(channel.peer_balance_cents)),
+    channel.reserved_cents > 0 &&
+      createRow("In reservations", formatAmount(channel.reserved_cents)),
   ];
   return createCard(
     "channel",

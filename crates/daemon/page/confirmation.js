@@ -1,6 +1,6 @@
 // What the payer sees and chooses before a payment.
 
-import { callApi } from "./api.js";
+import { callApi, QUOTE_PATH, sleep } from "./api.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
@@ -17,6 +17,8 @@ import { createReservationForm } from "./reservations.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
+/** How long the amount must stay unchanged before the page asks for its fee. */
+const QUOTE_DELAY_MS = 300;
 
 /**
  * @param {string} source An invoice, an address, or the receipt of a payment to refund.
@@ -121,7 +123,7 @@ export function createConfirmation(order, pay, leave, signal) {
   return [
     summary,
     ...createWarningCards(listWarnings(order)),
-    createPaymentForm(order, pay),
+    createPaymentForm(order, pay, signal),
     createButton("Cancel", leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
     !order.refund && createReservationForm(text),
@@ -136,8 +138,9 @@ function createPaymentId() {
 /**
  * @param {Order} order
  * @param {(request: PayRequest) => void} pay
+ * @param {AbortSignal} signal
  */
-function createPaymentForm({ text, refund, target, amountCents }, pay) {
+function createPaymentForm({ text, refund, target, amountCents, reservedCents }, pay, signal) {
   const amount = createAmountInput("amount", true);
   amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
@@ -153,21 +156,34 @@ function createPaymentForm({ text, refund, target, amountCents }, pay) {
     };
   };
   const totalSlot = createElement("div", {});
-  const showTotal = () => {
-    let texts = ["–", "–"];
-    try {
-      const { amount_cents, max_fee_cents } = readAmounts();
-      texts = [max_fee_cents, amount_cents + max_fee_cents].map(formatAmount);
-    } catch {
-      // An incomplete amount is reported when the form is submitted.
-    }
-    const [fee = null, total = null] = texts;
-    setChildren(
-      totalSlot,
-      createRow("Relay fee, at most", fee),
-      createRow("Total, at most", total),
+  let updateCount = 0;
+  // The limit is shown at once, and the quote when the node has one. Neither moves the button.
+  const showTotal = async () => {
+    const updateIndex = ++updateCount;
+    /** @param {string} fee @param {string} total */
+    const show = (fee, total) =>
+      setChildren(totalSlot, createRow("Relay fee", fee), createRow("Total", total));
+    show("–", "–");
+    const { amount_cents, max_fee_cents } = readAmounts();
+    show(
+      `at most ${formatAmount(max_fee_cents)}`,
+      `at most ${formatAmount(amount_cents + max_fee_cents)}`,
     );
+    // A quote searches for a route, which a reservation makes needless.
+    if (amount_cents > reservedCents) {
+      await sleep(signal, QUOTE_DELAY_MS);
+      /** @type {{ fee_cents: number, failure: Failure | null } | false} */
+      const quote =
+        updateIndex === updateCount &&
+        (await callApi(QUOTE_PATH, signal, { target: text, amount_cents }));
+      if (quote && !quote.failure && updateIndex === updateCount) {
+        const fee = `${formatAmount(quote.fee_cents)} (limit ${formatAmount(max_fee_cents)})`;
+        show(fee, formatAmount(amount_cents + quote.fee_cents));
+      }
+    }
   };
+  // An invalid amount is reported when the form is submitted, and a quote is optional.
+  const updateTotal = () => showTotal().catch(() => {});
   const submit = async () =>
     pay({
       id: refund?.id ?? createPaymentId(),
@@ -188,7 +204,7 @@ function createPaymentForm({ text, refund, target, amountCents }, pay) {
   );
   const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
   const form = createForm("Pay now", submit, amountField, totalSlot, options);
-  form.addEventListener("input", showTotal);
-  showTotal();
+  form.addEventListener("input", updateTotal);
+  updateTotal();
   return form;
 }

@@ -123,6 +123,7 @@ interface Channel {
   proposal: Proposal | null;
   own_balance_cents: number;
   peer_balance_cents: number;
+  reserved_cents: number;
   dispute_ends_at: number | null;
   locks: { is_outgoing: boolean; amount_cents: number; explanation: string }[];
 }

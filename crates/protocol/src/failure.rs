@@ -80,7 +80,10 @@ impl FailureReason {
         match self {
             Self::NoLiquidity
             | Self::InsufficientFunds { .. }
-            | Self::HopFailed { cause: ReleaseCause::NoLiquidity, .. } => "no_liquidity",
+            | Self::HopFailed {
+                cause: ReleaseCause::NoLiquidity | ReleaseCause::FundingLimit,
+                ..
+            } => "no_liquidity",
             Self::NoRoute
             | Self::NoChannel
             | Self::NoLink
