@@ -22,7 +22,7 @@ pub struct InvoiceArgs {
     /// The amount, such as 2.50 or 250c
     #[arg(value_parser = parse_amount)]
     amount: u64,
-    /// What the payment is for; the payer sees it. At most 64 bytes
+    /// What the payment is for; the payer sees it. 40 characters of most scripts fit
     #[arg(long)]
     memo: Option<String>,
     /// Seconds until the invoice expires

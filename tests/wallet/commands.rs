@@ -104,7 +104,11 @@ fn invalid_requests_name_the_cause_and_change_nothing() {
         (&["pay", &address, "0"], 1, "amount is 0"),
         (&["pay", &address, "250"], 2, "as in 2.50"),
         (&["pay", &node.get_address(), "1.00"], 1, "belongs to this node"),
-        (&["invoice", "1.00", "--memo", &"é".repeat(33)], 1, "memo has 66 bytes"),
+        (
+            &["invoice", "1.00", "--memo", &"प".repeat(41)],
+            1,
+            "41 characters, and only its first 40 fit",
+        ),
         (&["status", "0123456789abcdef"], 1, "no invoice has id"),
         (&["status", "x"], 1, "not a payment id"),
         (&["channel", "close", "0123456789abcdef"], 1, "no channel has id"),
@@ -152,6 +156,14 @@ fn memo_stays_text_in_the_terminal_and_the_csv() {
     );
     assert!(!payer.run(&["history", "--json"]).stdout.contains('\u{9b}'));
     assert_eq!(payer.run_json(&["history"])["entries"][0]["memo"], memo);
+}
+
+#[test]
+fn invoice_with_the_longest_memo_is_paid_through_relays() {
+    let network = Network::start_line(4);
+    let memo = "प".repeat(40);
+    let (_, invoice) = network.nodes[3].create_invoice("1.00", &memo);
+    assert_eq!(network.nodes[0].run_json(&["pay", &invoice])["memo"], memo);
 }
 
 #[test]

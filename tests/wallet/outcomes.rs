@@ -111,6 +111,24 @@ fn pending_payment_is_cancelled() {
 }
 
 #[test]
+fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    network.nodes.iter_mut().for_each(Node::kill);
+    let payer = &mut network.nodes[0];
+    payer.start();
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--timeout", "80"];
+    let command = Process::spawn(payer.create_command(&arguments));
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
+    drop(command);
+    payer.kill();
+    payer.start();
+    assert_eq!(get_status(payer, PAYMENT_ID), "recovering");
+    network.nodes[1].start();
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
+}
+
+#[test]
 fn restored_nodes_never_call_a_paid_payment_unpaid() {
     let mut network = Network::start_line(3);
     let address = network.nodes[2].get_address();

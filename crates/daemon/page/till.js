@@ -36,7 +36,7 @@ function showInvoice(id) {
 /** @param {AbortSignal} signal */
 function createInvoiceForm(signal) {
   const amount = createAmountInput("amount", true);
-  const memo = createElement("input", { name: "memo", maxLength: 64, autocomplete: "off" });
+  const memo = createElement("input", { name: "memo", maxLength: 120, autocomplete: "off" });
   const submit = async () => {
     const request = { amount_cents: parseAmount(amount.value), memo: memo.value };
     /** @type {Invoice} */

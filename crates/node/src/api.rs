@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind, Timestamp};
 pub use meshpay_protocol::clock::{ClockError, ClockReference};
-use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
+use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::text::TextError;
 use meshpay_protocol::{
     Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
@@ -261,9 +261,9 @@ pub enum ApiError {
     /// The amount differs from the invoice's.
     #[error("amount is {given}, but the invoice is for {expected}")]
     AmountMismatch { given: Amount, expected: Amount },
-    /// The memo exceeds [`MAX_MEMO_BYTES`].
-    #[error("memo has {0} bytes; the limit is {MAX_MEMO_BYTES}")]
-    MemoTooLong(usize),
+    /// The memo exceeds [`MAX_MEMO_BYTES`](meshpay_protocol::limits::MAX_MEMO_BYTES).
+    #[error("memo has {character_count} characters, and only its first {fitting_count} fit")]
+    MemoTooLong { character_count: usize, fitting_count: usize },
     /// A timeout or lifetime is below 1 s or above [`MAX_TIMEOUT`].
     #[error("the timeout or lifetime is {0:?}; it must be between 1s and {MAX_TIMEOUT:?}")]
     InvalidTimeout(Duration),

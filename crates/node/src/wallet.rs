@@ -422,7 +422,11 @@ fn check_amount(amount: Amount) -> Result<(), ApiError> {
 }
 
 fn check_memo(memo: &str) -> Result<(), ApiError> {
-    if memo.len() <= MAX_MEMO_BYTES { Ok(()) } else { Err(ApiError::MemoTooLong(memo.len())) }
+    if memo.len() <= MAX_MEMO_BYTES {
+        return Ok(());
+    }
+    let fitting_count = memo[..memo.floor_char_boundary(MAX_MEMO_BYTES)].chars().count();
+    Err(ApiError::MemoTooLong { character_count: memo.chars().count(), fitting_count })
 }
 
 fn check_timeout(timeout: Duration) -> Result<(), ApiError> {

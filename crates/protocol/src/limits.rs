@@ -27,8 +27,8 @@ pub const MAX_HOP_COUNT: usize = 12;
 pub const MAX_PAYLOAD_BYTES: usize = 192;
 /// Bytes of the opaque value that tells the transport where a node is.
 pub const MAX_LOCATOR_BYTES: usize = 32;
-/// Bytes of UTF-8 in a memo.
-pub const MAX_MEMO_BYTES: usize = 64;
+/// Bytes of UTF-8 in a memo: 40 characters of most scripts. An invoice then keeps room for hints.
+pub const MAX_MEMO_BYTES: usize = 120;
 /// Channels of one node, open or closed.
 pub const MAX_CHANNEL_COUNT: usize = 4096;
 /// The number of channels from which on a node agrees to no proposal by itself. It bounds what

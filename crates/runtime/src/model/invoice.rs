@@ -16,7 +16,7 @@ use super::Receipt;
 pub struct InvoiceRequest {
     #[schema(minimum = 1, maximum = 1_000_000_000_000_u64)]
     pub amount_cents: u64,
-    /// At most 64 bytes of UTF-8, shown to the payer.
+    /// At most 120 bytes of UTF-8, shown to the payer.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub memo: String,
