@@ -111,7 +111,7 @@ impl Town<'_> {
     fn run_drain(&mut self) -> anyhow::Result<()> {
         self.push_record(Entry::Drain);
         let start_us = self.engine.get_now_us();
-        for (node_a, node_b) in plan::list_drain_pairs(self.scenario, []) {
+        for (node_a, node_b) in plan::DrainPairs::default().add_first_pairs(self.scenario, []) {
             self.engine.get_link_model().add_permanent_contact(start_us, node_a, node_b);
         }
         for elapsed_us in (0..DRAIN_TIMEOUT_US).step_by(DRAIN_QUIET_US as usize) {

@@ -26,4 +26,5 @@ pub use io::{Input, Output, RequestId};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
 pub use reservation_policy::ReservationOptions;
-pub use retransmit::Path as DeliveryPath;
+pub use retransmit::{Path as DeliveryPath, select_spread};
+pub use transport::PAYMENT_MESSAGE_LIFETIME;

@@ -28,6 +28,11 @@ const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(150);
 /// The spreads of a message's repeats, in a cycle. One that ignores the news defeats false news.
 const RETRY_SPREADS: [Spread; 4] = [Spread::Narrow, Spread::Wide, Spread::Wide, Spread::Epidemic];
 
+/// How widely to spread a message after `loss_count` carried transmissions have timed out.
+pub fn select_spread(loss_count: usize) -> Spread {
+    RETRY_SPREADS[loss_count % RETRY_SPREADS.len()]
+}
+
 /// How the mesh expects to deliver a message.
 #[derive(Clone, Copy, Debug)]
 pub enum Path {
@@ -48,20 +53,10 @@ impl Path {
         match mesh.estimate_path(now, receiver, locator) {
             PathEstimate::Live { latency, .. } => Self::Live(latency),
             PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY),
-            PathEstimate::Unreachable => Self::estimate_carried(mesh, now, receiver, locator),
+            PathEstimate::Unreachable => Self::Carried(
+                mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
+            ),
         }
-    }
-
-    /// The path of a message for `receiver` that has found no live route.
-    pub fn estimate_carried(
-        mesh: &Mesh,
-        now: Instant,
-        receiver: Address,
-        locator: Option<Locator>,
-    ) -> Self {
-        Self::Carried(
-            mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
-        )
     }
 
     /// Returns how long to wait for an answer after `retry_count` retransmissions.
@@ -132,7 +127,7 @@ impl Retransmitter {
         );
         self.by_deadline.insert((deadline, topic));
         self.by_receiver.entry(receiver).or_default().insert(topic);
-        (retry_count, RETRY_SPREADS[loss_count % RETRY_SPREADS.len()])
+        (retry_count, select_spread(loss_count))
     }
 
     /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
@@ -159,7 +154,7 @@ impl Retransmitter {
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
     pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
         self.move_deadlines(receiver, |timer, deadline| {
-            timer.is_carried = true;
+            timer.is_carried |= matches!(path, Path::Carried(_));
             deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
         });
     }

@@ -29,7 +29,8 @@ const CHANNEL_QUERY_KIND: u8 = 0x82;
 /// A vendor's advert to a radio neighbor, version 1, in the clear.
 const ADVERT_KIND: u8 = 0x83;
 
-const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
+/// How long the mesh may carry a protocol message.
+pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long after an urgent lock the messages of its channel are urgent too.
 const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);

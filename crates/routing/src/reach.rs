@@ -31,7 +31,7 @@ pub enum Reach {
 }
 
 impl Reach {
-    /// The time that a message is expected to spend in custody.
+    /// The time that a message is expected to be carried.
     pub fn get_carry_ms(self) -> u32 {
         match self {
             Self::Live { .. } => 0,

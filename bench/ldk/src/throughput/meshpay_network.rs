@@ -47,7 +47,10 @@ fn create_homes(directory: &Path, node_count: u32) -> anyhow::Result<Vec<Home>> 
         let mut config = Config {
             kind: NodeKind::Kiosk,
             udp_listen: Some(addresses[node as usize]),
-            neighbors: if node == RELAY { leaf_addresses } else { relay_address }.iter().map(|address| (*address).into()).collect(),
+            neighbors: if node == RELAY { leaf_addresses } else { relay_address }
+                .iter()
+                .map(|address| (*address).into())
+                .collect(),
             // Loopback is fast enough for the largest states.
             lock_slot_count: Some(meshpay_protocol::limits::MAX_LOCK_COUNT),
             ..Config::default()

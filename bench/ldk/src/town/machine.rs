@@ -1,12 +1,11 @@
 //! One simulated device: an LDK node, a stream to each channel peer, and meshpay's mesh.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_emulator::model::LinkEventKind;
-use meshpay_mesh::{Event, Mesh, MeshConfig, Message, PathEstimate, Priority};
-use meshpay_node::DeliveryPath;
+use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, Message, PathEstimate, Priority};
+use meshpay_node::{DeliveryPath, PAYMENT_MESSAGE_LIFETIME, select_spread};
 use meshpay_scenario::NodeId;
 use meshpay_sim::engine::{self, Device, Input};
 
@@ -14,9 +13,6 @@ use super::options::{Tuning, convert_ms};
 use super::routes::ChannelView;
 use super::stream::{Segment, Stream, Transmission};
 use crate::ldk::{MSAT_PER_CENT, Node, NodeSetup, Outcome, Snapshot, WriteBatch, derive_seed};
-
-const CARRIED_LIFETIME: Duration = Duration::from_secs(1800);
-const LIVE_LIFETIME: Duration = Duration::from_secs(10);
 
 type Context<'a> = engine::Context<'a, Command, anyhow::Result<Outcome>>;
 
@@ -115,7 +111,7 @@ impl Machine {
                 None,
             ) {
                 DeliveryPath::Carried(delay) => delay.as_millis() as u32,
-                DeliveryPath::Live(_) | DeliveryPath::Held => 0,
+                DeliveryPath::Live(_) => 0,
             },
         });
         Some(views.collect())
@@ -264,8 +260,21 @@ impl Process {
     ) -> anyhow::Result<()> {
         let (source, payload) = match event {
             Event::Delivered { source, payload, .. } => (source, Some(payload)),
-            Event::Reachable(source) => (source, None),
-            Event::Undeliverable { .. } => return Ok(()),
+            Event::Reachable(source)
+                if matches!(
+                    self.mesh.estimate_path(now, source, None),
+                    PathEstimate::Live { .. }
+                ) =>
+            {
+                (source, None)
+            }
+            Event::Reachable(_) => return Ok(()),
+            Event::Undeliverable { destination } => {
+                let path = DeliveryPath::estimate(&self.mesh, now, destination, None);
+                let streams = self.streams.values_mut().filter(|entry| entry.0 == destination);
+                streams.for_each(|entry| entry.1.handle_undeliverable(now, path));
+                return Ok(());
+            }
         };
         let Some((&peer, (_, stream))) =
             self.streams.iter_mut().find(|(_, (address, _))| *address == source)
@@ -325,14 +334,15 @@ impl Process {
             let path = DeliveryPath::estimate(&self.mesh, now, *address, None);
             let is_urgent = stream.get_unacked_byte_count() <= tuning.urgent_bytes;
             for Transmission { segment, topic } in stream.poll_transmissions(now, path, tuning) {
-                let (payload, carry) = (postcard::to_vec(&segment)?, topic.is_some());
+                let (payload, spread) =
+                    (postcard::to_vec(&segment)?, select_spread(stream.get_loss_count()));
                 byte_count += payload.len() as u64;
                 let message = Message {
                     destination: *address,
                     locator: None,
                     priority: if is_urgent { Priority::Resolve } else { Priority::Lock },
-                    lifetime: if carry { CARRIED_LIFETIME } else { LIVE_LIFETIME },
-                    carry,
+                    lifetime: PAYMENT_MESSAGE_LIFETIME,
+                    carry: Some(Carry { spread, ..Carry::default() }),
                     topic,
                     payload,
                 };

@@ -36,7 +36,7 @@ pub struct Segment {
 /// A segment to send.
 pub struct Transmission {
     pub segment: Segment,
-    /// Present if the segment may be carried. It then supersedes older ones with this topic.
+    /// Present if the segment supersedes older ones with this topic.
     pub topic: Option<u32>,
 }
 
@@ -53,6 +53,8 @@ pub struct Stream {
     waiting_since: Option<Instant>,
     retransmit_at: Option<Instant>,
     retry_count: u32,
+    /// The retries that followed a timeout with no live path.
+    loss_count: usize,
     /// The smoothed time from a transmission to its acknowledgement.
     round_trip: Duration,
     received_offset: u64,
@@ -135,9 +137,20 @@ impl Stream {
         if let (0, Some(since)) = (self.retry_count, self.waiting_since) {
             self.round_trip = (self.round_trip * 3 + (now - since).min(MAX_ROUND_TRIP_SAMPLE)) / 4;
         }
-        self.retry_count = 0;
+        (self.retry_count, self.loss_count) = (0, 0);
         self.waiting_since = (ack_offset < self.sent_offset).then_some(now);
         self.retransmit_at = None;
+    }
+
+    pub fn get_loss_count(&self) -> usize {
+        self.loss_count
+    }
+
+    /// Puts off the retransmission while the mesh carries the segments, as a meshpay node does.
+    pub fn handle_undeliverable(&mut self, now: Instant, path: DeliveryPath) {
+        if let (Some(deadline), DeliveryPath::Carried(_)) = (&mut self.retransmit_at, path) {
+            *deadline = (*deadline).max(now + path.compute_timeout(self.retry_count));
+        }
     }
 
     /// Returns what is due. Call it after every other change, and at the deadline.
@@ -149,6 +162,7 @@ impl Stream {
     ) -> Vec<Transmission> {
         if self.retransmit_at.take_if(|deadline| *deadline <= now).is_some() {
             self.retry_count += 1;
+            self.loss_count += usize::from(matches!(path, DeliveryPath::Carried(_)));
             self.sent_offset = self.acked_offset;
         }
         let is_carried = self.retry_count > 1 || !matches!(path, DeliveryPath::Live(_));

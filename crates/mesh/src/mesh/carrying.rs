@@ -6,6 +6,9 @@ use super::{Mesh, Role};
 use crate::replication::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
+/// In a smaller component, a replica whose phone has no known kiosk is not worth a lookup.
+const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
+
 impl Mesh {
     /// Starts the replication of `packet` if it may be carried, unless this node has done so.
     pub(super) fn replicate(&mut self, now: Instant, packet: &mut Packet) {
@@ -43,12 +46,13 @@ impl Mesh {
     /// Sends each replica in `selection` for which a kiosk has a live route on that route.
     pub(super) fn route_replicas(&mut self, now: Instant, selection: Selection) {
         let Role::Kiosk(kiosk) = &self.role else { return };
+        let has_resolvers = kiosk.backbone.get_reachable_count() >= MIN_LOOKUP_KIOSK_COUNT;
         let has_route = |packet: &Packet| {
             let Some(destination) = packet.destination.address else { return false };
             let is_live =
                 |target| target != self.id && kiosk.backbone.get_distance(target).is_some();
             let next_hop = self.search.get_next_hop(now, destination);
-            packet.destination.kiosk.is_some_and(is_live)
+            packet.destination.kiosk.map_or(has_resolvers, is_live)
                 || next_hop.is_some_and(|next_hop| self.links.find_radio_link(next_hop).is_some())
                 || kiosk.directory.find_remote(now, destination).is_some_and(is_live)
         };

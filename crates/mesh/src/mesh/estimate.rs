@@ -102,7 +102,7 @@ impl Mesh {
             && (self.replicator.has_demand() || self.get_reachable_kiosk_count() <= 1);
         let is_unmapped = endpoint.get_phone().is_none()
             && matches!(self.role, Role::Kiosk(_))
-            && !self.replicator.is_hedging_useful();
+            && !self.replicator.is_hedging_useful(now);
         if is_cut_off || is_far || is_unmapped {
             PathEstimate::Unreachable
         } else {

@@ -73,7 +73,7 @@ impl Mesh {
         if packet.is_urgent
             && (link.is_none()
                 || packet.is_local && link != self.find_direct_link(packet.destination, true))
-            && self.replicator.is_hedging_useful()
+            && self.replicator.is_hedging_useful(now)
         {
             self.replicate(now, &mut packet);
         }

@@ -8,6 +8,8 @@ use meshpay_base::Instant;
 const BURST_TIME: Duration = Duration::from_secs(300);
 /// What a node that reaches at most one kiosk may spend on news without any demand.
 const BASE_NEWS_BYTES_PER_S: f32 = 10.0;
+const DEMAND_TIME: Duration = Duration::from_secs(120);
+const STEADY_DEMAND_LEVEL: f32 = 10.0;
 const MAX_NEWS_CREDIT_BYTES: f32 = 32_768.0;
 
 /// A balance of bytes that grows with time up to a limit. It may be negative.
@@ -69,5 +71,33 @@ impl Budget {
     pub fn spend_on_news(&mut self, byte_count: usize) {
         self.news.byte_count =
             (self.news.byte_count - byte_count as f32).max(-MAX_NEWS_CREDIT_BYTES);
+    }
+}
+
+/// A count of the recent replicas that no live route could deliver. It decays exponentially.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    level: f32,
+    updated_at: Instant,
+}
+
+impl Demand {
+    pub fn add_replica(&mut self, now: Instant) {
+        *self = Self { level: self.get_level(now) + 1.0, updated_at: now };
+    }
+
+    /// Whether replicas have arrived lately.
+    pub fn is_present(self, now: Instant) -> bool {
+        self.level > 0.0 && now - self.updated_at < DEMAND_TIME
+    }
+
+    /// Whether they are a usual way of delivery here.
+    pub fn is_steady(self, now: Instant) -> bool {
+        self.get_level(now) >= STEADY_DEMAND_LEVEL
+    }
+
+    /// The decay is linear between two replicas, which keeps it the same on every platform.
+    fn get_level(self, now: Instant) -> f32 {
+        self.level * (1.0 - (now - self.updated_at).div_duration_f32(DEMAND_TIME)).max(0.0)
     }
 }

@@ -23,12 +23,10 @@ pub(super) const SCAN_DELAY: Duration = Duration::from_millis(150);
 /// The interval of news updates on the links that stay up.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
 /// In a crowd they are this many batch delays apart, and purges without an inventory that many.
-const BATCHES_PER_UPDATE: u32 = 6;
-const BATCHES_PER_PURGE: u32 = 3;
+const BATCHES_PER_UPDATE: u32 = 20;
+const BATCHES_PER_PURGE: u32 = 6;
 /// A scan follows an update by this many.
-const BATCHES_PER_SCAN: u32 = 2;
-/// Updates continue for this long after the last replica that needed them.
-const DEMAND_TIME: Duration = Duration::from_secs(120);
+const BATCHES_PER_SCAN: u32 = 4;
 /// How long a request to one neighbor defers those to others. After that it defers none.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_MEMORY: Duration = Duration::from_secs(10);
@@ -40,6 +38,8 @@ const MAX_REQUESTED_COUNT: usize = 4096;
 const MAX_QUEUED_BYTES: usize = 1024;
 /// What a frame and its acknowledgement cost besides their content.
 const FRAME_COST_BYTES: usize = 50;
+/// Where replicas are few, they cost little, and news is sparse.
+const QUIET_SLACK_FACTOR: Seconds = 3;
 /// A larger packet is offered only to its destination.
 const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
 
@@ -104,7 +104,7 @@ impl Replicator {
         if self.update_at.take_if(|at| *at <= now).is_some() {
             self.send_tables(now, links, None);
             self.send_update(now, links);
-            let has_demand = self.demanded_at.is_some_and(|at| now - at < DEMAND_TIME);
+            let has_demand = self.demand.is_present(now);
             self.update_at = has_demand
                 .then(|| now + UPDATE_INTERVAL.max(BATCHES_PER_UPDATE * self.get_batch_delay()));
         }
@@ -112,11 +112,6 @@ impl Replicator {
         if self.flush_at.take_if(|at| *at <= now).is_some() || is_scan_due {
             self.select_offers(now, is_scan_due);
             self.flush_sessions(now, links);
-            for index in 0..self.sessions.len() {
-                if !self.sessions[index].requested_ids.is_empty() {
-                    self.send_requested(now, links, self.sessions[index].link);
-                }
-            }
         }
     }
 
@@ -135,6 +130,7 @@ impl Replicator {
                     replica.offered_bits &= !session.bit;
                     continue;
                 }
+                replica.is_copied = true;
                 let mut packet = replica.copy_packet(to_seconds(now), false);
                 if let Some(tag) = &mut packet.replica
                     && Some(link) == self.attachment.uplink
@@ -232,13 +228,14 @@ impl Replicator {
     ) {
         let (mut requested_bits, mut deferred_bits, mut tokens) = Default::default();
         self.requested_at.retain(|_, at| now - *at < REQUEST_MEMORY);
+        let session = self.sessions.iter().find(|session| session.link == link);
+        let session_bit = session.map_or(0, |session| session.bit);
         for (index, (prefix, checksum)) in digests.iter().enumerate() {
             let Ok(prefix) = u16::try_from(prefix) else { break };
             match self.store.find_listed(prefix, checksum, sequence) {
                 Some(Record::Purged(token)) => Vec::push(&mut tokens, token),
                 Some(Record::Held(index)) => {
-                    let session = self.sessions.iter().find(|session| session.link == link);
-                    self.store.mark_offered(index, session.map_or(0, |session| session.bit));
+                    self.store.get_held_mut(index).offered_bits |= session_bit
                 }
                 Some(Record::Delivered(_)) => {}
                 None => match self.requested_at.get(&prefix) {
@@ -299,8 +296,10 @@ impl Replicator {
         let budget_share = self.budget.get_replica_share(now);
         let max_live_age_s = self.find_max_live_age_s(now_s);
         let (kiosk_count, uplink) = (self.attachment.kiosk_count, self.attachment.uplink);
-        let is_covered = self.is_covered();
+        let (is_covered, is_hedging) = (self.is_covered(now), self.is_hedging_useful(now));
         let has_kiosk_news = self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_NEWS_AGE_S;
+        let full_slack_s =
+            self.slack_s * if self.demand.is_steady(now) { 1 } else { QUIET_SLACK_FACTOR };
         let mut all_bits = 0;
         let mut uplink_bit = 0;
         for session in &self.sessions {
@@ -319,9 +318,9 @@ impl Replicator {
             }
             let age_s = replica.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
             let share = get_usable_share(replica, budget_share);
-            let slack_s = (self.slack_s as f32 * share) as Seconds;
+            let slack_s = (full_slack_s as f32 * share) as Seconds;
             let is_live = age_s <= max_live_age_s;
-            let holder = Holder { now: now_s, slack_s, is_covered, has_kiosk_news };
+            let holder = Holder { now: now_s, slack_s, is_covered, is_hedging, has_kiosk_news };
             let is_spreading = replica.apply_gradient(holder, age_s);
             replica.is_at_kiosk &= kiosk_count > 0;
             let mut bits = 0;
@@ -344,13 +343,9 @@ impl Replicator {
                     && session.bit & replica.offered_bits == 0;
                 if is_delivery || session.bit & bits != 0 {
                     replica.offered_bits |= session.bit;
-                    // An inventory would double the time per link.
-                    if replica.is_urgent(now_s) && !is_covered {
-                        session.requested_ids.push(replica.id);
-                    } else {
-                        session.is_urgent |= is_delivery || replica.is_near(now_s);
-                        session.unlisted_ids.push(replica.id);
-                    }
+                    session.is_urgent |=
+                        is_delivery || replica.is_urgent(now_s) || replica.is_near(now_s);
+                    session.unlisted_ids.push(replica.id);
                 }
             }
         };

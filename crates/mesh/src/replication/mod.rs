@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
-use self::budget::Budget;
+use self::budget::{Budget, Demand};
 use self::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use self::news::{LINK_AGE_S, NewsTable};
 pub(crate) use self::replica::ReplicaId;
@@ -38,14 +38,16 @@ const KIOSK_BUDGET_FACTOR: u64 = 4;
 const MAX_SIGHTING_COUNT: usize = 1024;
 const SIGHTING_LIFETIME: Duration = Duration::from_secs(3600);
 /// Below these, a flood of the component is cheap, or needed to leave it.
-const MIN_COVERING_KIOSKS: usize = 16;
+const MIN_COVERING_KIOSKS: usize = 10;
 const MIN_COVERAGE_PERCENT: usize = 60;
+/// The same where few replicas arrive: a cut of the backbone there is usually brief.
+const MIN_QUIET_COVERAGE_PERCENT: usize = 20;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
 /// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
 /// from others too.
-const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(500);
-const MAX_BATCH_DELAY: Duration = Duration::from_secs(4);
+const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(125);
+const MAX_BATCH_DELAY: Duration = Duration::from_secs(2);
 
 /// The kiosks that a node reaches live.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,8 +96,7 @@ pub(crate) struct Replicator {
     scan_at: Option<Instant>,
     flush_at: Option<Instant>,
     update_at: Option<Instant>,
-    /// When a replica last arrived that no live route could deliver.
-    demanded_at: Option<Instant>,
+    demand: Demand,
     pub stored_count: u64,
     pub transfer_count: u64,
 }
@@ -124,7 +125,7 @@ impl Replicator {
             scan_at: None,
             flush_at: None,
             update_at: None,
-            demanded_at: None,
+            demand: Demand::default(),
             stored_count: 0,
             transfer_count: 0,
         }
@@ -205,8 +206,8 @@ impl Replicator {
     }
 
     /// Whether live routes are unreliable here, and a flood of the component is affordable.
-    pub fn is_hedging_useful(&self) -> bool {
-        self.has_demand() && !self.is_covered()
+    pub fn is_hedging_useful(&self, now: Instant) -> bool {
+        self.demand.is_steady(now) && !self.is_covered(now)
     }
 
     /// The kiosk near which `phone` was last seen, and how long ago.
@@ -353,10 +354,15 @@ impl Replicator {
     }
 
     /// Whether this node has live routes to many kiosks, and to most of those that it has news of.
-    fn is_covered(&self) -> bool {
+    fn is_covered(&self, now: Instant) -> bool {
         let kiosk_count = self.attachment.kiosk_count;
+        let min_percent = if self.demand.is_steady(now) {
+            MIN_COVERAGE_PERCENT
+        } else {
+            MIN_QUIET_COVERAGE_PERCENT
+        };
         kiosk_count >= MIN_COVERING_KIOSKS
-            && 100 * kiosk_count >= MIN_COVERAGE_PERCENT * self.news.count_kiosks()
+            && 100 * kiosk_count >= min_percent * self.news.count_kiosks()
     }
 
     /// The highest news age of a kiosk that a phone takes to be live. It is negative at a kiosk,
@@ -385,14 +391,13 @@ impl Replicator {
             self.locate_destination(now, &mut replica);
         }
         // A hedge must not count as demand, or hedging would sustain itself.
-        if !replica.packet.is_urgent
-            && !self.is_covered()
-            && (self.attachment.kiosk_count == 1
-                || !self.is_probably_live(now, replica.packet.destination.kiosk))
-        {
-            self.budget.earn_news_credit(size_bytes);
-            self.demanded_at = Some(now);
-            self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
+        if !replica.packet.is_urgent {
+            self.demand.add_replica(now);
+            // A district looks like the whole town until news of the others arrives.
+            if self.demand.is_steady(now) || !self.is_covered(now) {
+                self.budget.earn_news_credit(size_bytes);
+                self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
+            }
         }
         self.stored_count += 1;
         self.store.insert(now, replica);

@@ -20,14 +20,17 @@ const COVERED_SPREAD_TIME_S: Seconds = 30;
 const COVERED_RETENTION_S: Seconds = 60;
 /// The slack grows by one second per this many of the best age, and by this share of the time
 /// without progress: the best age may have been a lucky one.
-const BEST_AGE_PER_SLACK: Seconds = 8;
+const BEST_AGE_PER_SLACK: Seconds = 32;
 const IDLE_SLACK_PERCENT: i32 = 25;
 /// A replica stops spreading after this long without progress, plus its best age and radius up to the bonus.
 const BASE_IDLE_TIME_S: Seconds = 120;
 const MAX_IDLE_BONUS_S: Seconds = 180;
+const MAX_UNTARGETED_TIME_S: Seconds = 30;
 const MAX_EPIDEMIC_IDLE_TIME_S: Seconds = 1800;
 
 const ROUTE_RETRY_DELAY_S: Seconds = 2;
+/// The slack of an urgent replica, which no budget shrinks.
+const URGENT_SLACK_S: Seconds = 20;
 const MAX_URGENT_AGE_S: Seconds = 4;
 const MAX_NEAR_NEWS_AGE_S: Seconds = 20;
 
@@ -87,6 +90,8 @@ pub(crate) struct Holder {
     /// Whether the holder's live routes lead to most kiosks. What they cannot deliver has a destination
     /// that is off or out of range, which a flood would not find either.
     pub is_covered: bool,
+    /// Whether the holder floods urgent replicas.
+    pub is_hedging: bool,
     /// Without news of any kiosk, nothing shows progress, and a replica spreads until it expires.
     pub has_kiosk_news: bool,
 }
@@ -114,6 +119,8 @@ pub(crate) struct Replica {
     is_marked_urgent: bool,
     /// Whether the replication began at this node, which keeps the replica longest.
     pub is_origin: bool,
+    /// Whether a neighbor has been given a copy.
+    pub is_copied: bool,
     /// Whether a copy has left on a live route, and is stored wherever that route ends.
     pub is_routed: bool,
     /// See [`ReplicaTag::is_at_kiosk`].
@@ -152,6 +159,7 @@ impl Replica {
             spread: packet.spread,
             is_marked_urgent: packet.is_urgent,
             is_origin: false,
+            is_copied: false,
             is_routed: false,
             is_at_kiosk: tag.is_at_kiosk,
             is_handed_up: false,
@@ -203,7 +211,7 @@ impl Replica {
     /// The age gradient. Given the age of the holder's news of the target, returns whether every
     /// neighbor is to be offered the replica.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
-        let Holder { now, slack_s, is_covered, has_kiosk_news } = holder;
+        let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_news } = holder;
         if is_covered && self.spread != Spread::Epidemic {
             self.best_age_s = self.best_age_s.min(age_s);
             let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
@@ -215,9 +223,13 @@ impl Replica {
         if age_s < self.best_age_s {
             (self.best_age_s, self.improved_at) = (age_s, now);
         }
+        // The time that a source spends alone is not a lack of progress.
+        if self.is_origin && !self.is_copied {
+            self.improved_at = now;
+        }
         // News is too slow to show the paths that exist for a few seconds.
-        if self.is_urgent(now) {
-            return true;
+        if is_hedging && self.is_urgent(now) {
+            return age_s <= self.best_age_s + URGENT_SLACK_S;
         }
         let idle_time_s = now - self.improved_at;
         let factor = match self.spread {
@@ -228,6 +240,10 @@ impl Replica {
         let radius_s = self.located_at.map_or(0, |at| compute_radius_s(now - at));
         let max_idle_time_s =
             factor * (BASE_IDLE_TIME_S + (self.best_age_s + radius_s).min(MAX_IDLE_BONUS_S));
+        // Without a target this is an epidemic, which soon reaches a node that has seen the phone.
+        let is_untargeted = self.target.is_none() && !self.is_origin;
+        let max_idle_time_s =
+            if is_untargeted { factor * MAX_UNTARGETED_TIME_S } else { max_idle_time_s };
         if idle_time_s > max_idle_time_s && has_kiosk_news {
             return false;
         }

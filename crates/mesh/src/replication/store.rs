@@ -9,7 +9,7 @@ use super::replica::{Replica, ReplicaId, get_prefix};
 use crate::PurgeToken;
 use crate::wire::replication::Commitment;
 
-const MAX_TOMBSTONE_COUNT: usize = 4096;
+const MAX_TOMBSTONE_COUNT: usize = 6144;
 /// Honest ids rarely share a prefix. Beyond this many, a checksum no longer shows that one is known.
 const MAX_PREFIX_ID_COUNT: usize = 8;
 
@@ -58,9 +58,9 @@ impl Store {
         self.replicas.iter_mut()
     }
 
-    /// Adds `bit` to the `offered_bits` of the replica with `Record::Held(index)`.
-    pub fn mark_offered(&mut self, index: u32, bit: u64) {
-        self.replicas[index as usize].offered_bits |= bit;
+    /// The replica with `Record::Held(index)`.
+    pub fn get_held_mut(&mut self, index: u32) -> &mut Replica {
+        &mut self.replicas[index as usize]
     }
 
     /// The record of the replica that an inventory with `salt` lists as `prefix` and `checksum`.

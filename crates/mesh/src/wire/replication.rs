@@ -13,7 +13,8 @@ use crate::id::KioskId;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReplicationMessage {
     News(News),
-    /// Replicas that the sender would pass on. `sequence` also salts their checksums.
+    /// Replicas that the sender would pass on: 16 bits of each id, and a checksum of the id that
+    /// `sequence` salts.
     Inventory {
         sequence: u16,
         digests: DeltaList,

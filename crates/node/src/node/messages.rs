@@ -44,7 +44,7 @@ impl Node {
                 }
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
-                let path = Path::estimate_carried(&self.mesh, instant, destination, None);
+                let path = Path::estimate(&self.mesh, instant, destination, None);
                 self.retransmitter.handle_undeliverable(destination, path)
             }
         }
