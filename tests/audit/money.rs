@@ -40,6 +40,10 @@ pub fn check_money(
     }
 }
 
+fn iter_relays() -> impl Iterator<Item = usize> {
+    (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1)
+}
+
 fn compute_fee_cents(relay: usize, outgoing_cents: u64) -> u64 {
     get_base_fee_cents(relay) + outgoing_cents * FEE_RATE_PPM / 1_000_000
 }
@@ -114,7 +118,7 @@ fn list_transfers<'a>(
 }
 
 /// Computes each node's account from the saved payments alone. The result is exact, except for the
-/// fees of payments whose path is unknown.
+/// fees of payments whose path is unknown, and for which relays earned those of a split payment.
 fn check_conservation(
     record: &Record,
     views: &HashMap<PaymentId, Vec<&Payment>>,
@@ -133,13 +137,20 @@ fn check_conservation(
         let max_fee_cents = order.request.max_fee_cents.unwrap();
         slacks[order.payer][0] += max_fee_cents as i64;
         // On a reservation, it also moves the rounding of the other payments by a cent.
-        for relay in (0..NODE_COUNT).filter(|&node| list_peers(node).len() > 1) {
+        for relay in iter_relays() {
             slacks[relay][0] += 1;
             slacks[relay][1] +=
                 1 + compute_fee_cents(relay, order.amount_cents + max_fee_cents) as i64;
         }
     }
     for transfer in transfers.values() {
+        // A split payment shows its whole fee, but the path of only one part.
+        if transfer.views[0].part_count > 1 {
+            let fee_cents = transfer.views[0].fee_cents.unwrap_or(0) as i64;
+            expected[transfer.payer] -= fee_cents;
+            iter_relays().for_each(|relay| slacks[relay][1] += fee_cents);
+            continue;
+        }
         let fees = transfer.list_relay_fees(record);
         let fee_cents: u64 = fees.iter().map(|&(_, cents)| cents).sum();
         let shown_cents: u64 = transfer.views.iter().filter_map(|view| view.fee_cents).sum();

@@ -10,7 +10,9 @@ fn find_order(record: &mut Record) -> &mut Order {
     let index = record.orders.iter().position(|order| {
         order.is_saved()
             && !order.must_succeed
-            && order.iter_answers().all(|answer| answer.reservation_id.is_none())
+            && order
+                .iter_answers()
+                .all(|answer| answer.reservation_id.is_none() && answer.part_count <= 1)
             && order.invoice_index.is_some()
             && order.calls[0].result.as_ref().is_ok_and(|answer| answer.path.len() > 1)
             && order.calls[0].exit_code.is_none()

@@ -220,6 +220,7 @@ impl Record {
             "payments": self.orders.len(),
             "results": results,
             "saved_on_reservations": self.orders.iter().filter(is_virtual).count(),
+            "split_payments": self.orders.iter().filter(|it| it.iter_answers().any(|it| it.part_count > 1)).count(),
             "reservations": self.reservations.len(),
             "cancelled_invoices": self.invoices.iter().filter(|till| till.is_cancelled).count(),
             "pay_calls": calls.clone().count(),

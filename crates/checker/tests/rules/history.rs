@@ -60,6 +60,8 @@ pub struct History {
     pub records: Vec<Record>,
     /// By hop and then by side.
     pub ends: [[End; 2]; 2],
+    /// The hash and the index of the locks that are reported next.
+    pub lock: (Fingerprint, u64),
     time: Time,
 }
 
@@ -87,7 +89,13 @@ impl History {
             pending_list: None,
             reserved_cents: None,
         };
-        let mut history = Self { header, records: Vec::new(), ends: [[end; 2]; 2], time: Time(0) };
+        let mut history = Self {
+            header,
+            records: Vec::new(),
+            ends: [[end; 2]; 2],
+            lock: (HASH, 0),
+            time: Time(0),
+        };
         for node in 0..3 {
             let (address, key) = (get_identity(node).address(), get_identity(node).key());
             let is_dishonest = dishonest_nodes.contains(&node);
@@ -164,7 +172,7 @@ impl History {
     }
 
     pub fn report_commit(&mut self) -> &mut Self {
-        let event = NodeEvent::Committed { payment: PAYMENT, hash: HASH };
+        let event = NodeEvent::Committed { payment: PAYMENT, hash: self.lock.0 };
         self.push(Entry::Node { node: PAYER, event })
     }
 
@@ -209,8 +217,8 @@ impl History {
             *self.get_end(hop, side);
         let lock = locked_cents.map(|amount| OpenLock {
             outgoing: side == 0,
-            index: 0,
-            hash: HASH,
+            index: self.lock.1,
+            hash: self.lock.0,
             amount,
         });
         let event = NodeEvent::State {
@@ -240,11 +248,11 @@ impl History {
             channel: ChannelName([hop as u8; 8]),
             peer: get_identity(hop + 1 - side).address(),
             outgoing: side == 0,
-            index: 0,
-            hash: HASH,
+            index: self.lock.1,
+            hash: self.lock.0,
             amount,
             deadline: Timestamp(30),
-            reference: (hop == 1).then_some((ChannelName([0; 8]), 0)),
+            reference: (hop == 1).then_some((ChannelName([0; 8]), self.lock.1)),
             change,
             cause: None,
         };

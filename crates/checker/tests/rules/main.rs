@@ -6,3 +6,4 @@ mod history;
 mod input;
 mod lock_bound;
 mod payments;
+mod splits;

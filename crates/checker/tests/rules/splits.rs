@@ -1,0 +1,49 @@
+//! Split payments: parts that cross the same two channels one after the other.
+
+use meshpay_checker::Rule::*;
+use meshpay_history::LockChange::{self, Released, Settled};
+use meshpay_history::{Entry, FaultKind, Fingerprint, NodeEvent, PaymentStatus, StateCause};
+
+use crate::history::*;
+
+/// Commits a part for each amount of `parts`, and resolves it. The first part pays the whole fee.
+fn build_split(parts: &[(u64, LockChange)]) -> History {
+    let mut history = History::new(&[]);
+    history.records.pop();
+    for (index, &(cents, change)) in (0..).zip(parts) {
+        let (hash, fee) = if index == 0 { (HASH, FEE) } else { (Fingerprint([index; 8]), 0) };
+        history.lock = (hash, index.into());
+        let route = [RELAY, PAYEE].map(|node| get_identity(node).address()).to_vec();
+        let event = NodeEvent::Attempt { payment: PAYMENT, hash, route, fee, part: Some(cents) };
+        history.push(Entry::Node { node: PAYER, event });
+        history.add_lock(0, cents + fee).add_lock(1, cents).report_commit();
+        history.resolve_lock(1, change).resolve_lock(0, change);
+    }
+    history
+}
+
+#[test]
+fn saved_split_payment_needs_settled_parts_that_add_up_to_it() {
+    let cases = [
+        (&[(60, Settled), (40, Settled)][..], &[][..]),
+        (&[(60, Settled), (40, Released)], &[SavedIsSettled, NodeBalance]),
+        (&[(60, Settled), (40, Settled), (40, Settled)], &[PaidAtMostOnce, NodeBalance]),
+    ];
+    for (parts, expected) in cases {
+        build_split(parts).save_payment().close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
+fn failed_split_payment_settles_no_part() {
+    let mut history = build_split(&[(60, Released), (40, Settled)]);
+    history.push_reply(PaymentStatus::Failed, None).close_channels();
+    history.assert_violations(&[PaidAtMostOnce, NodeBalance]);
+}
+
+#[test]
+fn payee_that_loses_its_disk_excuses_no_refunded_part_among_cooperative_nodes() {
+    let mut history = build_split(&[(60, Settled), (40, Released)]);
+    history.restart_node(PAYEE, FaultKind::EmptyDisk).report_state(1, 1, StateCause::Resumed);
+    history.save_payment().close_channels().assert_violations(&[SavedIsSettled, NodeBalance]);
+}
