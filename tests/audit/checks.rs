@@ -138,12 +138,19 @@ fn check_receipts(record: &Record, order: &Order, views: &[&Payment], findings: 
     let [payer, payee] = [order.payer, order.payee].map(|node| record.accounts[node].info.key.0);
     let invoice_id = order.invoice_index.map(|index| record.invoices[index].views[0].id.0);
     let expected = (payer, payee, order.request.id.0, invoice_id, order.amount_cents);
+    // Each part has its own receipt, and a restored payer may be given another than at first.
+    let may_be_split =
+        record.has_lost_disk(order.payer) && views.iter().all(|view| view.part_count != 1);
     for terms in texts.iter().map(|text| text.and_then(verify_receipt)) {
         let is_expected = terms.as_ref().is_some_and(|it| {
             (it.payer, it.payee, it.payment_id, it.invoice_id, it.amount_cents) == expected
         });
         let describe = || format!("{terms:?} for {}", describe_order(order));
-        findings.require(Check::Receipt, is_expected && texts.len() == 1, describe);
+        findings.require(
+            Check::Receipt,
+            is_expected && (texts.len() == 1 || may_be_split),
+            describe,
+        );
     }
 }
 
