@@ -105,7 +105,12 @@ impl Run {
         &'a self,
         payment: &'a Payment,
     ) -> impl Iterator<Item = &'a Attempt> {
-        self.iter_attempts(payment).filter(|it| it.part.is_some() && it.commit_time.is_some())
+        self.iter_attempts(payment).filter(|it| {
+            // A crash between the commit and its event leaves only the secret's effects on record.
+            let is_settled =
+                || self.iter_locks(it.hash).any(|lock| lock.outcome == Outcome::Settled);
+            it.part.is_some() && (it.commit_time.or(it.secret_time).is_some() || is_settled())
+        })
     }
 
     /// Returns the most that the payer of `payment` may pay in fees: for one attempt, or for a set.

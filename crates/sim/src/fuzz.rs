@@ -4,6 +4,7 @@
 mod case;
 mod disruptions;
 mod reservations;
+mod splits;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -35,6 +35,7 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
         "funding lock Recovered",
         "funding lock Redeemed",
         "voucher that was paid",
+        "split payment",
         "partition",
         "replay",
         "seed on redb",

@@ -47,3 +47,12 @@ fn payee_that_loses_its_disk_excuses_no_refunded_part_among_cooperative_nodes() 
     history.restart_node(PAYEE, FaultKind::EmptyDisk).report_state(1, 1, StateCause::Resumed);
     history.save_payment().close_channels().assert_violations(&[SavedIsSettled, NodeBalance]);
 }
+
+#[test]
+fn settled_part_counts_without_the_event_of_its_commit() {
+    let mut history = build_split(&[(60, Settled), (40, Settled)]);
+    history.records.retain(|record| {
+        !matches!(record.entry, Entry::Node { event: NodeEvent::Committed { .. }, .. })
+    });
+    history.save_payment().close_channels().assert_violations(&[]);
+}

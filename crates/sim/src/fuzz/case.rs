@@ -45,8 +45,15 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
     scenario.channels = generator.draw_channels();
+    let has_splits = seed % 5 == 4;
+    if has_splits {
+        generator.add_parallel_routes(&mut scenario.channels);
+    }
     let can_lose_disk = generator.draw_disk_losers(&scenario.channels);
     scenario.payments = generator.draw_payments(&can_lose_disk);
+    if has_splits {
+        scenario.payments.extend(generator.draw_large_payments(&can_lose_disk));
+    }
     let reservation_requests = match seed / 8 % 2 {
         0 => Vec::new(),
         _ => generator.draw_reservations(&mut scenario, &can_lose_disk),
