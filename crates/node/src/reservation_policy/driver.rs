@@ -131,11 +131,10 @@ impl Node {
         let (times, engine) = (self.get_times(now), &self.engine);
         let PolicyDriver { policy, advertiser, .. } = &mut self.policy_driver;
         if policy.options.advertise
-            && engine.find_reservation_peer_key(neighbor).is_none()
-            && let Some(typical_amount) =
+            && let Some(offer) =
                 advertiser.offer_advert(times, &policy.habits, neighbor, || measure_inbound(engine))
         {
-            let advert = Advert { vendor: self.make_address(now.monotonic), typical_amount };
+            let advert = Advert { vendor: self.make_address(now.monotonic), offer };
             self.mesh.send(now.monotonic, pack_advert(neighbor, &advert));
         }
     }
