@@ -10,13 +10,13 @@ mod habits;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase, ReservationView,
+    Amount, FailureReason, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
+    ReservationView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,10 @@ pub(crate) use self::habits::Habits;
 
 /// A purchase that is still unfinished after this time is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
+/// With live routes to this many kiosks, one slow purchase is taken as an exception, and the policy
+/// waits up to `OUTCOME_TIMEOUT` to learn whether it only lacked liquidity.
+const MIN_CONNECTED_KIOSK_COUNT: usize = 4;
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_WATCHED_PURCHASE_COUNT: usize = 64;
 /// A reservation that has paid nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4 * 86_400);
@@ -95,6 +99,8 @@ enum Outcome {
     Slow,
     Fast,
     PaidByVoucher,
+    /// The channels lacked funds, and a reservation would only take more of them.
+    NoLiquidity,
     Failed,
 }
 
@@ -105,14 +111,16 @@ struct Purchase {
     amount: Amount,
     due_at: Instant,
     outcome: Outcome,
+    /// Whether it was slow, and is watched until it ends.
+    awaits_outcome: bool,
 }
 
 #[derive(Debug)]
 pub(crate) struct ReservationPolicy {
     pub options: ReservationOptions,
     pub habits: Habits,
-    /// The purchases of the last [`SLOW_PURCHASE_TIME`], oldest first.
-    purchases: VecDeque<Purchase>,
+    /// The purchases that are not judged yet.
+    purchases: Vec<Purchase>,
     upkeep_at: Option<Instant>,
 }
 
@@ -142,16 +150,11 @@ fn get_unspent(view: &ReservationView) -> Amount {
 impl ReservationPolicy {
     pub fn new(options: ReservationOptions, habits: Habits, now: Instant) -> Self {
         let upkeep_at = Some(now + UPKEEP_INTERVAL);
-        Self { options, habits, purchases: VecDeque::new(), upkeep_at }
+        Self { options, habits, purchases: Vec::new(), upkeep_at }
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.purchases
-            .front()
-            .map(|purchase| purchase.due_at)
-            .into_iter()
-            .chain(self.upkeep_at)
-            .min()
+        self.purchases.iter().map(|purchase| purchase.due_at).chain(self.upkeep_at).min()
     }
 
     /// Notes the start of a payment. Only one of an invoice is a purchase.
@@ -169,12 +172,13 @@ impl ReservationPolicy {
         self.habits.record_purchase(time, address, amount);
         if self.options.enabled && self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
             let (payee, due_at) = (payee.clone(), now + SLOW_PURCHASE_TIME);
-            self.purchases.push_back(Purchase {
+            self.purchases.push(Purchase {
                 id,
                 payee,
                 amount,
                 due_at,
                 outcome: Outcome::Slow,
+                awaits_outcome: false,
             });
         }
     }
@@ -185,6 +189,11 @@ impl ReservationPolicy {
                 Outcome::PaidByVoucher
             }
             PaymentStatus::Saved { .. } => Outcome::Fast,
+            PaymentStatus::Failed(reason)
+                if reason.as_str() == FailureReason::NoLiquidity.as_str() =>
+            {
+                Outcome::NoLiquidity
+            }
             PaymentStatus::Failed(_) => Outcome::Failed,
             _ => return,
         };
@@ -193,7 +202,12 @@ impl ReservationPolicy {
 
     fn record_outcome(&mut self, id: PaymentId, outcome: Outcome) {
         if let Some(purchase) = self.purchases.iter_mut().find(|purchase| purchase.id == id) {
-            purchase.outcome = outcome;
+            if !purchase.awaits_outcome || outcome == Outcome::NoLiquidity {
+                purchase.outcome = outcome;
+            }
+            if purchase.awaits_outcome {
+                purchase.due_at = Instant(0);
+            }
         }
     }
 
@@ -201,17 +215,25 @@ impl ReservationPolicy {
     pub fn handle_timeout(
         &mut self,
         (now, time): (Instant, Timestamp),
+        reachable_kiosk_count: usize,
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
-        if let Some(purchase) = self.purchases.pop_front_if(|purchase| purchase.due_at <= now) {
-            if matches!(purchase.outcome, Outcome::Slow | Outcome::Fast) {
+        if let Some(index) = self.purchases.iter().position(|purchase| purchase.due_at <= now) {
+            let is_connected = reachable_kiosk_count >= MIN_CONNECTED_KIOSK_COUNT;
+            let purchase = &mut self.purchases[index];
+            if purchase.outcome == Outcome::Slow && is_connected && !purchase.awaits_outcome {
+                (purchase.awaits_outcome, purchase.due_at) = (true, now + OUTCOME_TIMEOUT);
+                return Vec::new();
+            }
+            let purchase = self.purchases.remove(index);
+            if matches!(purchase.outcome, Outcome::Slow | Outcome::Fast | Outcome::NoLiquidity) {
                 self.habits.record_speed(time, purchase.outcome == Outcome::Slow);
             }
             let needs_reservation = match purchase.outcome {
-                Outcome::Slow => true,
+                Outcome::Slow if !purchase.awaits_outcome => true,
                 Outcome::PaidByVoucher => self.habits.has_recent_slow_purchase(time),
-                Outcome::Fast => self.habits.is_often_slow(time),
-                Outcome::Failed => false,
+                Outcome::Slow | Outcome::Fast => self.habits.is_often_slow(time),
+                Outcome::NoLiquidity | Outcome::Failed => false,
             };
             if needs_reservation && self.options.enabled {
                 let target = self.habits.compute_target(purchase.payee.key.to_address(), None);

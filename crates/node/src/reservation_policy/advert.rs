@@ -15,7 +15,7 @@ use crate::fifo_map::FifoMap;
 const MIN_SALE_COUNT: f32 = 10.0;
 /// Customers reserve where purchases are slow. A vendor advertises once it has this many funding
 /// locks per recent sale, so nobody does in a connected town.
-const MIN_LOCKS_PER_SALE: f32 = 0.15;
+const MIN_LOCKS_PER_SALE: f32 = 0.1;
 /// It invites no new customers once funding locks hold the first share of what it can receive, and
 /// stops at the second, near which its channel peers refuse further ones.
 const MAX_PERCENT_FOR_NEW_CUSTOMERS: u64 = 45;

@@ -163,7 +163,9 @@ impl Node {
         while self.policy_driver.policy.get_next_deadline().is_some_and(|due_at| due_at <= instant)
         {
             let get_funds = || measure_funds(&self.engine, &self.reservations, time);
-            let actions = self.policy_driver.policy.handle_timeout((instant, time), get_funds);
+            let kiosk_count = self.mesh.get_reachable_kiosk_count();
+            let actions =
+                self.policy_driver.policy.handle_timeout((instant, time), kiosk_count, get_funds);
             self.apply_actions(now, store, actions);
         }
         self.resume_waiting_payments(now);

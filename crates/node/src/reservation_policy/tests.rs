@@ -18,6 +18,7 @@ struct Wallet {
     balance: Amount,
     reservations: Vec<ReservationView>,
     id_count: u64,
+    reachable_kiosk_count: usize,
 }
 
 fn create_contact(index: u8) -> Contact {
@@ -30,7 +31,14 @@ impl Wallet {
         let policy =
             ReservationPolicy::new(ReservationOptions::default(), Habits::default(), Instant(0));
         let balance = Amount(balance_cents);
-        Self { policy, elapsed: Duration::ZERO, balance, reservations: Vec::new(), id_count: 0 }
+        Self {
+            policy,
+            elapsed: Duration::ZERO,
+            balance,
+            reservations: Vec::new(),
+            id_count: 0,
+            reachable_kiosk_count: 0,
+        }
     }
 
     fn get_times(&self) -> (Instant, Timestamp) {
@@ -79,7 +87,8 @@ impl Wallet {
         {
             self.elapsed = self.elapsed.max(Duration::from_micros(due_at.0));
             let funds = self.get_funds();
-            let actions = self.policy.handle_timeout(self.get_times(), || funds);
+            let actions =
+                self.policy.handle_timeout(self.get_times(), self.reachable_kiosk_count, || funds);
             self.apply_actions(actions);
         }
         self.elapsed = end;
@@ -139,6 +148,18 @@ fn only_a_slow_purchase_brings_a_reservation() {
     wallet.buy(5, PRICE, Outcome::Slow);
     wallet.buy(6, PRICE, Outcome::Fast);
     assert_eq!(wallet.list_remainders(), [(3, 1200), (5, 1200), (6, 1200)]);
+}
+
+#[test]
+fn in_a_connected_town_only_the_second_slow_purchase_that_had_liquidity_brings_a_reservation() {
+    let mut wallet = Wallet { reachable_kiosk_count: 100, ..Wallet::new(100_000) };
+    let outcomes = [Outcome::NoLiquidity, Outcome::Fast, Outcome::NoLiquidity, Outcome::Failed];
+    for (index, late_outcome) in (1..).zip(outcomes) {
+        wallet.buy(index, PRICE, Outcome::Slow);
+        wallet.policy.record_outcome(PaymentId([0; 16]), late_outcome);
+        wallet.advance_time(Duration::ZERO);
+    }
+    assert_eq!(wallet.list_remainders(), [(4, 1200)]);
 }
 
 #[test]
@@ -297,5 +318,5 @@ fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() 
     assert_eq!(find_invitation(100, 20, 9000), Some((PRICE, false)));
     assert_eq!(find_invitation(100, 20, 30_000), None);
     assert_eq!(find_invitation(9, 20, 5000), None);
-    assert_eq!(find_invitation(100, 10, 5000), None);
+    assert_eq!(find_invitation(100, 9, 5000), None);
 }
