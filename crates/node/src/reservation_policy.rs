@@ -260,9 +260,8 @@ impl ReservationPolicy {
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
         let address = advert.vendor.key.to_address();
-        let may_speculate = self.options.reserve_ahead && advert.offer.invites_new_customers;
         if !self.options.enabled
-            || !(may_speculate || self.habits.has_paid(address))
+            || !(self.options.reserve_ahead || self.habits.has_paid(address))
             || !self.habits.is_ready_for_advert(time, address)
         {
             return Vec::new();
@@ -272,7 +271,7 @@ impl ReservationPolicy {
         if opening.count() >= MAX_OPENING_COUNT {
             return Vec::new();
         }
-        let target = self.habits.compute_target(address, Some(advert.offer.typical_amount));
+        let target = self.habits.compute_target(address, Some(advert.typical_amount));
         self.refill(now, &funds, advert.vendor, target)
     }
 

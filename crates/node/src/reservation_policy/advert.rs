@@ -16,10 +16,9 @@ const MIN_SALE_COUNT: f32 = 10.0;
 /// Customers reserve where purchases are slow. A vendor advertises once it has this many funding
 /// locks per recent sale, so nobody does in a connected town.
 const MIN_LOCKS_PER_SALE: f32 = 0.1;
-/// It invites no new customers once funding locks hold the first share of what it can receive, and
-/// stops at the second, near which its channel peers refuse further ones.
-const MAX_PERCENT_FOR_NEW_CUSTOMERS: u64 = 45;
-const MAX_RESERVED_PERCENT: u64 = 75;
+/// It stops when funding locks hold this share of what it can receive. The rest is for customers
+/// who have bought something.
+const MAX_RESERVED_PERCENT: u64 = 45;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 /// Measuring takes time in proportion to the channels and reservations.
 const INBOUND_LIFETIME: Duration = Duration::from_secs(60);
@@ -29,14 +28,7 @@ const REMEMBERED_NEIGHBOR_COUNT: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Advert {
     pub vendor: Contact,
-    pub offer: Offer,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
     pub typical_amount: Amount,
-    /// Whether it is also for those who have never paid this vendor.
-    pub invites_new_customers: bool,
 }
 
 impl Advert {
@@ -64,14 +56,14 @@ pub(crate) struct Advertiser {
 }
 
 impl Advertiser {
-    /// Returns what to advertise to the new radio neighbor `neighbor`, if any.
+    /// Returns the typical amount to advertise to the new radio neighbor `neighbor`, if any.
     pub fn offer_advert(
         &mut self,
         (now, time): (Instant, Timestamp),
         habits: &Habits,
         neighbor: Address,
         get_inbound: impl FnOnce() -> Inbound,
-    ) -> Option<Offer> {
+    ) -> Option<Amount> {
         let (sale_count, typical_amount) = habits.get_sales(time);
         if sale_count < MIN_SALE_COUNT
             || self.sent_at.get(&neighbor).is_some_and(|sent_at| now < *sent_at + REPEAT_INTERVAL)
@@ -81,13 +73,11 @@ impl Advertiser {
         self.inbound.take_if(|(_, expires_at)| *expires_at <= now);
         let (Inbound { balance, reserved, reservation_count }, _) =
             *self.inbound.get_or_insert_with(|| (get_inbound(), now + INBOUND_LIFETIME));
-        let total = [balance, reserved].into_iter().sum();
-        let is_needed = reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count;
-        (is_needed && reserved < take_percent(total, MAX_RESERVED_PERCENT)).then(|| {
+        let has_room =
+            reserved < take_percent([balance, reserved].into_iter().sum(), MAX_RESERVED_PERCENT);
+        (has_room && reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count).then(|| {
             self.sent_at.insert(neighbor, now);
-            let invites_new_customers =
-                reserved < take_percent(total, MAX_PERCENT_FOR_NEW_CUSTOMERS);
-            Offer { typical_amount, invites_new_customers }
+            typical_amount
         })
     }
 }

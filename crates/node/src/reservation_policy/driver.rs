@@ -131,10 +131,11 @@ impl Node {
         let (times, engine) = (self.get_times(now), &self.engine);
         let PolicyDriver { policy, advertiser, .. } = &mut self.policy_driver;
         if policy.options.advertise
-            && let Some(offer) =
+            && engine.find_reservation_peer_key(neighbor).is_none()
+            && let Some(typical_amount) =
                 advertiser.offer_advert(times, &policy.habits, neighbor, || measure_inbound(engine))
         {
-            let advert = Advert { vendor: self.make_address(now.monotonic), offer };
+            let advert = Advert { vendor: self.make_address(now.monotonic), typical_amount };
             self.mesh.send(now.monotonic, pack_advert(neighbor, &advert));
         }
     }

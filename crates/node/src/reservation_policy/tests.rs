@@ -4,7 +4,7 @@ use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode, encode};
 
-use super::advert::{Advertiser, Inbound, Offer};
+use super::advert::{Advertiser, Inbound};
 use super::*;
 
 const START: Timestamp = Timestamp(1_800_000_000);
@@ -109,13 +109,8 @@ impl Wallet {
     }
 
     fn receive_advert(&mut self, vendor_index: u8, typical_amount: Amount) {
-        let offer = Offer { typical_amount, invites_new_customers: true };
-        self.receive_offer(vendor_index, offer);
-    }
-
-    fn receive_offer(&mut self, vendor_index: u8, offer: Offer) {
         let (advert, funds) =
-            (Advert { vendor: create_contact(vendor_index), offer }, self.get_funds());
+            (Advert { vendor: create_contact(vendor_index), typical_amount }, self.get_funds());
         let actions = self.policy.handle_advert(self.get_times(), advert, || funds);
         self.apply_actions(actions);
     }
@@ -221,16 +216,6 @@ fn adverts_are_ignored_after_fast_purchases_by_a_vendor_and_when_turned_off() {
 }
 
 #[test]
-fn vendor_with_little_room_reminds_only_its_customers() {
-    let mut wallet = Wallet::new(100_000);
-    wallet.buy(1, PRICE, Outcome::Failed);
-    for index in [1, 2] {
-        wallet.receive_offer(index, Offer { typical_amount: PRICE, invites_new_customers: false });
-    }
-    assert_eq!(wallet.list_remainders(), [(1, 1200)]);
-}
-
-#[test]
 fn failed_reservation_is_retried_ever_more_rarely_also_over_reboots() {
     let mut wallet = Wallet::new(100_000);
     let attempt_hours = (0..40).filter(|_| {
@@ -299,7 +284,7 @@ fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
 
 #[test]
 fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() {
-    let find_invitation = |sale_count, reservation_count, reserved_cents| {
+    let is_advertising = |sale_count, reservation_count, reserved_cents| {
         let mut habits = Habits::default();
         (0..sale_count).for_each(|_| habits.record_sale(START, PRICE));
         let inbound = Inbound {
@@ -312,11 +297,10 @@ fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() 
             advertiser.offer_advert((Instant(time_us), START), &habits, Address([1; 6]), || inbound)
         });
         assert_eq!(repeat, None);
-        first.map(|offer| (offer.typical_amount, offer.invites_new_customers))
+        first == Some(PRICE)
     };
-    assert_eq!(find_invitation(100, 20, 5000), Some((PRICE, true)));
-    assert_eq!(find_invitation(100, 20, 9000), Some((PRICE, false)));
-    assert_eq!(find_invitation(100, 20, 30_000), None);
-    assert_eq!(find_invitation(9, 20, 5000), None);
-    assert_eq!(find_invitation(100, 9, 5000), None);
+    assert!(is_advertising(100, 20, 5000));
+    assert!(!is_advertising(9, 20, 5000));
+    assert!(!is_advertising(100, 9, 5000));
+    assert!(!is_advertising(100, 20, 9000));
 }
