@@ -14,6 +14,9 @@ use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT, MAX_QUEUED_LOCK_COUN
 use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
 use crate::state::{Operation, OperationList, Side};
 
+/// How long claims wait for an open incoming lock. One whose payee is away stays open for hours.
+const MAX_LOCK_PRIORITY_DELAY: Duration = Duration::from_secs(3);
+
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
@@ -206,11 +209,13 @@ impl ChannelSet {
     ) {
         let channel = self.touch(id);
         let max_delay = services.config.funding.get_max_redeem_delay();
-        // An open incoming lock is about to need a list of this end, which claims must not block.
-        let are_claims_due = channel.funding_queue.has_claims()
-            && (*channel.funding_queue.claims_since.get_or_insert(now) + max_delay <= now
-                || channel.peer_state().iter_open_locks().next().is_none()
-                    && admission.is_reachable(channel.peer_address));
+        let are_claims_due = channel.funding_queue.has_claims() && {
+            let delay = now - *channel.funding_queue.claims_since.get_or_insert(now);
+            // An open incoming lock is about to need a list of this end, which claims must not block.
+            let is_lock_first = delay < MAX_LOCK_PRIORITY_DELAY
+                && channel.peer_state().iter_open_locks().next().is_some();
+            delay >= max_delay || !is_lock_first && admission.is_reachable(channel.peer_address)
+        };
         channel.append_funding_operations(list, are_claims_due);
         if list.is_empty() {
             return;
