@@ -83,16 +83,23 @@ fn infer_outcomes(run: &mut Run, channel_index: usize, unreported_indices: &[usi
         return;
     }
     let difference = i128::from(view.balances[0]) - compute_balance(run, channel, 0);
+    // Of several explanations, or with none, the likeliest settles the locks whose secret the payee received.
+    let secret_mask = unreported_indices.iter().rev().fold(0, |mask, &index| {
+        let attempt = run.find_attempt(&run.locks[index]);
+        mask << 1 | u32::from(attempt.is_some_and(|attempt| attempt.secret_time.is_some()))
+    });
     let locks = &mut run.locks;
     let is_selected = |mask: u32, position: usize| mask >> position & 1 == 1;
-    let settled_mask = (0..1 << unreported_indices.len()).find(|&mask| {
+    let masks = (0..1 << unreported_indices.len()).filter(|&mask| {
         let selected = unreported_indices.iter().enumerate().filter(|(p, _)| is_selected(mask, *p));
         let changes = selected.map(|(_, &index)| get_settled_change(channel, &locks[index], 0));
         changes.sum::<i128>() == difference
     });
+    let settled_mask =
+        masks.min_by_key(|mask| (mask ^ secret_mask).count_ones()).unwrap_or(secret_mask);
     for (position, &index) in unreported_indices.iter().enumerate() {
         let lock = &mut locks[index];
-        if settled_mask.is_some_and(|mask| is_selected(mask, position)) {
+        if is_selected(settled_mask, position) {
             lock.outcome = Outcome::Settled;
         } else if lock.ends[1].open_time.is_some() {
             lock.outcome = Outcome::Released;
