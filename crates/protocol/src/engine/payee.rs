@@ -1,5 +1,6 @@
 //! The payee, the only arbiter of a payment (P4, P6, P10 to P13, S4, S6).
 
+mod decision;
 mod invoices;
 mod outcome;
 mod parts;
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use invoices::Hold;
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Instant, TokenBucket};
 use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
@@ -19,15 +20,10 @@ use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
-use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
 use crate::message::{Message, PartSet, hash_accept};
 use crate::store::StoreError;
 use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
-
-/// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
-/// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
-const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(20, 1024);
 
 /// The payer's key and the payment id.
 pub(super) type PaymentKey = (NodeKey, PaymentId);
@@ -278,158 +274,6 @@ impl Payee {
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
         true
-    }
-
-    pub fn handle_secret(
-        &mut self,
-        scope: &mut Scope<'_>,
-        key: PaymentKey,
-        secret: Secret,
-        last_hop: Address,
-    ) -> Result<(), StoreError> {
-        let hash = secret.to_hash();
-        let accepted = self.select_accepted(scope, key, secret, last_hop);
-        if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
-            if self.is_awaiting_fence(scope, *reference) {
-                self.payments.entry(key).or_default().deferred_secret = Some((secret, last_hop));
-            } else {
-                self.settle_payment(scope, *reference, secret)?;
-            }
-        } else if !scope.channels.check_up_to_date(scope.services, last_hop)
-            && load_record(scope, key)?.is_none()
-        {
-            // The lock may be missing only because this node's disk is old.
-            return Ok(());
-        }
-        self.request_outcome(scope, key, Some(hash))
-    }
-
-    /// The accepted lock of `secret`. One that came by the payer's route, from `last_hop`, is
-    /// preferred to a copy that another peer offers.
-    fn select_accepted(
-        &self,
-        scope: &Scope<'_>,
-        key: PaymentKey,
-        secret: Secret,
-        last_hop: Address,
-    ) -> Option<LockReference> {
-        let accepted = self.list_accepted(key, Some(secret.to_hash())).into_iter();
-        accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
-    }
-
-    /// Whether a list on another copy of the disk may still release the lock at `reference` (P12).
-    fn is_awaiting_fence(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
-        let channel = &scope.channels[reference.channel];
-        let is_recovered = self.locks[&reference].phase.get_timeout().is_none();
-        is_recovered && channel.needs_fence && !channel.is_frozen()
-    }
-
-    /// Takes the secrets that waited for the fence on channel `id`.
-    pub fn handle_deferred_secrets(
-        &mut self,
-        scope: &mut Scope<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        for reference in self.list_locks_on(id) {
-            let Terms { payer, payment_id, .. } = self.locks[&reference].terms;
-            let key = (payer, payment_id);
-            let payment = self.payments.entry(key).or_default();
-            let (secret, set) = (payment.deferred_secret.take(), payment.deferred_set.take());
-            if let Some((secret, last_hop)) = secret {
-                self.handle_secret(scope, key, secret, last_hop)?;
-            }
-            if let Some(set) = set {
-                self.handle_secrets(scope, key, set)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether a settlement of `lock` can be enforced, since it gives the receipt away. If not, a
-    /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
-    fn can_settle(scope: &Scope<'_>, reference: LockReference, lock: &Lock) -> bool {
-        scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
-            && scope.channels[reference.channel].can_enforce_locks()
-    }
-
-    /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
-    fn settle_payment(
-        &mut self,
-        scope: &mut Scope<'_>,
-        reference: LockReference,
-        secret: Secret,
-    ) -> Result<(), StoreError> {
-        let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
-        let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        if !Self::can_settle(scope, reference, &lock) {
-            return Ok(());
-        }
-        if self.invoices.check_commit(scope, &terms)?.is_none()
-            && load_record(scope, key)?.is_none()
-        {
-            self.invoices.take(scope, &terms)?;
-            let receipt = Receipt::sign(&scope.services.identity, terms);
-            let proof = Proof { secret, receipt: receipt.signature };
-            scope.services.outbox.put(
-                Key::IncomingPayment(key.0, key.1),
-                &IncomingRecord::Settling { reference, hash, proof: proof.clone() },
-            );
-            self.set_phase(scope, reference, Phase::Settling(proof));
-            scope.services.trace_secret(key, &hash);
-            if scope.services.config.experiments.confirm_before_countersignature {
-                self.confirm_payment(scope, receipt)?;
-            }
-        }
-        self.release_accepted(scope, key, None);
-        Ok(())
-    }
-
-    /// Releases the accepted locks of `attempt`, or of the whole payment.
-    fn release_accepted(
-        &mut self,
-        scope: &mut Scope<'_>,
-        key: PaymentKey,
-        attempt: Option<SecretHash>,
-    ) {
-        for reference in self.list_accepted(key, attempt) {
-            self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::Aborted));
-        }
-    }
-
-    pub fn handle_abort(
-        &mut self,
-        scope: &mut Scope<'_>,
-        key: PaymentKey,
-        hash: SecretHash,
-    ) -> Result<(), StoreError> {
-        self.release_accepted(scope, key, Some(hash));
-        self.request_outcome(scope, key, Some(hash))
-    }
-
-    pub fn handle_close_payment(
-        &mut self,
-        scope: &mut Scope<'_>,
-        key: PaymentKey,
-        payer_locator: Vec<u8>,
-    ) -> Result<(), StoreError> {
-        if payer_locator.len() > MAX_LOCATOR_BYTES {
-            scope.services.reject_message();
-            return Ok(());
-        }
-        let is_settling =
-            self.iter_locks(key).any(|(_, tracked)| matches!(tracked.phase, Phase::Settling(_)));
-        if !is_settling && load_record(scope, key)?.is_none() {
-            if !self.payments.contains_key(&key)
-                && !self.unknown_closures.try_consume(scope.now.monotonic, UNKNOWN_CLOSURE_RATE, 1)
-            {
-                // The payer asks again.
-                return Ok(());
-            }
-            scope.services.outbox.put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Closed);
-        }
-        self.release_accepted(scope, key, None);
-        self.payments.entry(key).or_default().payer_locator = payer_locator;
-        self.request_outcome(scope, key, None)
     }
 }
 

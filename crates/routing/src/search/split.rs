@@ -3,23 +3,24 @@
 //! Tables round balances by up to a fifth, and the parts must add up exactly. So the payer first
 //! *surveys* the routes that it means to use, with probes that collect exact balances and fees.
 
+mod shortfall;
+mod survey;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_PART_COUNT;
-use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
+use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use super::diagnosis::sum_balances;
 use super::failures::Failures;
 use super::flow::{Capacities, Flow, Part, Pricer};
 use super::plan::Plan;
 use super::schedule::Schedule;
-use super::{HEDGE_DELAY_FACTOR, MAX_ATTEMPT_COUNT, Route, Search, iter_hops};
+use super::{HEDGE_DELAY_FACTOR, MAX_ATTEMPT_COUNT, Route, Search};
 use crate::context::Shared;
 use crate::fees::sum_fees;
-use crate::path::BLOCKED;
-use crate::wire::{Message, Probe, RelayReport};
 use crate::{Output, Quote, Radio};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -28,8 +29,6 @@ const MAX_SURVEY_ROUND_COUNT: u32 = 12;
 const MAX_SILENT_ROUND_COUNT: u32 = 2;
 /// How long a split waits for answers with further routes, unless its timeout is long.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Queries ask for routes that carry this fraction of what is missing.
-const QUERY_AMOUNT_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -316,155 +315,6 @@ impl Search {
             self.attempt_count += 1;
         }
         Ok(())
-    }
-
-    fn send_surveys(
-        &mut self,
-        split: &mut Split,
-        shared: &mut Shared,
-        now: Instant,
-        mut routes: Vec<Route>,
-    ) {
-        routes.sort();
-        routes.dedup();
-        for route in &routes {
-            let path = [&[shared.config.address], &route[..]].concat();
-            let reports = Some(Vec::new());
-            let probe = Probe { search: self.id.0, amount_cents: 0, path, reports };
-            shared.send_message(route[0], &Message::Probe(probe));
-        }
-        split.surveys = (routes, now + SURVEY_TIMEOUT);
-        split.round_count += 1;
-        self.schedule_wake(now, [Some(now + SURVEY_TIMEOUT)]);
-    }
-
-    /// Asks for routes that carry what `flow` lacks of `amount_cents`, around the hops that it fills.
-    fn ask_for_routes(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        (plan, flow): (&Plan, &Flow),
-        amount_cents: u64,
-        radio: &dyn Radio,
-    ) {
-        let payer = shared.config.address;
-        let get_residual = |[from, to]: [Address; 2]| {
-            plan.graph.find_edge(from, to).map_or(0, |(edge, side)| flow.residual[edge][side])
-        };
-        let peers = shared.table.get_own_channels().keys();
-        let max_cents = peers.map(|peer| get_residual([payer, *peer])).max().unwrap_or(0);
-        let missing_cents = (amount_cents - flow.sum_cents()).min(max_cents);
-        self.amount_cents = (missing_cents / QUERY_AMOUNT_DIVISOR).max(1);
-        let routes = Vec::from_iter(flow.parts.iter().map(Part::get_route));
-        let hops = routes.iter().flat_map(|route| iter_hops(payer, route));
-        self.saturated_hops = hops.filter(|hop| get_residual(*hop) < self.amount_cents).collect();
-        self.send_queries(shared, now, plan, &[], radio);
-        self.saturated_hops.clear();
-        self.schedule_wake(now, [self.discovery.get_next_round()]);
-    }
-
-    /// Returns whether the split, which falls short for `reason`, waits for more routes or for a hop
-    /// to recover.
-    fn wait_for_routes(
-        &mut self,
-        split: &mut Split,
-        shared: &Shared,
-        now: Instant,
-        reason: FailureReason,
-    ) -> bool {
-        let is_changing = shared.table.get_own_channels().values().any(|own| own.is_resuming)
-            || self.failures.get_next_expiry(now).is_some()
-            || !split.open_parts.is_empty();
-        if !is_changing && matches!(reason, FailureReason::InsufficientFunds { .. }) {
-            return false;
-        }
-        let timeout = if is_changing || reason == FailureReason::NoRoute {
-            self.schedule.idle_timeout
-        } else {
-            DISCOVERY_TIMEOUT.min(self.schedule.idle_timeout)
-        };
-        let until = *split.short_since.get_or_insert(now) + timeout;
-        self.schedule_replan(now);
-        let retry_at = self.failures.get_next_expiry(now);
-        self.schedule_wake(now, [Some(until), retry_at]);
-        now < until
-    }
-
-    /// Why `flow` falls short of the amount.
-    fn diagnose_shortfall(
-        &self,
-        split: &Split,
-        shared: &Shared,
-        plan: &Plan,
-        flow: &Flow,
-    ) -> FailureReason {
-        let (graph, payer) = (&plan.graph, shared.config.address);
-        // What the hops out of the payer, or into the payee, could still carry.
-        let sum_residual = |address, is_outbound: bool| {
-            let vertex = graph.find_vertex(address).unwrap_or(usize::MAX);
-            let edges = graph.get_edges().iter().zip(&flow.residual);
-            let cents = edges.filter_map(|(edge, cents)| {
-                Some(Amount(cents[edge.find_side(vertex)? ^ usize::from(!is_outbound)]))
-            });
-            cents.sum::<Amount>().0
-        };
-        let missing_cents = split.get_remaining_cents() - flow.sum_cents();
-        let is_max = split.purpose == Purpose::MaxQuote;
-        let is_exhausted = |cents| if is_max { cents == 0 } else { cents < missing_cents };
-        let get_party = |address| match address {
-            _ if address == payer => Party::Payer,
-            _ if address == self.payee => Party::Payee,
-            _ => Party::Relay(address),
-        };
-        let last_hop = flow.parts.last().and_then(|it| iter_hops(payer, &it.get_route()).last());
-        let failure = match () {
-            () if self.diagnose_own_channels(shared) == Some(FailureReason::NoChannel) => {
-                return FailureReason::NoChannel;
-            }
-            () if split.open_parts.is_empty() && is_exhausted(sum_residual(payer, true)) => {
-                let (fee, balance) = (flow.sum_fees(), sum_balances(shared));
-                return FailureReason::InsufficientFunds { fee, balance, channel_balance: balance };
-            }
-            () if !plan.is_connected() => return FailureReason::NoRoute,
-            () if is_exhausted(sum_residual(self.payee, false)) => {
-                last_hop.map(|hop| (hop, ReleaseCause::NoLiquidity))
-            }
-            () => self.failures.iter_hops().find(|([from, to], _)| {
-                let edge = graph.find_edge(*from, *to);
-                edge.is_some_and(|(edge, side)| plan.costs[edge][side] == BLOCKED)
-            }),
-        };
-        failure.map_or(FailureReason::NoLiquidity, |(hop, cause)| {
-            let [sender, receiver] = hop.map(get_party);
-            FailureReason::HopFailed { sender, receiver, cause }
-        })
-    }
-
-    /// Takes the `reports` of the relays of a surveyed route, up to the hop that failed.
-    pub fn handle_survey(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        (route, failed_hop): (&[Address], Option<(u8, ReleaseCause)>),
-        reports: &[RelayReport],
-        radio: &dyn Radio,
-    ) {
-        let Some(split) = &mut self.split else { return };
-        let mut awaited = split.surveys.0.iter().chain(&split.silent_routes);
-        if !awaited.any(|other| other == route) {
-            return;
-        }
-        split.surveys.0.retain(|other| other != route);
-        split.silent_routes.retain(|other| other != route);
-        for (hop, report) in route.windows(2).map(|hop| [hop[0], hop[1]]).zip(reports) {
-            let cents = report.outbound_cents.saturating_add(split.sum_locked_cents(hop));
-            split.reported_cents.insert(hop, cents);
-            shared.fee_demands.insert_policy(now, hop[0], report.fees);
-        }
-        let failed_hop = failed_hop.map(|(index, cause)| (usize::from(index), cause));
-        if let Some((index, cause)) = failed_hop.filter(|(index, _)| *index < route.len()) {
-            self.record_failure(shared, now, route, index, cause, radio);
-        }
     }
 
     /// Handles the release of a part by the node before `route[index]`.
