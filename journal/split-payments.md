@@ -31,3 +31,34 @@ Tables round a balance down by up to a fifth, and the parts must add up to the c
 Two things failed on real processes first. `pay --all` left 3.31 behind, because queries kept returning the routes
 that were already full; they now exclude the full hops. And a large purchase that took over 3 s made the wallet reserve
 money at the payee, which took the funds that the purchase needed.
+
+## Gain
+
+`port-halder`, seed 1, the first 30 minutes, one run each at `846c88c`, with and without the start of a split:
+
+| on time | without | with |
+| --- | --- | --- |
+| counter payments | 91.05% | 91.40% |
+| remote payments | 83.87% | 87.13% |
+| all, of the ceiling | 98.65% | 100.01% |
+
+The ceiling's liquidity replay gives each payment one route, so a run that splits can exceed it.
+
+## Checks
+
+Ten models cover the rules, and X72 to X78 are tests. The largest searches so far had no violation:
+
+| model | faults | states |
+| --- | --- | --- |
+| `split-dishonest-payer` | 2 | 4,265,225 |
+| `split` | 1 | 1,211,145 |
+| `split-close` | 1 | 540,151 |
+| `split-old-release` | 2 | 250,718 |
+
+`split-payee-disk` with two disk losses did not finish in 150 s. The first dishonest-payer model failed because its payer was
+also the wiped payee's channel peer, which is outside the guarantee.
+
+The fault search rarely needs a split: 56 were committed in 600 seeds, which all passed. A throwaway build therefore cut every
+payment into three parts. Its first 500 seeds failed 16 times, and the two that were traced were the checker's: a crash had cost
+the record of the commit, or of the settlements at both ends. With the checker corrected, 1,000 seeds committed 7,177 sets and lost
+no money. One of them was late, by a resume that took 9 s on a direct link.
