@@ -14,6 +14,7 @@ mod mesh;
 mod peers;
 mod registrant;
 mod replication;
+mod role;
 mod timer;
 mod wire;
 

@@ -3,31 +3,17 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Rate};
-use rand::RngExt;
 
 use super::{Mesh, Role};
 use crate::Event;
 use crate::backbone::Outgoing;
 use crate::id::{Edge, KioskId};
-use crate::timer::{self, find_earliest};
+use crate::timer::is_due;
 use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecord};
 
 /// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
     Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
-/// An idle phone registers at most once in this time, divided by the square of the kiosks that its
-/// home reaches. Few packets come down a host route in a small component, and a search repairs it.
-const REGISTRATION_INTERVAL: Duration = Duration::from_secs(40);
-/// How long after payment traffic a phone keeps testing its uplink.
-const ACTIVE_TIME: Duration = Duration::from_millis(2500);
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-
-/// When a whole town starts at once, the kiosk map and the resolvers need this long.
-const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 5_000..35_000;
-
-/// An announcement follows the registration by this long, so that it cannot overtake it.
-const ANNOUNCEMENT_DELAY_MS: u64 = 100;
-
 impl Mesh {
     pub(super) fn update_routes(&mut self, now: Instant) {
         match &mut self.role {
@@ -66,10 +52,7 @@ impl Mesh {
     fn send_advertisements(&mut self, now: Instant) {
         let ready_at = self.advertisement_bucket.get_ready_time(ADVERTISEMENT_RATE);
         self.advertise_at = (ready_at > now).then_some(ready_at);
-        let build = |link| match &self.role {
-            Role::Phone(phone) => phone.gradient.build_advertisement(link),
-            Role::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
-        };
+        let build = |link| self.role.build_advertisement(link);
         if ready_at <= now && self.links.update_advertisements(build) {
             self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);
         }
@@ -88,22 +71,14 @@ impl Mesh {
     /// Registers a phone whose path has changed, unless it is idle and its path keeps changing.
     fn register_after_change(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        let kiosk_count = phone.gradient.get_home().map_or(u16::MAX, |home| home.offer.kiosk_count);
-        let token_interval = REGISTRATION_INTERVAL / u32::from(kiosk_count.max(1)).pow(2);
-        let rate = Rate { token_interval, burst_token_count: 2 };
-        if now < phone.active_until
-            || !self.replicator.has_demand()
-            || phone.registration_bucket.try_consume(now, rate, 1)
-        {
+        if !self.replicator.has_demand() || phone.admit_registration(now) {
             self.register(now);
-        } else {
-            phone.register_at = Some(phone.registration_bucket.get_ready_time(rate));
         }
     }
 
     /// Sends a registration that was held back, because an answer must find this phone.
     pub(super) fn register_if_deferred(&mut self, now: Instant) {
-        if matches!(&self.role, Role::Phone(phone) if phone.register_at.is_some()) {
+        if matches!(&self.role, Role::Phone(phone) if phone.is_registration_deferred()) {
             self.register(now);
         }
     }
@@ -111,24 +86,12 @@ impl Mesh {
     /// Sends a phone's registration to its home kiosk.
     pub(super) fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        phone.register_at = None;
-        let Some(home) = phone.gradient.get_home() else { return phone.registrant.detach() };
-        let is_first = phone.registrant.get_last_kiosk().is_none();
-        let registration = phone.registrant.register(now, home.offer.kiosk);
-        // Peers are usually nearer than the resolvers, so telling them too halves their path.
-        if registration.should_publish {
-            let delay_ms = if is_first {
-                self.rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS)
-            } else {
-                ANNOUNCEMENT_DELAY_MS
-            };
-            phone.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
-        }
+        let Some((uplink, registration)) = phone.register(now, &mut self.rng) else { return };
         let peers = self.peers.iter_channel_peers().take(MAX_REGISTERED_PEER_COUNT);
         let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None));
         let peers =
             peers.filter(|peer| !self.replicator.is_known_remote(now, peer.kiosk)).collect();
-        self.links.send_message(home.link, &LinkMessage::Register(registration, peers));
+        self.links.send_message(uplink, &LinkMessage::Register(registration, peers));
     }
 
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
@@ -140,60 +103,34 @@ impl Mesh {
 
     /// A phone's first link toward its home kiosk.
     pub(super) fn get_uplink(&self) -> Option<LinkId> {
-        let Role::Phone(phone) = &self.role else { return None };
-        phone.gradient.get_home().map(|home| home.link)
+        self.role.get_uplink()
     }
 
     /// Starts testing the uplink. An idle phone would notice its loss only when the driver does, and
     /// could not receive until then.
     pub(super) fn mark_active(&mut self, now: Instant) {
         if let Role::Phone(phone) = &mut self.role {
-            phone.active_until = now + ACTIVE_TIME;
-            phone.probe_at.get_or_insert(now + PROBE_INTERVAL);
-        }
-    }
-
-    pub(super) fn get_role_deadline(&self) -> Option<Instant> {
-        match &self.role {
-            Role::Phone(phone) => find_earliest([
-                phone.gradient.get_next_deadline(),
-                phone.registrant.get_next_deadline(),
-                phone.probe_at,
-                phone.register_at,
-                phone.announce_at,
-            ]),
-            Role::Kiosk(kiosk) => {
-                find_earliest([kiosk.backbone.get_next_deadline(), kiosk.publish_at])
-            }
+            phone.mark_active(now);
         }
     }
 
     pub(super) fn run_role_timers(&mut self, now: Instant) {
-        let is_due = |deadline| timer::is_due(deadline, now);
-        self.links.has_changed |= is_due(self.advertise_at);
+        self.links.has_changed |= is_due(self.advertise_at, now);
         match &mut self.role {
             Role::Phone(phone) => {
-                self.links.has_changed |= is_due(phone.gradient.get_next_deadline());
-                if is_due(phone.probe_at) {
-                    phone.probe_at =
-                        Some(now + PROBE_INTERVAL).filter(|at| *at <= phone.active_until);
-                    if let Some(home) = phone.gradient.get_home() {
-                        self.links.send_probe(home.link);
-                    }
-                }
-                let is_announcement_due = phone.announce_at.take_if(|at| *at <= now).is_some();
-                if is_due(phone.registrant.get_next_deadline()) {
+                let tasks = phone.handle_timeout(now, &mut self.links);
+                if tasks.is_refresh_due {
                     self.register(now);
-                } else if is_due(phone.register_at) {
+                } else if tasks.is_registration_due {
                     self.register_after_change(now);
                 }
-                if is_announcement_due {
+                if tasks.is_announcement_due {
                     self.send_announcements(now);
                 }
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
-                let mut is_publication_due = is_due(kiosk.publish_at);
+                let mut is_publication_due = kiosk.is_publication_due(now);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;
                     is_publication_due = true;

@@ -6,9 +6,6 @@ use super::{Mesh, Role};
 use crate::replication::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
-/// In a smaller component, a replica whose phone has no known kiosk is not worth a lookup.
-const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
-
 impl Mesh {
     /// Starts the replication of `packet` if it may be carried, unless this node has done so.
     pub(super) fn replicate(&mut self, now: Instant, packet: &mut Packet) {
@@ -46,15 +43,11 @@ impl Mesh {
     /// Sends each replica in `selection` for which a kiosk has a live route on that route.
     pub(super) fn route_replicas(&mut self, now: Instant, selection: Selection) {
         let Role::Kiosk(kiosk) = &self.role else { return };
-        let has_resolvers = kiosk.backbone.get_reachable_count() >= MIN_LOOKUP_KIOSK_COUNT;
         let has_route = |packet: &Packet| {
-            let Some(destination) = packet.destination.address else { return false };
-            let is_live =
-                |target| target != self.id && kiosk.backbone.get_distance(target).is_some();
-            let next_hop = self.search.get_next_hop(now, destination);
-            packet.destination.kiosk.map_or(has_resolvers, is_live)
-                || next_hop.is_some_and(|next_hop| self.links.find_radio_link(next_hop).is_some())
-                || kiosk.directory.find_remote(now, destination).is_some_and(is_live)
+            let phone = packet.destination.address;
+            kiosk.has_route(now, packet.destination)
+                || phone
+                    .is_some_and(|phone| self.search.find_link(now, &self.links, phone).is_some())
         };
         self.unrouted.extend(self.replicator.take_routable(now, selection, has_route));
     }
@@ -63,10 +56,9 @@ impl Mesh {
     pub(super) fn update_attachment(&mut self, now: Instant) {
         match &self.role {
             Role::Phone(phone) => {
-                let home = phone.gradient.get_home();
                 let attachment = Attachment {
-                    kiosk_count: home.map_or(0, |home| home.offer.kiosk_count.into()),
-                    uplink: home.map(|home| home.link),
+                    kiosk_count: self.role.count_reachable_kiosks(),
+                    uplink: self.role.get_uplink(),
                 };
                 let routes = phone.gradient.iter_routes();
                 let kiosks = routes.map(|route| (route.offer.kiosk, route.offer.hop_count.into()));

@@ -135,12 +135,7 @@ impl Mesh {
 
     /// About how many kiosks this node has a live route to, itself included.
     pub fn get_reachable_kiosk_count(&self) -> usize {
-        match &self.role {
-            Role::Phone(phone) => {
-                phone.gradient.get_home().map_or(0, |home| home.offer.kiosk_count.into())
-            }
-            Role::Kiosk(kiosk) => kiosk.backbone.get_reachable_count(),
-        }
+        self.role.count_reachable_kiosks()
     }
 
     /// The neighbours on usable radio links.

@@ -2,25 +2,15 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, Rate};
+use meshpay_base::{Address, Instant, LinkId};
 
 use super::{Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
-use crate::timer::schedule_earliest;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Event, Priority};
-
-/// A kiosk publishes 4 bindings a second, so that a town that starts at once overflows no queue.
-const PUBLISH_RATE: Rate =
-    Rate { token_interval: Duration::from_millis(250), burst_token_count: 4 };
-/// The first timeout of a publication. It doubles, so that retries do not sustain a congestion.
-const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
-/// The time from one resolver's confirmation to the publication at the next.
-const REPLICA_DELAY: Duration = Duration::from_secs(40);
 
 impl Mesh {
     /// Tells a phone's home kiosk to the channel peers that were last told another.
@@ -104,44 +94,9 @@ impl Mesh {
     /// for it, or because a resolver is new or has rebooted.
     pub(super) fn publish_visitors(&mut self, now: Instant) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
-        kiosk.publish_at = None;
-        if !kiosk.backbone.is_settled(now) {
-            return;
-        }
-        let mut publications = Vec::new();
-        for (&phone, visitor) in kiosk.directory.visitors.iter_mut(now) {
-            let resolvers = kiosk.backbone.find_resolvers(now, phone);
-            let unconfirmed = resolvers.into_iter().find(|resolver| {
-                !visitor.resolvers.contains(resolver)
-                    && resolver.is_some_and(|(id, _)| kiosk.backbone.get_distance(id).is_some())
-            });
-            let Some(Some((resolver, _))) = unconfirmed else { continue };
-            if visitor.unconfirmed_count == 0 && unconfirmed == Some(resolvers[0]) {
-                visitor.publish_at = now;
-            }
-            if visitor.publish_at <= now && kiosk.publish_bucket.try_consume(now, PUBLISH_RATE, 1) {
-                visitor.publish_at = now + PUBLISH_TIMEOUT * (1 << visitor.unconfirmed_count);
-                visitor.unconfirmed_count =
-                    MAX_PUBLISH_DOUBLING_COUNT.min(visitor.unconfirmed_count + 1);
-                publications.push((resolver, Control::Publish { phone, version: visitor.version }));
-            }
-            let at = visitor.publish_at.max(kiosk.publish_bucket.get_ready_time(PUBLISH_RATE));
-            schedule_earliest(&mut kiosk.publish_at, at);
-        }
-        for (resolver, control) in publications {
+        for (resolver, control) in kiosk.take_publications(now) {
             self.send_control(now, resolver.into(), Priority::Upkeep, &control);
         }
-    }
-
-    /// Records that `resolver` holds the binding of `phone`, and moves on to the next resolver.
-    fn confirm_publication(&mut self, now: Instant, phone: Address, resolver: KioskId) {
-        let Role::Kiosk(kiosk) = &mut self.role else { return };
-        let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) else { return };
-        visitor.resolvers = kiosk.backbone.find_resolvers(now, phone).map(|current| {
-            current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
-        });
-        (visitor.publish_at, visitor.unconfirmed_count) = (now + REPLICA_DELAY, 0);
-        schedule_earliest(&mut kiosk.publish_at, visitor.publish_at);
     }
 
     /// A forwarding pointer that cannot be placed would break the chain from the resolvers to the
@@ -223,8 +178,8 @@ impl Mesh {
                     &Control::Published { phone },
                 );
             }
-            (Control::Published { phone }, _, Some(resolver)) => {
-                self.confirm_publication(now, phone, resolver)
+            (Control::Published { phone }, Role::Kiosk(kiosk), Some(resolver)) => {
+                kiosk.confirm_publication(now, phone, resolver)
             }
             (Control::Moved { phone, version }, Role::Kiosk(kiosk), Some(home)) => {
                 // The new home assumes that the resolvers know this kiosk as the phone's anchor.

@@ -18,15 +18,12 @@ use rand::{RngExt, SeedableRng};
 
 use self::presence::Presence;
 use self::search::Search;
-use crate::backbone::Backbone;
-use crate::directory::Directory;
-use crate::gradient::Gradient;
 use crate::hold::HoldBuffer;
 use crate::id::{Boot, KioskId};
 use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
-use crate::registrant::Registrant;
 use crate::replication::{Replicator, Selection};
+use crate::role::Role;
 use crate::timer::find_earliest;
 use crate::wire::control::{Control, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
@@ -38,34 +35,6 @@ use crate::{
 
 const SIGHTING_MARGIN: Duration = Duration::from_secs(5);
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
-
-#[derive(Debug)]
-struct Phone {
-    gradient: Gradient,
-    registrant: Registrant,
-    /// Until when the phone expects payment traffic, and so tests its uplink.
-    active_until: Instant,
-    probe_at: Option<Instant>,
-    /// When the channel peers are told the home kiosk.
-    announce_at: Option<Instant>,
-    registration_bucket: TokenBucket,
-    /// When a registration that the rate limit held back is sent.
-    register_at: Option<Instant>,
-}
-
-#[derive(Debug)]
-struct Kiosk {
-    backbone: Backbone,
-    directory: Directory,
-    publish_at: Option<Instant>,
-    publish_bucket: TokenBucket,
-}
-
-#[derive(Debug)]
-enum Role {
-    Phone(Box<Phone>),
-    Kiosk(Box<Kiosk>),
-}
 
 /// The mesh of one node. It keeps no durable state.
 ///
@@ -100,23 +69,7 @@ impl Mesh {
     pub fn new(config: MeshConfig, seed: [u8; 32], now: Instant) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(crate::id::hash_bytes(0, &seed));
         let id = KioskId::from(config.address);
-        let role = match config.kind {
-            NodeKind::Phone => Role::Phone(Box::new(Phone {
-                gradient: Gradient::default(),
-                registrant: Registrant::new(config.address, Boot(rng.random())),
-                active_until: now,
-                probe_at: None,
-                announce_at: None,
-                registration_bucket: TokenBucket::default(),
-                register_at: None,
-            })),
-            NodeKind::Kiosk => Role::Kiosk(Box::new(Kiosk {
-                backbone: Backbone::new(now, id, Boot(rng.random())),
-                directory: Directory::default(),
-                publish_at: None,
-                publish_bucket: TokenBucket::default(),
-            })),
-        };
+        let role = Role::new(now, config.address, config.kind, Boot(rng.random()));
         let mut mesh = Self {
             replicator: Replicator::new(now, &config, rng.random()),
             links: LinkTable::new(config.address, config.kind),
@@ -202,7 +155,7 @@ impl Mesh {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         find_earliest([
             self.links.get_next_deadline(),
-            self.get_role_deadline(),
+            self.role.get_next_deadline(),
             self.search.get_next_deadline(),
             self.held.get_next_deadline(),
             self.presence.get_next_deadline(),
@@ -259,7 +212,7 @@ impl Mesh {
     /// Tells the channel peers where this phone is, and tests its uplink for a few seconds. Call it
     /// when a payment to this node is about to start: the last relay then needs no resolver.
     pub fn announce_location(&mut self, now: Instant) {
-        if matches!(&self.role, Role::Phone(phone) if phone.gradient.get_home().is_some()) {
+        if self.get_uplink().is_some() {
             self.mark_active(now);
             self.register_if_deferred(now);
             self.send_announcements(now);
@@ -297,13 +250,7 @@ impl Mesh {
 
     /// The size of the routing state, without queued and carried messages.
     pub fn get_state_size_bytes(&self) -> usize {
-        let role_bytes = match &self.role {
-            Role::Phone(_) => size_of::<Phone>(),
-            Role::Kiosk(kiosk) => {
-                kiosk.backbone.get_size_bytes() + kiosk.directory.get_size_bytes()
-            }
-        };
-        role_bytes
+        self.role.get_size_bytes()
             + self.links.get_size_bytes()
             + self.replicator.get_size_bytes()
             + self.search.get_size_bytes()

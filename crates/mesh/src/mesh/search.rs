@@ -10,6 +10,7 @@ use rand::RngExt;
 
 use super::{Mesh, Role};
 use crate::expiring_map::ExpiringMap;
+use crate::link::LinkTable;
 use crate::wire::control::{LinkMessage, Query, QueryId};
 
 const MAX_HOST_ROUTE_COUNT: usize = 4096;
@@ -55,6 +56,16 @@ impl Search {
         self.host_routes.get(now, &destination).map(|route| route.0)
     }
 
+    /// The usable link on which the host route to `destination` starts.
+    pub fn find_link(
+        &self,
+        now: Instant,
+        links: &LinkTable,
+        destination: Address,
+    ) -> Option<LinkId> {
+        links.find_radio_link(self.get_next_hop(now, destination)?)
+    }
+
     pub fn get_route_age(&self, now: Instant, destination: Address) -> Option<Duration> {
         self.host_routes.get(now, &destination).map(|route| now - route.1)
     }
@@ -98,7 +109,7 @@ impl Mesh {
 
     /// The usable link on which the host route to `destination` starts.
     pub(super) fn find_host_link(&self, now: Instant, destination: Address) -> Option<LinkId> {
-        self.links.find_radio_link(self.search.get_next_hop(now, destination)?)
+        self.search.find_link(now, &self.links, destination)
     }
 
     /// Starts a search for `target`, unless one ran recently.

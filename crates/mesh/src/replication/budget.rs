@@ -10,6 +10,7 @@ const BURST_TIME: Duration = Duration::from_secs(300);
 const BASE_NEWS_BYTES_PER_S: f32 = 10.0;
 const DEMAND_TIME: Duration = Duration::from_secs(120);
 const STEADY_DEMAND_LEVEL: f32 = 10.0;
+const HEAVY_DEMAND_LEVEL: f32 = 40.0;
 const MAX_NEWS_CREDIT_BYTES: f32 = 32_768.0;
 
 /// A balance of bytes that grows with time up to a limit. It may be negative.
@@ -94,6 +95,11 @@ impl Demand {
     /// Whether they are a usual way of delivery here.
     pub fn is_steady(self, now: Instant) -> bool {
         self.get_level(now) >= STEADY_DEMAND_LEVEL
+    }
+
+    /// Whether they are too many for a brief cut of the backbone to explain.
+    pub fn is_heavy(self, now: Instant) -> bool {
+        self.get_level(now) >= HEAVY_DEMAND_LEVEL
     }
 
     /// The decay is linear between two replicas, which keeps it the same on every platform.

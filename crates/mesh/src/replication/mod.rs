@@ -6,6 +6,7 @@
 
 mod budget;
 mod clock;
+mod estimate;
 mod exchange;
 mod news;
 mod replica;
@@ -18,30 +19,24 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
 use self::budget::{Budget, Demand};
-use self::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use self::clock::{Seconds, to_seconds};
 use self::news::{LINK_AGE_S, NewsTable};
 pub(crate) use self::replica::ReplicaId;
-use self::replica::{Replica, Sighting, compute_radius_s};
+use self::replica::{Replica, Sighting};
 use self::session::Session;
 use self::store::{Record, Store};
 use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 use crate::timer::{find_earliest, schedule_earliest};
-use crate::wire::packet::{Endpoint, Packet};
+use crate::wire::packet::Packet;
 use crate::wire::replication::{LandmarkId, ReplicaTag};
 use crate::{MeshConfig, PurgeToken};
 
-const PHONE_STORE_BYTES: usize = 384 * 1024;
-const KIOSK_STORE_BYTES: usize = 1024 * 1024;
+const PHONE_STORE_BYTES: usize = 1024 * 1024;
+const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
 /// A kiosk has mains power, and more neighbors.
 const KIOSK_BUDGET_FACTOR: u64 = 4;
 const MAX_SIGHTING_COUNT: usize = 1024;
-const SIGHTING_LIFETIME: Duration = Duration::from_secs(3600);
-/// Below these, a flood of the component is cheap, or needed to leave it.
-const MIN_COVERING_KIOSKS: usize = 10;
-const MIN_COVERAGE_PERCENT: usize = 60;
-/// The same where few replicas arrive: a cut of the backbone there is usually brief.
-const MIN_QUIET_COVERAGE_PERCENT: usize = 20;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
 /// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
@@ -155,73 +150,6 @@ impl Replicator {
         self.news.set_live_kiosks(to_seconds(now), ages);
         self.attachment = attachment;
         self.schedule_scan(now + self.get_batch_delay());
-    }
-
-    /// The kiosk of which this node has the freshest news.
-    pub fn get_nearest_kiosk(&self) -> Option<KioskId> {
-        self.news.get_nearest_kiosk()
-    }
-
-    pub fn is_known_kiosk(&self, now: Instant, kiosk: KioskId) -> bool {
-        self.news.get_age_s(to_seconds(now), LandmarkId::from_kiosk(kiosk)) < UNKNOWN_AGE_S
-    }
-
-    /// The age of the freshest news of `address`, if that is a landmark.
-    pub fn get_news_age(&self, now: Instant, address: Address) -> Option<Duration> {
-        let landmarks = [LandmarkId::from_kiosk(address.into()), LandmarkId::from_phone(address)];
-        let ages_s = landmarks.map(|landmark| self.news.get_age_s(to_seconds(now), landmark));
-        to_duration(ages_s[0].min(ages_s[1]))
-    }
-
-    /// How old the news of `destination` would be if it were a landmark.
-    pub fn estimate_news_age(&self, now: Instant, destination: Endpoint) -> Option<Duration> {
-        let address = destination.address?;
-        self.get_news_age(now, address).or_else(|| {
-            let (sighting, now) = (self.sightings.get(now, &address), to_seconds(now));
-            let kiosk = sighting.map(|sighting| sighting.kiosk).or(destination.kiosk)?;
-            let radius_s = sighting.map_or(0, |sighting| compute_radius_s(now - sighting.seen_at));
-            let age_s = self.news.get_age_s(now, LandmarkId::from_kiosk(kiosk)) + radius_s / 2;
-            to_duration(sighting.map_or(age_s, |sighting| age_s.min(now - sighting.seen_at)))
-        })
-    }
-
-    /// Whether a live route probably leads from a phone to `kiosk`, or without one to any kiosk. The
-    /// phone knows how many kiosks its home reaches, and takes them to be those with the freshest news.
-    pub fn is_probably_live(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
-        let now = to_seconds(now);
-        let target = kiosk.map(LandmarkId::from_kiosk);
-        let age_s = target.map_or(UNKNOWN_AGE_S, |target| self.news.get_age_s(now, target));
-        age_s <= self.find_max_live_age_s(now)
-    }
-
-    /// Whether a phone has news of `kiosk`, by which no live route leads there.
-    pub fn is_known_remote(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
-        kiosk.is_some_and(|kiosk| self.is_known_kiosk(now, kiosk))
-            && !self.is_probably_live(now, kiosk)
-    }
-
-    /// Whether replicas that no live route could deliver have arrived lately.
-    pub fn has_demand(&self) -> bool {
-        self.update_at.is_some()
-    }
-
-    /// Whether live routes are unreliable here, and a flood of the component is affordable.
-    pub fn is_hedging_useful(&self, now: Instant) -> bool {
-        self.demand.is_steady(now) && !self.is_covered(now)
-    }
-
-    /// The kiosk near which `phone` was last seen, and how long ago.
-    pub fn find_sighting(&self, now: Instant, phone: Address) -> Option<(KioskId, Duration)> {
-        let sighting = self.sightings.get(now, &phone)?;
-        Some((sighting.kiosk, to_duration(to_seconds(now) - sighting.seen_at)?))
-    }
-
-    /// Records that the source of `packet` was near its kiosk when it sent the packet.
-    pub fn record_source(&mut self, now: Instant, packet: &Packet) {
-        if let Some((phone, kiosk)) = packet.source.get_phone().zip(packet.source.kiosk) {
-            let age_s = packet.replica.map_or(0, |tag| tag.age_s.into());
-            self.record_sighting(now, phone, Sighting { kiosk, seen_at: to_seconds(now) - age_s });
-        }
     }
 
     /// Starts replicating `packet`, for which this node has no live route, and tags it. A packet
@@ -353,25 +281,6 @@ impl Replicator {
         self.news.get_size_bytes() + self.sightings.get_size_bytes()
     }
 
-    /// Whether this node has live routes to many kiosks, and to most of those that it has news of.
-    fn is_covered(&self, now: Instant) -> bool {
-        let kiosk_count = self.attachment.kiosk_count;
-        let min_percent = if self.demand.is_steady(now) {
-            MIN_COVERAGE_PERCENT
-        } else {
-            MIN_QUIET_COVERAGE_PERCENT
-        };
-        kiosk_count >= MIN_COVERING_KIOSKS
-            && 100 * kiosk_count >= min_percent * self.news.count_kiosks()
-    }
-
-    /// The highest news age of a kiosk that a phone takes to be live. It is negative at a kiosk,
-    /// which knows its routes.
-    fn find_max_live_age_s(&self, now: Seconds) -> Seconds {
-        let kiosk_count = self.attachment.uplink.map_or(0, |_| self.attachment.kiosk_count);
-        self.news.find_kiosk_age_s(now, kiosk_count)
-    }
-
     /// If `packet` is this node's and has a topic, returns the token of its predecessor.
     fn replace_own_topic(&mut self, now: Instant, packet: &Packet) -> Option<PurgeToken> {
         let (key, token) = (packet.destination.address.zip(packet.topic)?, packet.purge_token?);
@@ -404,26 +313,6 @@ impl Replicator {
         self.new_ids.push(id);
     }
 
-    /// Points `replica`, which is for a phone, at the best target that this node knows.
-    fn locate_destination(&mut self, now: Instant, replica: &mut Replica) {
-        let (phone, now_s) = (replica.destination, to_seconds(now));
-        if self.is_known_kiosk(now, phone.into()) {
-            return replica.follow_kiosk(now_s);
-        }
-        if self.news.get_age_s(now_s, LandmarkId::from_phone(phone)) < UNKNOWN_AGE_S {
-            return replica.follow_hub(now_s);
-        }
-        if let Some(&sighting) = self.sightings.get(now, &phone) {
-            replica.follow_sighting(now_s, sighting);
-        }
-    }
-
-    fn record_sighting(&mut self, now: Instant, phone: Address, sighting: Sighting) {
-        if self.sightings.get(now, &phone).is_none_or(|old| old.seen_at < sighting.seen_at) {
-            self.sightings.insert(now, phone, sighting, now + SIGHTING_LIFETIME);
-        }
-    }
-
     fn get_batch_delay(&self) -> Duration {
         (BATCH_DELAY_PER_NEIGHBOR * self.sessions.len().max(1) as u32).min(MAX_BATCH_DELAY)
     }
@@ -433,8 +322,4 @@ impl Replicator {
             schedule_earliest(&mut self.scan_at, at);
         }
     }
-}
-
-fn to_duration(age_s: Seconds) -> Option<Duration> {
-    (age_s < UNKNOWN_AGE_S).then(|| Duration::from_secs(age_s.max(0).cast_unsigned().into()))
 }

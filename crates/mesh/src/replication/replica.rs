@@ -25,7 +25,7 @@ const IDLE_SLACK_PERCENT: i32 = 25;
 /// A replica stops spreading after this long without progress, plus its best age and radius up to the bonus.
 const BASE_IDLE_TIME_S: Seconds = 120;
 const MAX_IDLE_BONUS_S: Seconds = 180;
-const MAX_UNTARGETED_TIME_S: Seconds = 30;
+const MAX_UNTARGETED_TIME_S: Seconds = 120;
 const MAX_EPIDEMIC_IDLE_TIME_S: Seconds = 1800;
 
 const ROUTE_RETRY_DELAY_S: Seconds = 2;

@@ -200,16 +200,16 @@ fn an_exhausted_budget_passes_on_what_ends_a_lock_first() {
 #[test]
 fn a_full_store_evicts_its_oldest_packets() {
     let mut network = Network::new("PP");
-    for index in 0..1000u16 {
+    for index in 0..2000u16 {
         network.send(0, create_carried_message(1, &index.to_le_bytes().repeat(500)));
         network.run_for_ms(200);
     }
     network.run_for_ms(10_000);
-    assert!(network.meshes[0].get_statistics().replica_eviction_count > 600);
+    assert!(network.meshes[0].get_statistics().replica_eviction_count > 1000);
     network.connect(0, 1);
-    network.run_for_ms(30_000);
+    network.run_for_ms(60_000);
     let is_delivered =
         |index: u16| network.find_delivery(1, &index.to_le_bytes().repeat(500)).is_some();
     assert!(!is_delivered(0));
-    assert!((750..1000).all(is_delivered));
+    assert!((1400..2000).all(is_delivered));
 }

@@ -1,0 +1,131 @@
+//! What the news and the sightings say about other nodes, and about this node's surroundings.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+
+use super::Replicator;
+use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use super::replica::{Replica, Sighting, compute_radius_s};
+use crate::id::KioskId;
+use crate::wire::packet::{Endpoint, Packet};
+use crate::wire::replication::LandmarkId;
+
+/// Below these, a flood of the component is cheap, or needed to leave it.
+const MIN_COVERING_KIOSKS: usize = 10;
+const MIN_COVERAGE_PERCENT: usize = 60;
+/// The same where few replicas arrive: a cut of the backbone there is usually brief.
+const MIN_QUIET_COVERAGE_PERCENT: usize = 20;
+const SIGHTING_LIFETIME: Duration = Duration::from_secs(3600);
+
+impl Replicator {
+    /// The kiosk of which this node has the freshest news.
+    pub fn get_nearest_kiosk(&self) -> Option<KioskId> {
+        self.news.get_nearest_kiosk()
+    }
+
+    pub fn is_known_kiosk(&self, now: Instant, kiosk: KioskId) -> bool {
+        self.news.get_age_s(to_seconds(now), LandmarkId::from_kiosk(kiosk)) < UNKNOWN_AGE_S
+    }
+
+    /// The age of the freshest news of `address`, if that is a landmark.
+    pub fn get_news_age(&self, now: Instant, address: Address) -> Option<Duration> {
+        let landmarks = [LandmarkId::from_kiosk(address.into()), LandmarkId::from_phone(address)];
+        let ages_s = landmarks.map(|landmark| self.news.get_age_s(to_seconds(now), landmark));
+        to_duration(ages_s[0].min(ages_s[1]))
+    }
+
+    /// How old the news of `destination` would be if it were a landmark.
+    pub fn estimate_news_age(&self, now: Instant, destination: Endpoint) -> Option<Duration> {
+        let address = destination.address?;
+        self.get_news_age(now, address).or_else(|| {
+            let (sighting, now) = (self.sightings.get(now, &address), to_seconds(now));
+            let kiosk = sighting.map(|sighting| sighting.kiosk).or(destination.kiosk)?;
+            let radius_s = sighting.map_or(0, |sighting| compute_radius_s(now - sighting.seen_at));
+            let age_s = self.news.get_age_s(now, LandmarkId::from_kiosk(kiosk)) + radius_s / 2;
+            to_duration(sighting.map_or(age_s, |sighting| age_s.min(now - sighting.seen_at)))
+        })
+    }
+
+    /// Whether a live route probably leads from a phone to `kiosk`, or without one to any kiosk. The
+    /// phone knows how many kiosks its home reaches, and takes them to be those with the freshest news.
+    pub fn is_probably_live(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
+        let now = to_seconds(now);
+        let target = kiosk.map(LandmarkId::from_kiosk);
+        let age_s = target.map_or(UNKNOWN_AGE_S, |target| self.news.get_age_s(now, target));
+        age_s <= self.find_max_live_age_s(now)
+    }
+
+    /// Whether a phone has news of `kiosk`, by which no live route leads there.
+    pub fn is_known_remote(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
+        kiosk.is_some_and(|kiosk| self.is_known_kiosk(now, kiosk))
+            && !self.is_probably_live(now, kiosk)
+    }
+
+    /// Whether replicas that no live route could deliver have arrived lately.
+    pub fn has_demand(&self) -> bool {
+        self.update_at.is_some()
+    }
+
+    /// Whether live routes are unreliable here, and a flood of the component is affordable.
+    pub fn is_hedging_useful(&self, now: Instant) -> bool {
+        self.demand.is_steady(now) && !self.is_covered(now)
+    }
+
+    /// The kiosk near which `phone` was last seen, and how long ago.
+    pub fn find_sighting(&self, now: Instant, phone: Address) -> Option<(KioskId, Duration)> {
+        let sighting = self.sightings.get(now, &phone)?;
+        Some((sighting.kiosk, to_duration(to_seconds(now) - sighting.seen_at)?))
+    }
+
+    /// Records that the source of `packet` was near its kiosk when it sent the packet.
+    pub fn record_source(&mut self, now: Instant, packet: &Packet) {
+        if let Some((phone, kiosk)) = packet.source.get_phone().zip(packet.source.kiosk) {
+            let age_s = packet.replica.map_or(0, |tag| tag.age_s.into());
+            self.record_sighting(now, phone, Sighting { kiosk, seen_at: to_seconds(now) - age_s });
+        }
+    }
+
+    /// Whether this node has live routes to many kiosks, and to most of those that it has news of.
+    pub(super) fn is_covered(&self, now: Instant) -> bool {
+        let kiosk_count = self.attachment.kiosk_count;
+        let min_percent = if self.demand.is_heavy(now) {
+            MIN_COVERAGE_PERCENT
+        } else {
+            MIN_QUIET_COVERAGE_PERCENT
+        };
+        kiosk_count >= MIN_COVERING_KIOSKS
+            && 100 * kiosk_count >= min_percent * self.news.count_kiosks()
+    }
+
+    /// The highest news age of a kiosk that a phone takes to be live. It is negative at a kiosk,
+    /// which knows its routes.
+    pub(super) fn find_max_live_age_s(&self, now: Seconds) -> Seconds {
+        let kiosk_count = self.attachment.uplink.map_or(0, |_| self.attachment.kiosk_count);
+        self.news.find_kiosk_age_s(now, kiosk_count)
+    }
+
+    /// Points `replica`, which is for a phone, at the best target that this node knows.
+    pub(super) fn locate_destination(&mut self, now: Instant, replica: &mut Replica) {
+        let (phone, now_s) = (replica.destination, to_seconds(now));
+        if self.is_known_kiosk(now, phone.into()) {
+            return replica.follow_kiosk(now_s);
+        }
+        if self.news.get_age_s(now_s, LandmarkId::from_phone(phone)) < UNKNOWN_AGE_S {
+            return replica.follow_hub(now_s);
+        }
+        if let Some(&sighting) = self.sightings.get(now, &phone) {
+            replica.follow_sighting(now_s, sighting);
+        }
+    }
+
+    pub(super) fn record_sighting(&mut self, now: Instant, phone: Address, sighting: Sighting) {
+        if self.sightings.get(now, &phone).is_none_or(|old| old.seen_at < sighting.seen_at) {
+            self.sightings.insert(now, phone, sighting, now + SIGHTING_LIFETIME);
+        }
+    }
+}
+
+fn to_duration(age_s: Seconds) -> Option<Duration> {
+    (age_s < UNKNOWN_AGE_S).then(|| Duration::from_secs(age_s.max(0).cast_unsigned().into()))
+}

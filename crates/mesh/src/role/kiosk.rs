@@ -1,0 +1,99 @@
+//! A kiosk: its map, its bindings, and their publication at the resolvers.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
+
+use crate::backbone::Backbone;
+use crate::directory::Directory;
+use crate::id::{Boot, KioskId};
+use crate::timer::{find_earliest, is_due, schedule_earliest};
+use crate::wire::control::Control;
+use crate::wire::packet::Endpoint;
+
+/// A kiosk publishes 4 bindings a second, so that a town that starts at once overflows no queue.
+const PUBLISH_RATE: Rate =
+    Rate { token_interval: Duration::from_millis(250), burst_token_count: 4 };
+/// The first timeout of a publication. It doubles, so that retries do not sustain a congestion.
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
+/// The time from one resolver's confirmation to the publication at the next.
+const NEXT_RESOLVER_DELAY: Duration = Duration::from_secs(40);
+/// In a smaller component, a replica whose phone has no known kiosk is not worth a lookup.
+const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
+
+#[derive(Debug)]
+pub(crate) struct Kiosk {
+    id: KioskId,
+    pub backbone: Backbone,
+    pub directory: Directory,
+    publish_at: Option<Instant>,
+    publish_bucket: TokenBucket,
+}
+
+impl Kiosk {
+    pub fn new(now: Instant, id: KioskId, boot: Boot) -> Self {
+        Self {
+            id,
+            backbone: Backbone::new(now, id, boot),
+            directory: Directory::default(),
+            publish_at: None,
+            publish_bucket: TokenBucket::default(),
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        find_earliest([self.backbone.get_next_deadline(), self.publish_at])
+    }
+
+    /// Whether the backbone leads to another kiosk that may know a path to `destination`.
+    pub fn has_route(&self, now: Instant, destination: Endpoint) -> bool {
+        let has_resolvers = self.backbone.get_reachable_count() >= MIN_LOOKUP_KIOSK_COUNT;
+        let is_live = |target| target != self.id && self.backbone.get_distance(target).is_some();
+        let find_home = || self.directory.find_remote(now, destination.address?);
+        destination.kiosk.map_or(has_resolvers, is_live) || find_home().is_some_and(is_live)
+    }
+
+    pub fn is_publication_due(&self, now: Instant) -> bool {
+        is_due(self.publish_at, now)
+    }
+
+    /// The publications that are due, each with its resolver.
+    pub fn take_publications(&mut self, now: Instant) -> Vec<(KioskId, Control)> {
+        self.publish_at = None;
+        if !self.backbone.is_settled(now) {
+            return Vec::new();
+        }
+        let mut publications = Vec::new();
+        for (&phone, visitor) in self.directory.visitors.iter_mut(now) {
+            let resolvers = self.backbone.find_resolvers(now, phone);
+            let unconfirmed = resolvers.into_iter().find(|resolver| {
+                !visitor.resolvers.contains(resolver)
+                    && resolver.is_some_and(|(id, _)| self.backbone.get_distance(id).is_some())
+            });
+            let Some(Some((resolver, _))) = unconfirmed else { continue };
+            if visitor.unconfirmed_count == 0 && unconfirmed == Some(resolvers[0]) {
+                visitor.publish_at = now;
+            }
+            if visitor.publish_at <= now && self.publish_bucket.try_consume(now, PUBLISH_RATE, 1) {
+                visitor.publish_at = now + PUBLISH_TIMEOUT * (1 << visitor.unconfirmed_count);
+                visitor.unconfirmed_count =
+                    MAX_PUBLISH_DOUBLING_COUNT.min(visitor.unconfirmed_count + 1);
+                publications.push((resolver, Control::Publish { phone, version: visitor.version }));
+            }
+            let at = visitor.publish_at.max(self.publish_bucket.get_ready_time(PUBLISH_RATE));
+            schedule_earliest(&mut self.publish_at, at);
+        }
+        publications
+    }
+
+    /// Records that `resolver` holds the binding of `phone`, and moves on to the next resolver.
+    pub fn confirm_publication(&mut self, now: Instant, phone: Address, resolver: KioskId) {
+        let Some(visitor) = self.directory.visitors.get_mut(now, &phone) else { return };
+        visitor.resolvers = self.backbone.find_resolvers(now, phone).map(|current| {
+            current.filter(|(kiosk, _)| *kiosk == resolver || visitor.resolvers.contains(&current))
+        });
+        (visitor.publish_at, visitor.unconfirmed_count) = (now + NEXT_RESOLVER_DELAY, 0);
+        schedule_earliest(&mut self.publish_at, visitor.publish_at);
+    }
+}

@@ -1,0 +1,66 @@
+//! The state and the behavior in which phones and kiosks differ.
+
+mod kiosk;
+mod phone;
+
+use meshpay_base::{Address, Instant, LinkId, NodeKind};
+
+use self::kiosk::Kiosk;
+use self::phone::Phone;
+use crate::id::Boot;
+use crate::wire::control::Advertisement;
+
+#[derive(Debug)]
+pub(crate) enum Role {
+    Phone(Box<Phone>),
+    Kiosk(Box<Kiosk>),
+}
+
+impl Role {
+    pub fn new(now: Instant, address: Address, kind: NodeKind, boot: Boot) -> Self {
+        match kind {
+            NodeKind::Phone => Self::Phone(Box::new(Phone::new(now, address, boot))),
+            NodeKind::Kiosk => Self::Kiosk(Box::new(Kiosk::new(now, address.into(), boot))),
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Phone(phone) => phone.get_next_deadline(),
+            Self::Kiosk(kiosk) => kiosk.get_next_deadline(),
+        }
+    }
+
+    /// A phone's first link toward its home kiosk.
+    pub fn get_uplink(&self) -> Option<LinkId> {
+        let Self::Phone(phone) = self else { return None };
+        phone.gradient.get_home().map(|home| home.link)
+    }
+
+    /// What the neighbor on `link` is offered.
+    pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
+        match self {
+            Self::Phone(phone) => phone.gradient.build_advertisement(link),
+            Self::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
+        }
+    }
+
+    /// A phone knows this only roughly, from its home kiosk.
+    pub fn count_reachable_kiosks(&self) -> usize {
+        match self {
+            Self::Phone(phone) => {
+                phone.gradient.get_home().map_or(0, |home| home.offer.kiosk_count.into())
+            }
+            Self::Kiosk(kiosk) => kiosk.backbone.get_reachable_count(),
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Phone(_) => size_of::<Phone>(),
+            Self::Kiosk(kiosk) => {
+                kiosk.backbone.get_size_bytes() + kiosk.directory.get_size_bytes()
+            }
+        }
+    }
+}
