@@ -208,7 +208,8 @@ impl Record {
         self.faults.iter().for_each(|it| *faults.entry(format!("{:?}", it.kind)).or_default() += 1);
         for order in &self.orders {
             let failure = order.iter_answers().find_map(|answer| answer.failure.as_ref());
-            let other = if order.is_saved() { "saved" } else { "not final" };
+            let unsaved = if order.is_finished() { "already paid" } else { "not final" };
+            let other = if order.is_saved() { "saved" } else { unsaved };
             *results.entry(failure.map_or(other, |it| &it.reason)).or_default() += 1;
         }
         let calls = self.orders.iter().flat_map(|order| &order.calls);

@@ -8,6 +8,8 @@ mod checker;
 mod exchange;
 mod funding;
 mod guarantee;
+mod lock;
+mod payment;
 mod receipt;
 mod rules;
 mod run;
@@ -16,6 +18,8 @@ mod verdict;
 
 pub use checker::{Checker, InvalidRecord, MAX_NODE_COUNT};
 pub use funding::{FundingLock, Reservation, Voucher};
+pub use lock::{Lock, LockEnd, Outcome};
+pub use payment::{Answer, Attempt, Payment, Request};
 pub use rules::lock_bound::{OverdueAttempt, list_overdue_attempts};
-pub use run::{Answer, Attempt, Channel, Lock, LockEnd, Outcome, Payment, Request, Run, View};
+pub use run::{Channel, Run, View};
 pub use verdict::{Finding, LockFigures, PromiseVerdict, Rule, Verdict};

@@ -8,10 +8,12 @@ mod close;
 mod crash;
 mod disk;
 mod disruptions;
+mod drain;
 mod faulty_backend;
 mod machine;
 mod replay;
 mod reservations;
+mod tasks;
 mod till;
 
 use std::collections::{HashMap, HashSet};
@@ -30,25 +32,23 @@ use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use self::clients::{Clients, Task};
+use self::clients::Clients;
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 use self::machine::{Command, Machine, MachineSetup, Report};
 pub use self::reservations::ReservationRequest;
+use self::tasks::Task;
 use self::till::Invoices;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
-use crate::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US, DrainPairs, SAMPLE_INTERVAL_US};
+use crate::plan::{self, DrainPairs, SAMPLE_INTERVAL_US};
 
 /// From a node's ledger request to the answer.
 const LEDGER_ROUND_TRIP_US: i64 = 100_000;
 
 /// The most simulated time between two calls of [`Observer::handle_progress`].
 const PROGRESS_INTERVAL_US: i64 = 5 * SECOND_US.cast_signed();
-
-/// A drain whose channels keep changing ends this long after the last deadline.
-const MAX_DRAIN_US: u64 = 4 * DRAIN_TIMEOUT_US;
 
 /// How to run a scenario. The default has the disks and faults that the scenario describes.
 #[derive(Clone, Debug, Default)]
@@ -303,56 +303,6 @@ impl<'a> Town<'a> {
         }
         self.run_until(duration_us.cast_signed())?;
         Ok(traffic)
-    }
-
-    /// Returns the nodes that are busy at its end.
-    fn run_drain(&mut self) -> Result<Vec<NodeId>, TownError> {
-        self.start_phase(Phase::Drain);
-        self.push_record(Entry::Drain);
-        let pairs =
-            self.drain_pairs.add_first_pairs(self.scenario, self.clients.iter_open_indices());
-        self.add_drain_contacts(pairs);
-        self.run_for(self.scenario.settings.get_max_setup_us())?;
-        for node in self.iter_nodes() {
-            self.drain_reservations(node);
-        }
-        self.run_until_quiet()
-    }
-
-    fn add_drain_contacts(&mut self, pairs: Vec<(NodeId, NodeId)>) {
-        let now_us = self.engine.get_now_us();
-        let ready_us = now_us + self.scenario.settings.get_max_setup_us().cast_signed();
-        for (node_a, node_b) in pairs {
-            self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
-            self.tasks.push(ready_us, Task::RecordContact { node_a, node_b });
-        }
-    }
-
-    /// Runs until no payment is open and no channel is busy, or until nothing changes any more.
-    /// Returns the nodes that are busy then.
-    fn run_until_quiet(&mut self) -> Result<Vec<NodeId>, TownError> {
-        let deadlines = self.scenario.payments.iter().map(|payment| payment.get_deadline_us());
-        let start_us = deadlines.max().unwrap_or(0).cast_signed().max(self.engine.get_now_us());
-        loop {
-            self.run_for(DRAIN_QUIET_US)?;
-            let now_us = self.engine.get_now_us();
-            let is_timed_out = now_us - self.last_change_us.max(start_us)
-                > DRAIN_TIMEOUT_US.cast_signed()
-                || now_us - start_us > MAX_DRAIN_US.cast_signed();
-            let is_quiet = now_us - self.last_change_us >= DRAIN_QUIET_US.cast_signed();
-            if is_timed_out || (is_quiet && !self.clients.has_unfinished_payment()) {
-                let is_busy = |statistics: Statistics| statistics.busy_channel_count > 0;
-                let busy_nodes: Vec<_> = self
-                    .iter_nodes()
-                    .filter(|&node| self.get_statistics(node).is_some_and(is_busy))
-                    .collect();
-                if is_timed_out || busy_nodes.is_empty() {
-                    return Ok(busy_nodes);
-                }
-                // A resume may have brought back a reservation that the node had lost.
-                busy_nodes.into_iter().for_each(|node| self.drain_reservations(node));
-            }
-        }
     }
 
     fn run_for(&mut self, duration_us: u64) -> Result<(), TownError> {

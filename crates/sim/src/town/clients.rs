@@ -8,12 +8,13 @@ use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
 use meshpay_node::{Input, RequestId};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{
-    Activity, Amount, IdUse, InvoiceId, InvoiceStatus, Payment, PaymentStatus, Receipt, SecretHash,
+    Activity, Amount, IdUse, InvoiceStatus, Payment, PaymentStatus, Receipt, SecretHash,
 };
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
-use super::{Cancellation, ForcedClose, ReservationRequest, Town, TownError};
+use super::tasks::{Purpose, Task};
+use super::{Cancellation, Town, TownError};
 use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
@@ -28,74 +29,6 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(600);
 /// How many history entries and invoices a payee's client reads after a restart, to see the payments that became
 /// durable just before the power loss.
 const RECONNECT_ENTRY_COUNT: usize = 256;
-
-/// Something that happens outside the nodes at a set time.
-pub(super) enum Task {
-    FetchAddress {
-        node: NodeId,
-    },
-    Start {
-        index: u32,
-    },
-    Pay {
-        index: u32,
-    },
-    /// Ends the engine's window when an invoice is stored, so that its payer scans it at once.
-    AwaitInvoice,
-    /// Fails the payment if its invoice has not come.
-    ExpireInvoice {
-        index: u32,
-    },
-    Poll {
-        index: u32,
-    },
-    Repeat {
-        index: u32,
-    },
-    Reconnect {
-        node: NodeId,
-    },
-    ForceClose(ForcedClose),
-    Cancel(Cancellation),
-    Reserve(ReservationRequest),
-    RecordContact {
-        node_a: NodeId,
-        node_b: NodeId,
-    },
-}
-
-/// What a request's reply is for.
-#[derive(Clone, Copy)]
-pub(super) enum Purpose {
-    Address,
-    Invoice {
-        index: u32,
-    },
-    InvoiceStatus {
-        id: InvoiceId,
-    },
-    Invoices,
-    /// The address at which `funder` reserves money.
-    Beneficiary {
-        funder: NodeId,
-        amount_cents: u64,
-    },
-    CloseReservations {
-        peer: Option<NodeId>,
-    },
-    Pay {
-        index: u32,
-    },
-    Repeat {
-        index: u32,
-    },
-    Poll {
-        index: u32,
-    },
-    History,
-    FinalView,
-    Ignored,
-}
 
 /// A payment between its start and its first request.
 enum Preparation {

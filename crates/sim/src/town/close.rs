@@ -9,7 +9,7 @@ use meshpay_protocol::ledger::{LedgerStatus, Outcome};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
 
-use super::clients::Purpose;
+use super::tasks::Purpose;
 use super::{Phase, Town, TownError};
 
 /// The time between two rounds of ledger visits.

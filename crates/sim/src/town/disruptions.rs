@@ -8,7 +8,7 @@ use meshpay_node::NodeConfig;
 use meshpay_scenario::{Channel, Fault, FaultKind, NodeId};
 
 use super::Town;
-use super::clients::Task;
+use super::tasks::Task;
 use crate::engine::PERMANENT_US;
 
 /// How a dishonest node departs from the protocol. The history promises it nothing.

@@ -7,7 +7,7 @@ use meshpay_node::api::Request;
 use meshpay_protocol::{Amount, ReservationPhase, ReservationView};
 use meshpay_scenario::NodeId;
 
-use super::clients::{Purpose, Task};
+use super::tasks::{Purpose, Task};
 use super::{Phase, Town};
 
 /// How long a funder tries routes for a reservation.

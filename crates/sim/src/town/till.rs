@@ -8,7 +8,7 @@ use meshpay_protocol::{InvoiceId, InvoiceStatus};
 use meshpay_scenario::NodeId;
 
 use super::Town;
-use super::clients::Purpose;
+use super::tasks::Purpose;
 
 /// The invoices of all payees.
 #[derive(Default)]

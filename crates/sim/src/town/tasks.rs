@@ -1,0 +1,74 @@
+//! What the clients have scheduled, and what they wait for.
+
+use meshpay_protocol::InvoiceId;
+use meshpay_scenario::NodeId;
+
+use super::{Cancellation, ForcedClose, ReservationRequest};
+
+/// Something that happens outside the nodes at a set time.
+pub(super) enum Task {
+    FetchAddress {
+        node: NodeId,
+    },
+    Start {
+        index: u32,
+    },
+    Pay {
+        index: u32,
+    },
+    /// Ends the engine's window when an invoice is stored, so that its payer scans it at once.
+    AwaitInvoice,
+    /// Fails the payment if its invoice has not come.
+    ExpireInvoice {
+        index: u32,
+    },
+    Poll {
+        index: u32,
+    },
+    Repeat {
+        index: u32,
+    },
+    Reconnect {
+        node: NodeId,
+    },
+    ForceClose(ForcedClose),
+    Cancel(Cancellation),
+    Reserve(ReservationRequest),
+    RecordContact {
+        node_a: NodeId,
+        node_b: NodeId,
+    },
+}
+
+/// What a request's reply is for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Address,
+    Invoice {
+        index: u32,
+    },
+    InvoiceStatus {
+        id: InvoiceId,
+    },
+    Invoices,
+    /// The address at which `funder` reserves money.
+    Beneficiary {
+        funder: NodeId,
+        amount_cents: u64,
+    },
+    CloseReservations {
+        peer: Option<NodeId>,
+    },
+    Pay {
+        index: u32,
+    },
+    Repeat {
+        index: u32,
+    },
+    Poll {
+        index: u32,
+    },
+    History,
+    FinalView,
+    Ignored,
+}
