@@ -15,8 +15,8 @@ use std::time::Duration;
 use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, FailureReason, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
-    ReservationView,
+    Amount, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, ReservationId,
+    ReservationPhase, ReservationView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +99,7 @@ enum Outcome {
     Slow,
     Fast,
     PaidByVoucher,
-    /// The channels lacked funds, and a reservation would only take more of them.
+    /// A channel lacked funds for it, and a reservation would only take more of them.
     NoLiquidity,
     Failed,
 }
@@ -200,9 +200,18 @@ impl ReservationPolicy {
         self.record_outcome(payment.order.id, outcome);
     }
 
+    /// Notes that an attempt of the payment `id` was released with `cause`.
+    pub fn handle_failed_attempt(&mut self, id: PaymentId, cause: ReleaseCause) {
+        if cause == ReleaseCause::NoLiquidity {
+            self.record_outcome(id, Outcome::NoLiquidity);
+        }
+    }
+
     fn record_outcome(&mut self, id: PaymentId, outcome: Outcome) {
         if let Some(purchase) = self.purchases.iter_mut().find(|purchase| purchase.id == id) {
-            if !purchase.awaits_outcome || outcome == Outcome::NoLiquidity {
+            if purchase.outcome == Outcome::Slow
+                && (!purchase.awaits_outcome || outcome == Outcome::NoLiquidity)
+            {
                 purchase.outcome = outcome;
             }
             if purchase.awaits_outcome {

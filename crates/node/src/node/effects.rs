@@ -79,6 +79,7 @@ impl Node {
                 }
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, part: Some(amount), route, hop_index, cause } => {
+                    self.policy_driver.policy.handle_failed_attempt(id, cause);
                     // The new plan needs the refunded balance, whose own effect comes later.
                     self.announce_channel(instant, route[0]);
                     let (radio, part) =
@@ -86,6 +87,7 @@ impl Node {
                     self.pathfinder.handle_part_failed(&radio, id, part, (hop_index, cause));
                 }
                 Effect::AttemptFailed { id, part: None, route, hop_index, cause } => {
+                    self.policy_driver.policy.handle_failed_attempt(id, cause);
                     let subject = SearchSubject::Payment(id);
                     self.report_failed_route(instant, subject, (&route, hop_index), cause)
                 }

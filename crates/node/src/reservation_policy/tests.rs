@@ -158,6 +158,18 @@ fn in_a_connected_town_only_the_second_slow_purchase_that_had_liquidity_brings_a
 }
 
 #[test]
+fn purchase_that_met_an_empty_channel_brings_no_reservation() {
+    for (cause, expected_count) in [(ReleaseCause::NoLiquidity, 0), (ReleaseCause::Unreachable, 1)]
+    {
+        let (mut wallet, id) = (Wallet::new(100_000), PaymentId([0; 16]));
+        wallet.policy.handle_payment_start(wallet.get_times(), id, &create_contact(1), Some(PRICE));
+        wallet.policy.handle_failed_attempt(id, cause);
+        wallet.advance_time(SLOW_PURCHASE_TIME);
+        assert_eq!(wallet.reservations.len(), expected_count);
+    }
+}
+
+#[test]
 fn reservation_is_refilled_before_it_runs_out_and_grows_with_the_visits() {
     let mut wallet = Wallet::new(100_000);
     wallet.buy(1, PRICE, Outcome::Slow);
