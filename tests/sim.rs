@@ -224,7 +224,6 @@ fn bad_settings_are_refused_with_their_cause() {
     }
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn violation_gives_exit_code_1_and_a_seed_that_replays() {
     let directory = TempDir::new().unwrap();

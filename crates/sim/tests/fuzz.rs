@@ -102,15 +102,7 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
     assert!((0..DEFAULT_SEED_COUNT).any(breaks_promise));
 }
 
-#[cfg(not(debug_assertions))]
-#[test]
-fn release_build_has_no_defect_switch() {
-    let error = generate_case(0, &["experiments.defect=no_fsync".parse().unwrap()]).unwrap_err();
-    assert!(error.to_string().starts_with("unknown setting"), "{error}");
-}
-
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
-#[cfg(debug_assertions)]
 mod defects {
     use meshpay_sim::fuzz::Failure;
     use meshpay_sim::town::Misbehavior;

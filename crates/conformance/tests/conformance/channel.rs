@@ -31,7 +31,6 @@ fn end_that_signed_two_lists_adopts_the_other_copy() {
 
 /// X15 with equal versions, which only a boot without a fence reaches.
 #[test]
-#[cfg(debug_assertions)]
 fn end_that_signed_two_lists_adopts_a_copy_of_equal_version() {
     assert_fork_heals(create_defective_line(2, meshpay_protocol::Defect::NoFence), 0);
 }

@@ -79,7 +79,6 @@ fn count_added_locks(world: &World, offerer: NodeIndex, peer: NodeIndex) -> u64 
 }
 
 /// A line of `node_count` nodes that all have `defect`.
-#[cfg(debug_assertions)]
 fn create_defective_line(node_count: usize, defect: meshpay_protocol::Defect) -> World {
     let mut setup = Setup::build_line(node_count);
     setup.experiments.defect = Some(defect);

@@ -41,7 +41,6 @@ fn showing_paid_before_the_countersignature_is_found() {
     assert_eq!(violation, Some(Violation::WrongBalance { node: 2, gain: 0 }));
 }
 
-#[cfg(debug_assertions)]
 mod defects {
     use meshpay_protocol::Defect;
 

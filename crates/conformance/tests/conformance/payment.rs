@@ -315,7 +315,6 @@ fn restored_payee_does_not_sell_an_invoice_twice() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
 fn commit_on_a_recovered_accept_pays_an_invoice_twice() {
     let mut world = create_defective_line(3, meshpay_protocol::Defect::CommitOnRecoveredAccept);
     pay_invoice_twice(&mut world, true);

@@ -55,12 +55,12 @@ pub struct Experiments {
     /// when the payee loses its disk. Turn it on only to measure the cost of P10
     /// (`journal/countersignature-before-receipt.md`).
     pub confirm_before_countersignature: bool,
-    /// A deliberate bug. The field does not exist in a release build.
-    #[cfg(debug_assertions)]
+    /// A deliberate bug. The field exists only with the feature `defects`.
+    #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
 }
 
-/// Deliberate bugs, which show that the checks can fail. A release build cannot enable them.
+/// Deliberate bugs, which show that the checks can fail. They need the feature `defects`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Defect {
@@ -95,12 +95,12 @@ pub enum Defect {
 }
 
 impl EngineConfig {
-    #[cfg(debug_assertions)]
+    #[cfg(feature = "defects")]
     pub(crate) fn has_defect(&self, defect: Defect) -> bool {
         self.experiments.defect == Some(defect)
     }
 
-    #[cfg(not(debug_assertions))]
+    #[cfg(not(feature = "defects"))]
     pub(crate) fn has_defect(&self, _: Defect) -> bool {
         false
     }
