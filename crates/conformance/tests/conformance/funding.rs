@@ -340,3 +340,22 @@ fn cooperative_close_waits_for_the_funding_lock_and_pays_its_claim() {
     assert_eq!(world.assert_heals(), [-4, 0, 4]);
     assert!(world.get_state(RELAY, BENEFICIARY).0.is_final());
 }
+
+#[test]
+fn open_incoming_lock_delays_a_redeem_only_for_seconds() {
+    let mut world = create_open(3);
+    world.pay(&FUNDING_PATH, 5);
+    world.deliver_channel_messages();
+    world.drop_packets();
+    save_voucher(&mut world, 3);
+    world.deliver_channel_messages();
+    assert_eq!(list_totals(&world, RELAY), [0]);
+    for _ in 0..2 {
+        world.advance_time(Duration::from_secs(10));
+        world.deliver_channel_messages();
+    }
+    assert_eq!(
+        (list_totals(&world, FUNDER), crate::count_locks(&world, FUNDER, RELAY)),
+        (vec![3], 1)
+    );
+}
