@@ -15,7 +15,7 @@ states of format version 1 also had to stay valid.
 
 No crate was tried: the trie needs pruned subtrees and sums in its nodes, which general persistent maps do not expose.
 The figures are in [the manual](../docs/virtual-channels.md#cost-at-a-relay): 5,000 locks add at most 5 bytes to an update,
-and no time that the measurement resolves.
+no measurable time to an ordinary payment, and about 15 µs to a redeem.
 
 **Staying at version 1.** Two choices make a state without funding locks encode exactly as before, so there is no second
 hash and no migration. The close flag became an enum whose first two variants encode like the Boolean. And both kinds of lock
