@@ -18,10 +18,8 @@ const CARRY_MS_PER_SCALE: u32 = 2000;
 const RARE_OUTAGE_LIVE_SHARE: f32 = 0.8;
 /// Added to a carried hop for the way between its ends, which their distances do not show.
 const CARRY_BASE_MS: u32 = 40_000;
-/// A carried channel between hubs is usually waiting for a countersignature, and so is a new lock.
-const BUSY_CHANNEL_FACTOR: f32 = 1.8;
 /// A message to a phone that is no hub is carried longer, since few nodes have news of it.
-const PHONE_FACTOR: f32 = 1.0;
+const PHONE_FACTOR: f32 = 1.5;
 /// The share of the sum of two nodes' latencies that is expected between them.
 const LATENCY_SUM_FACTOR: f32 = 0.7;
 /// Signing, verifying and one commit at the receiver.
@@ -151,10 +149,8 @@ impl CostModel {
             Some(..Delay::MAX_LIVE_MS) => distance_ms,
             Some(reported_ms) => reported_ms,
         };
-        let is_busy = !is_own && vertices.iter().all(|vertex| vertex.is_hub());
-        let factor = if is_busy { BUSY_CHANNEL_FACTOR } else { 1.0 };
         let is_hard_to_find = |vertex: &&Vertex| !vertex.is_hub() && vertex.address != self.own;
-        let factor = factor * if vertices.iter().any(is_hard_to_find) { PHONE_FACTOR } else { 1.0 };
+        let factor = if vertices.iter().any(is_hard_to_find) { PHONE_FACTOR } else { 1.0 };
         ((delay_ms + delay_ms.min(CARRY_BASE_MS)) as f32 * factor) as u32
     }
 

@@ -11,6 +11,8 @@ const HOP_RANK: i32 = 4;
 const ALTERNATIVE_RANK: i32 = 6;
 /// Added to the rank of a vertex for a path that is shorter but dearer than the preferred one.
 const SHORTCUT_RANK: i32 = 12;
+/// A table holds at most one bridge of its own kiosks per this many edges.
+const EDGES_PER_BRIDGE: usize = 8;
 /// The edges near the root that a table holds whatever their rank.
 const VICINITY_EDGE_COUNT: usize = 24;
 
@@ -105,7 +107,9 @@ pub fn select_table(
     for edge in select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true) {
         hold_edges(&[edge]);
     }
-    for bridge in list_own_bridges(graph, root).into_iter().take(foreign_edge_count / 8) {
+    for bridge in
+        list_own_bridges(graph, root).into_iter().take(foreign_edge_count / EDGES_PER_BRIDGE)
+    {
         hold_edges(&bridge);
     }
     let mut edges = Vec::new();

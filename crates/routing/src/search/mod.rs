@@ -7,13 +7,14 @@ mod flow;
 mod plan;
 mod pricing;
 mod probing;
+mod releases;
 mod schedule;
 mod split;
 
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, Hop, ReleaseCause};
+use meshpay_protocol::{Amount, FailureReason, Hop};
 use rand::RngExt;
 
 use self::discovery::Discovery;
@@ -23,36 +24,30 @@ use self::plan::Plan;
 use self::pricing::Unaffordable;
 use self::probing::Probes;
 pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
-use self::schedule::{INTERACTIVE_DURATION, Schedule};
+use self::schedule::Schedule;
 use self::split::Split;
 use crate::context::Shared;
 use crate::fees::sum_fees;
 use crate::graph::Graph;
 use crate::path;
-use crate::units::{Delay, Liquidity};
 use crate::{Output, Radio, SearchId, SearchRequest};
 
 const MAX_ATTEMPT_COUNT: u32 = 24;
 /// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
 const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
-/// The payee may refuse one attempt because of what a relay did to it.
-const MAX_REFUSAL_COUNT: u32 = 2;
 /// A faster route is not worth the round trip to a kiosk.
 const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 /// The most edges that a search keeps from hints and answers.
 const MAX_OVERLAY_EDGE_COUNT: usize = 52;
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
 /// Carry delays have a long tail, so many locks take far less than expected.
-const MIN_DELAY_FACTOR: f32 = 0.1;
-/// A hop that failed on a carried route is excluded for at least this share of the route's delay.
-const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
+const MIN_DELAY_FACTOR: f32 = 0.15;
 /// The hedge delay starts after this multiple of the route's expected delay.
 const HEDGE_DELAY_FACTOR: f32 = 1.5;
-/// A deadline that another node finds expired this long before its time shows a wrong clock.
-const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
 /// How long a search whose routes are all too dear waits for an answer with a cheaper one.
 const UNAFFORDABLE_TIMEOUT: Duration = Duration::from_secs(2);
-const CARRIED_HEDGE_DELAY_FACTOR: f32 = 1.5;
+/// A carried hedge takes bytes and channel turns from every other payment.
+const CARRIED_HEDGE_DELAY_FACTOR: f32 = 2.0;
 const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
 
 /// The nodes from the first hop to the payee.
@@ -91,6 +86,8 @@ pub struct Search {
     /// The cheapest route of the last step, if none was affordable.
     unaffordable: Option<Unaffordable>,
     has_had_link: bool,
+    /// Whether the payment is not urgent, and a kiosk or this node has seen many like it.
+    is_in_burst: bool,
     /// The route that the search chose last, and its expected carry delay.
     last_route: Route,
     carry_delay: Duration,
@@ -138,6 +135,7 @@ impl Search {
             final_reason: None,
             unaffordable: None,
             has_had_link: false,
+            is_in_burst: false,
             last_route: Route::new(),
             carry_delay: Duration::ZERO,
             replan_from: None,
@@ -204,6 +202,7 @@ impl Search {
         answer: &Graph,
         is_burst: bool,
     ) {
+        self.is_in_burst |= is_burst && self.is_deferrable();
         if is_burst && self.is_deferrable() && !shared.is_crowded {
             let spread = Duration::from_secs(shared.config.options.burst_spread_seconds)
                 .min((self.give_up_at - now) / 4);
@@ -213,119 +212,6 @@ impl Search {
         self.overlay.merge(answer);
         self.has_lost_hints = false;
         self.discovery.handle_answer();
-    }
-
-    pub fn handle_attempt_failed(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        route: &[Address],
-        failed_hop_index: usize,
-        cause: ReleaseCause,
-        radio: &dyn Radio,
-    ) {
-        let Some(position) = self.open_attempts.iter().position(|open| open.route == route) else {
-            return;
-        };
-        let attempt = self.open_attempts.remove(position);
-        (self.hedge_at, self.idle_since) = (now, now);
-        let is_late = cause == ReleaseCause::Expired
-            && self.started_at + self.timeout - now <= CLOCK_ERROR_MARGIN;
-        if is_late {
-            self.final_reason = self.open_attempts.is_empty().then_some(FailureReason::Timeout);
-            return;
-        }
-        if failed_hop_index >= route.len() {
-            return self.handle_payee_release(shared, now, route, cause, radio);
-        }
-        if let (ReleaseCause::Fee(policy), 1..) = (cause, failed_hop_index) {
-            shared.fee_demands.insert_policy(now, route[failed_hop_index - 1], policy);
-            let graph = shared.create_snapshot(&self.overlay, now, radio);
-            match self.price_route(shared, now, &graph, route) {
-                Ok(hops) if sum_fees(&hops) <= attempt.fee => {}
-                Ok(hops) if self.attempt_count < MAX_ATTEMPT_COUNT => {
-                    return self.start_attempt(
-                        shared,
-                        now,
-                        hops,
-                        attempt.delay,
-                        HEDGE_DELAY_FACTOR,
-                    );
-                }
-                _ => return,
-            }
-        }
-        self.record_failure(shared, now, route, failed_hop_index, cause, radio);
-    }
-
-    fn handle_payee_release(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        route: &[Address],
-        cause: ReleaseCause,
-        radio: &dyn Radio,
-    ) {
-        self.refusal_count += 1;
-        self.final_reason = FailureReason::from_payee_cause(cause).or(match cause {
-            _ if self.refusal_count < MAX_REFUSAL_COUNT => None,
-            ReleaseCause::DeadlineTooFar => Some(FailureReason::Clock),
-            ReleaseCause::Restarted | ReleaseCause::Expired => None,
-            _ => Some(FailureReason::Refused),
-        });
-        // The last relay may have altered the lock, so another one is preferred.
-        self.record_failure(shared, now, route, route.len() - 1, ReleaseCause::InvalidTerms, radio);
-    }
-
-    fn record_failure(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        route: &[Address],
-        index: usize,
-        cause: ReleaseCause,
-        radio: &dyn Radio,
-    ) {
-        self.idle_since = now;
-        let from = if index == 0 { shared.config.address } else { route[index - 1] };
-        let hop = [from, route[index]];
-        // A refusal near the payer costs little radio time, and a radio path may return in seconds.
-        let has_backoff = index > 1 || now - self.started_at > INTERACTIVE_DURATION;
-        let carried_delay = self.carry_delay.mul_f32(CARRIED_RETRY_DELAY_FACTOR);
-        let min_delay =
-            if index == 0 { Duration::ZERO } else { carried_delay.min(self.timeout / 50) };
-        let retry_delay = shared.add_jitter(self.schedule.retry_delay.max(min_delay));
-        self.failures.record_failure(now, hop, cause, retry_delay, has_backoff);
-        if index > 0 {
-            self.cache_failure(shared, now, hop, cause, radio);
-        }
-    }
-
-    /// Lets the next searches avoid `hop` too.
-    fn cache_failure(
-        &self,
-        shared: &mut Shared,
-        now: Instant,
-        [from, to]: [Address; 2],
-        cause: ReleaseCause,
-        radio: &dyn Radio,
-    ) {
-        let graph = shared.create_snapshot(&self.overlay, now, radio);
-        let Some((edge, side)) = graph.find_edge(from, to) else { return };
-        let mut observed = graph.select_edges([edge]);
-        observed.update_edge(0, shared.get_tick(now), |state| match cause {
-            ReleaseCause::Unreachable => state.delay = Delay::UNREACHABLE,
-            ReleaseCause::UnknownPeer => *state = Default::default(),
-            ReleaseCause::NoLiquidity => {
-                let [first, second] = state.liquidity.map(Liquidity::get_max_cents);
-                let cents = state.liquidity[side].get_min_cents().min(self.amount_cents / 2);
-                state.liquidity[side] = Liquidity::from_cents(cents);
-                state.liquidity[1 - side] =
-                    Liquidity::from_cents(first.saturating_add(second) - cents);
-            }
-            _ => {}
-        });
-        shared.cache.insert_edges(&observed);
     }
 
     /// Keeps the edges of the accepted `route` that came from hints or answers.
@@ -357,6 +243,7 @@ impl Search {
         let has_link = !radio.get_neighbours().is_empty()
             || peers.any(|&peer| radio.estimate_path(peer).may_be_live());
         self.has_had_link |= has_link;
+        self.is_in_burst |= shared.is_crowded && self.is_deferrable();
         self.replan_from = None;
         let elapsed = now - self.started_at;
         self.schedule = Schedule::new(self.timeout, elapsed, self.is_invoice);
@@ -470,6 +357,9 @@ impl Search {
         }
         self.carry_delay = plan.get_carry_delay(&path);
         if let Some(time) = self.wait_for_probes(shared, now, plan, &path) {
+            if self.is_in_burst {
+                self.idle_since = now;
+            }
             self.schedule_wake(now, [Some(time)]);
         } else {
             let is_urgent =

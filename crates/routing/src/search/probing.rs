@@ -31,6 +31,9 @@ const ACCEPT_GRACE_PERIOD: Duration = Duration::from_millis(300);
 /// The probe rounds for which a payment that is not interactive waits before it locks anyway.
 const BACKGROUND_WAIT_ROUND_COUNT: u32 = 12;
 
+/// The share of its timeout for which a payment in a burst waits for a confirmed route.
+const BURST_WAIT_FACTOR: f32 = 0.7;
+
 struct SentProbe {
     route: Route,
     sent_at: Instant,
@@ -103,6 +106,7 @@ impl Search {
             || self.probes.sent_count > 0
             || plan.count_unlocated_relays(path) > 0
             || plan.find_carried_hop(path).is_some()
+            || self.is_in_burst
             || (!self.schedule.is_interactive && plan.graph.is_phone(self.payee));
         // A probe is not carried. An interactive payment also probes for a live alternative.
         let is_live = plan.get_carry_delay(path).is_zero();
@@ -129,6 +133,9 @@ impl Search {
             Duration::ZERO
         } else if self.failures.predicts_refusal(shared.config.address, &plan.get_route(path)) {
             self.timeout
+        } else if self.is_in_burst {
+            // Locks outrank probes, so a missing confirmation means that the links are still full.
+            self.timeout.mul_f32(BURST_WAIT_FACTOR)
         } else {
             let round_duration = get_probe_timeout(plan, path) + self.schedule.hedge_delay;
             (BACKGROUND_WAIT_ROUND_COUNT * round_duration).min(self.timeout / 8)

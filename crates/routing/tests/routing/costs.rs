@@ -87,3 +87,15 @@ fn burst_defers_only_payments_with_a_distant_deadline() {
     assert!(measure_duration(5, 30) < limit);
     assert!((limit..Duration::from_secs(100)).contains(&measure_duration(5, 600)));
 }
+
+#[test]
+fn payment_in_a_burst_waits_longer_for_a_probe_before_it_locks() {
+    for (other_payer_count, expected_range_s) in [(0, 10..80), (5, 250..550)] {
+        let mut network = create_town(30, 600);
+        network.run_before_storm();
+        network.mesh.silent_nodes.insert(555);
+        (1..=other_payer_count).for_each(|index| network.start_idle_search(100 + 30 * index, 556));
+        let delay = network.pay_address(100, 555, 600).first_attempt_delay.unwrap();
+        assert!(expected_range_s.contains(&delay.as_secs()), "{delay:?}");
+    }
+}

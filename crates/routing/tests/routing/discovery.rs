@@ -187,3 +187,35 @@ fn hints_of_version_1_lead_to_the_payee() {
     let payment = network.run_payment([0, 2], &hints, 100, Duration::from_secs(3600), false);
     assert_eq!(payment.result, Some(Ok(vec![1, 2])));
 }
+
+#[test]
+fn payer_without_a_table_or_a_live_relay_gets_its_route_from_a_passing_phone() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    network.fragment_mesh(Duration::from_secs(60));
+    network.mesh.has_live_neighbors = true;
+    network.stored_tables.clear();
+    let has_kiosk_peer = |node: &usize| network.balances[*node].keys().any(|&peer| peer < 30);
+    let payers: Vec<usize> = (400..420).filter(has_kiosk_peer).collect();
+    assert!(payers.len() >= 10);
+    for payer in payers {
+        network.reboot_node(payer);
+        network.mesh.neighbours.insert(payer, vec![payer + 100]);
+        let payment = network.pay_address(payer, payer - 300, 3600);
+        assert!(matches!(payment.result, Some(Ok(_))), "{payment:?}");
+        assert!(payment.duration < Duration::from_secs(10), "{payment:?}");
+    }
+}
+
+#[test]
+fn every_payment_of_a_burst_from_one_payer_gets_an_attempt() {
+    let mut network = create_town(30, 600);
+    network.run_before_storm();
+    let hop_counts = network.compute_hop_counts(500);
+    let payees: Vec<usize> = (100..400).filter(|payee| hop_counts[payee] <= 5).collect();
+    assert!(payees.len() > 200);
+    payees.iter().for_each(|&payee| network.start_idle_search(500, payee));
+    network.run_for(Duration::from_secs(120));
+    assert_eq!(network.attempted_idle_searches.len(), payees.len());
+    assert!(network.max_known_channel_count <= 200, "{}", network.max_known_channel_count);
+}

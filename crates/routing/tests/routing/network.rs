@@ -32,6 +32,8 @@ pub struct Mesh {
     pub has_internet: bool,
     /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
     pub carry_delay: Option<Duration>,
+    /// Whether routing messages still reach a neighbor while `carry_delay` is present.
+    pub has_live_neighbors: bool,
     /// Their peers know that these nodes are unreachable.
     pub flat_nodes: BTreeSet<usize>,
     /// These nodes swallow what they get.
@@ -94,6 +96,7 @@ pub struct Payment {
     pub result: Option<Result<Vec<usize>, FailureReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
+    pub first_attempt_delay: Option<Duration>,
     /// The route and the cents of each part, if the payment is split.
     pub parts: Vec<(Vec<usize>, u64)>,
     /// What the newest attempt offered the relays.
@@ -110,6 +113,7 @@ pub struct Network {
     pub fees: BTreeMap<usize, FeePolicy>,
     pub max_open_attempt_count: usize,
     pub stored_tables: BTreeMap<usize, Vec<u8>>,
+    pub attempted_idle_searches: BTreeSet<SearchId>,
     pub now: Instant,
     pub upkeep_byte_count: usize,
     pub max_known_channel_count: usize,
@@ -136,6 +140,7 @@ impl Network {
             fees: BTreeMap::new(),
             max_open_attempt_count: 8,
             stored_tables: BTreeMap::new(),
+            attempted_idle_searches: BTreeSet::new(),
             now: Instant(0),
             upkeep_byte_count: 0,
             max_known_channel_count: 0,
@@ -378,10 +383,9 @@ impl Network {
                     let is_adjacent = self.mesh.are_neighbours(node, target);
                     self.payment.discovery_message_count +=
                         usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
-                    if self.mesh.carry_delay.is_none()
-                        && !self.is_deaf(node)
-                        && !self.is_deaf(target)
-                    {
+                    let has_path = self.mesh.carry_delay.is_none()
+                        || (is_adjacent && self.mesh.has_live_neighbors);
+                    if has_path && !self.is_deaf(node) && !self.is_deaf(target) {
                         self.schedule_event(
                             self.now + if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY },
                             target,
@@ -393,7 +397,10 @@ impl Network {
                     self.send_lock(node, search, route)
                 }
                 Output::Part { route, amount, .. } => self.add_part(node, &route, amount),
-                Output::Attempt { .. } | Output::Quote { .. } => {}
+                Output::Attempt { search, .. } => {
+                    self.attempted_idle_searches.insert(search);
+                }
+                Output::Quote { .. } => {}
                 Output::AnnounceLocation => {}
                 Output::StoreTable(bytes) => {
                     self.stored_tables.insert(node, bytes);
@@ -434,6 +441,7 @@ impl Network {
         self.payment.fee_cents = hops.iter().map(|hop| hop.fee.0).sum();
         assert!((1..=MAX_HOP_COUNT.into()).contains(&route.len()), "route {route:?}");
         self.payment.attempt_count += 1;
+        self.payment.first_attempt_delay.get_or_insert(self.now - self.payment.started_at);
         let (mut from, mut failure) = (payer, None);
         for (index, to) in route.iter().copied().map(get_node).enumerate() {
             let policy = self.fees.get(&from).copied().filter(|_| index > 0).unwrap_or_default();
