@@ -33,7 +33,8 @@ pub(crate) struct Neighbor {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LinkChange {
-    Usable(Neighbor),
+    /// `is_new` unless the link has recovered from a stall.
+    Usable { neighbor: Neighbor, is_new: bool },
     /// The link ended, stalled or began a new session.
     Unusable(LinkId),
 }
@@ -199,7 +200,9 @@ impl LinkTable {
             self.changes.push_back(LinkChange::Unusable(slot.id));
             slot.link.take_packets(&mut self.orphans);
         } else {
-            self.changes.extend(slot.neighbor.map(LinkChange::Usable));
+            self.changes.extend(
+                slot.neighbor.map(|neighbor| LinkChange::Usable { neighbor, is_new: false }),
+            );
         }
     }
 
@@ -236,7 +239,7 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             is_child: false,
         });
-        self.changes.push_back(LinkChange::Usable(neighbor));
+        self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;
     }
 

@@ -305,16 +305,16 @@ impl Mesh {
         }
         while let Some(change) = self.links.changes.pop_front() {
             match change {
-                LinkChange::Usable(neighbor) => {
+                LinkChange::Usable { neighbor, is_new } => {
                     let (link, address) = (neighbor.link, neighbor.address);
                     self.peers.clear_failure(now, address);
                     self.presence.mark_present(address);
                     self.events.push_back(Event::Reachable(address));
                     self.retry_held(address);
                     if neighbor.is_radio {
-                        self.replicator.open_session(now, &mut self.links, link, address);
+                        self.replicator.open_session(now, &mut self.links, link, address, is_new);
                         // A new session on the uplink: the neighbor may have lost its host routes.
-                        if old_uplink == Some(link) {
+                        if is_new && old_uplink == Some(link) {
                             self.handle_path_changed(now, link);
                         }
                     }

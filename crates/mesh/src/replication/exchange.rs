@@ -44,13 +44,15 @@ const QUIET_SLACK_FACTOR: Seconds = 3;
 const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
 
 impl Replicator {
-    /// Starts the exchange with `neighbor`, whose radio link has become usable.
+    /// Starts the exchange with `neighbor`, whose radio link has become usable. One that is
+    /// not `is_new` has only stalled, and gets no second news table.
     pub fn open_session(
         &mut self,
         now: Instant,
         links: &mut LinkTable,
         link: LinkId,
         neighbor: Address,
+        is_new: bool,
     ) {
         self.close_session(now, link);
         self.observe_neighbor(now, neighbor);
@@ -63,7 +65,7 @@ impl Replicator {
         let Some(bit) = 1u64.checked_shl((used_bits | self.closed_bits).trailing_ones()) else {
             return;
         };
-        self.sessions.push(Session::new(link, neighbor, bit));
+        self.sessions.push(Session::new(link, neighbor, bit, !is_new));
         // One end sends its table and the other the differences. The other begins at its next update.
         if self.address < neighbor {
             self.send_tables(now, links, Some(link));

@@ -155,7 +155,7 @@ impl Replica {
             created_at: now - Seconds::from(tag.age_s),
             destination,
             stored_at: now,
-            priority: packet.priority,
+            priority: if tag.is_resolution { Priority::Resolve } else { packet.priority },
             spread: packet.spread,
             is_marked_urgent: packet.is_urgent,
             is_origin: false,
@@ -282,6 +282,7 @@ impl Replica {
     pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
         let mut packet = (*self.packet).clone();
         packet.restart();
+        packet.priority = if is_routed { self.priority } else { self.priority.max(Priority::Lock) };
         packet.replica = Some(self.build_tag(now, is_routed));
         packet
     }
@@ -290,6 +291,7 @@ impl Replica {
         ReplicaTag {
             is_routed,
             is_at_kiosk: self.is_at_kiosk,
+            is_resolution: self.priority == Priority::Resolve,
             is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
             age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),
             best_age: AgeCode::from_seconds(self.best_age_s),

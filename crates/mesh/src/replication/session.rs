@@ -33,13 +33,13 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(link: LinkId, neighbor: Address, bit: u64) -> Self {
+    pub fn new(link: LinkId, neighbor: Address, bit: u64, has_news: bool) -> Self {
         let (unlisted_ids, unsent_tokens, requested_ids, open_inventories) = Default::default();
         Self {
             link,
             neighbor,
             bit,
-            has_news: false,
+            has_news,
             is_urgent: false,
             flushed_at: None,
             unlisted_ids,

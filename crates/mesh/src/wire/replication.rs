@@ -139,6 +139,9 @@ pub(crate) struct ReplicaTag {
     pub is_for_hub: bool,
     /// Whether a kiosk that its holder reaches live has had the packet, and has routed it if it could.
     pub is_at_kiosk: bool,
+    /// Whether the packet is of the class `Resolve`. A replica crosses a link in the class `Lock`, so
+    /// that no live resolution waits for the rest of it.
+    pub is_resolution: bool,
     /// The seconds since the replication began.
     pub age_s: u16,
     /// The freshest news of the target that this copy has passed.
@@ -155,6 +158,7 @@ const IS_ROUTED: u8 = 0x80;
 const IS_FOR_HUB: u8 = 0x40;
 const IS_AT_KIOSK: u8 = 0x20;
 const HAS_SUPERSEDED: u8 = 0x10;
+const IS_RESOLUTION: u8 = 0x08;
 
 impl ReplicaTag {
     /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
@@ -162,6 +166,7 @@ impl ReplicaTag {
         is_routed: false,
         is_for_hub: false,
         is_at_kiosk: false,
+        is_resolution: false,
         age_s: 0,
         best_age: AgeCode::UNKNOWN,
         idle_time: AgeCode(0),
@@ -174,6 +179,7 @@ impl ReplicaTag {
             encode_flag(self.is_routed, IS_ROUTED)
                 | encode_flag(self.is_for_hub, IS_FOR_HUB)
                 | encode_flag(self.is_at_kiosk, IS_AT_KIOSK)
+                | encode_flag(self.is_resolution, IS_RESOLUTION)
                 | encode_flag(self.superseded.is_some(), HAS_SUPERSEDED),
         );
         output.put_u16(self.age_s);
@@ -188,6 +194,7 @@ impl ReplicaTag {
             is_routed: flags & IS_ROUTED != 0,
             is_for_hub: flags & IS_FOR_HUB != 0,
             is_at_kiosk: flags & IS_AT_KIOSK != 0,
+            is_resolution: flags & IS_RESOLUTION != 0,
             age_s: input.try_get_u16()?,
             best_age: AgeCode(input.try_get_u8()?),
             idle_time: AgeCode(input.try_get_u8()?),
