@@ -8,7 +8,7 @@ crosses a partition unless the payer walks across itself.
 
 ## Options
 
-Both are built; `--set admission.carry_locks=false` selects the live-only rule. Seed 1, one run each, at
+Both were built; up to e099bb6, `--set admission.carry_locks=false` selects the live-only rule. Seed 1, one run each, at
 `12227f9`. Shares are of the ceiling.
 
 | scenario | figure | live path only | store and carry |

@@ -7,7 +7,7 @@ continue meanwhile.
 
 ## Flooding, as the baseline
 
-`routing.flood_search=true` keeps no tables. A search goes to every funded channel, up to the hop limit, and
+`routing.flood_search=true` (last in e099bb6) keeps no tables. A search goes to every funded channel, up to the hop limit, and
 each node forwards it once, or again if it arrives over a shorter path. It uses the same mesh and priorities, and
 nothing spreads its burst. Seed 2, at 26df817:
 

@@ -13,7 +13,7 @@ funds and costs radio time.
 | | counter on time, seeds 3, 4, 5 | remote, mean | median counter receipt | payment bytes per hop |
 | --- | --- | --- | --- | --- |
 | hedged | 86.7%, 86.5%, 83.4% | 82.5% | 0.80 s | 927 |
-| one at a time (`routing.hedge=false`) | 85.5%, 84.5%, 79.9% | 82.1% | 0.80 s | 860 |
+| one at a time (`routing.hedge=false`, last in e099bb6) | 85.5%, 84.5%, 79.9% | 82.1% | 0.80 s | 860 |
 
 `islands` with 630 nodes (seed 1, 20 minutes of payments, c17605f); about 670 payments, so two points are within noise:
 

@@ -10,7 +10,7 @@ A probe holds nothing, but waiting for it crosses the route once more.
 ## Options
 
 1. **Lock at once** (`routing.probe_risky_routes=false`).
-2. **Always probe first** (`routing.probe_first=true`).
+2. **Always probe first** (`routing.probe_first=true`, last in e099bb6).
 3. **Probe risky routes.** A counter payment locks at once and probes alternatives meanwhile. A remote payment
    waits for a probe. A partitioned town sends none.
 
