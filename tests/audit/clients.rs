@@ -208,6 +208,7 @@ impl Payer {
             invoice_index,
             request,
             must_succeed: false,
+            may_be_forgotten: false,
             calls,
         };
         self.payees.contains(&payee).then_some(order)

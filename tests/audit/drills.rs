@@ -13,7 +13,7 @@ use crate::faults::{EPOCH_OFFSET_S, WEEK_S, correct_clock};
 use crate::network::{NODE_COUNT, Network, list_peers};
 use crate::process::TIMEOUT;
 use crate::record::Order;
-use crate::reservations::{list_reservations, open_reservation};
+use crate::reservations::{close_reservations, list_reservations, open_reservation};
 
 const AMOUNT_CENTS: u64 = 20;
 
@@ -53,7 +53,16 @@ fn build_order(
         ..PayRequest::new(id.parse().unwrap(), target)
     };
     let (amount_cents, calls) = (AMOUNT_CENTS, Vec::new());
-    Order { payer, payee, amount_cents, invoice_index, request, must_succeed: true, calls }
+    Order {
+        payer,
+        payee,
+        amount_cents,
+        invoice_index,
+        request,
+        must_succeed: true,
+        may_be_forgotten: false,
+        calls,
+    }
 }
 
 async fn expect_payment(network: Arc<Network>, ends: [usize; 2], has_invoice: bool) {
@@ -133,6 +142,9 @@ async fn pay_without_relays(network: &Arc<Network>) {
     for node in others {
         restart_node(network, node).await;
     }
+    // Both ends may lose their disks under the load, which would exceed the guarantee.
+    let is_closed = || close_reservations(network, CUSTOMER, |_| true);
+    network.expect_progress("the reservation is closed", is_closed).await;
 }
 
 /// Boots every node a week ahead, a week behind or at 1970, with the ledger down, and has each pay

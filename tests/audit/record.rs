@@ -83,6 +83,8 @@ pub struct Order {
     pub request: PayRequest,
     /// Whether the network was healthy and funded, apart from a fault that must not stop a payment.
     pub must_succeed: bool,
+    /// Whether payer and payee both lose their disks later, after which neither knows of it.
+    pub may_be_forgotten: bool,
     /// The first call, and then its repeats. The last one was made after healing.
     pub calls: Vec<Call>,
 }
@@ -103,6 +105,7 @@ impl Order {
     /// Whether the last call got an answer that never changes.
     pub fn is_finished(&self) -> bool {
         match &self.calls.last().unwrap().result {
+            Ok(answer) if answer.status == PaymentStatus::Unknown => self.may_be_forgotten,
             Ok(answer) => matches!(answer.status, PaymentStatus::Saved | PaymentStatus::Failed),
             Err(error) => error.is_duplicate,
         }

@@ -93,6 +93,10 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
     use FaultKind::*;
     let mut rng = StdRng::seed_from_u64(options.seed);
     let (losers, is_stopped) = (draw_disk_losers(&mut rng), Arc::<AtomicBool>::default());
+    // Only the drills make payments between two such nodes.
+    for order in &mut network.lock_record().orders {
+        order.may_be_forgotten = losers.contains(&order.payer) && losers.contains(&order.payee);
+    }
     let mut fork_rng = || StdRng::seed_from_u64(rng.random());
     let (mut payers, mut injectors) = (JoinSet::new(), JoinSet::new());
     for index in 0..NODE_COUNT {
@@ -254,14 +258,15 @@ async fn query_final_statuses(network: &Arc<Network>) {
     for first_index in 0..QUERY_TASK_COUNT {
         let network = network.clone();
         tasks.spawn(async move {
+            let mut has_timed_out = false;
             for index in (first_index..order_count).step_by(QUERY_TASK_COUNT) {
-                let is_final = wait_until(|| async {
+                // After one timeout the run has failed, and each further order is asked only once.
+                let is_done = wait_until(|| async {
                     repeat_order(&network, index, 5_000).await;
-                    network.lock_record().orders[index].is_finished()
-                });
-                if !is_final.await {
-                    return;
-                }
+                    has_timed_out || network.lock_record().orders[index].is_finished()
+                })
+                .await;
+                has_timed_out |= !is_done;
             }
             for index in (first_index..invoice_count).step_by(QUERY_TASK_COUNT) {
                 read_invoice(&network, index, Duration::ZERO).await;

@@ -52,7 +52,9 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
                 let is_reversal = is_status && payment.find_answer(PaymentStatus::Saved).is_some();
                 let mut attempts = run.iter_attempts(payment).filter(|_| !is_reversal);
                 let channel_fault = attempts.find_map(|it| find_attempt_fault(run, it, time));
-                (Some(index), party_fault.or(channel_fault))
+                let request = payment.request.filter(|_| finding.rule == Rule::FinalInvoice);
+                let till_fault = request.and_then(|it| find_till_fault(run, &it, finding.time));
+                (Some(index), party_fault.or(channel_fault).or(till_fault))
             }
             Subject::FundingLock(index) => {
                 let reservation = &run.reservations[run.funding_locks[index].reservation_index];
@@ -201,4 +203,12 @@ fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time)
         let payee = request.payee;
         format!("payee {payee} of a split payment lost its disk at {loss_time}, and a node on its routes is dishonest or absent")
     })
+}
+
+/// Returns a fault, up to `time`, that kept a channel from telling the payee of `request` that it
+/// has lost the invoice with its disk (S10).
+fn find_till_fault(run: &Run, request: &Request, time: Time) -> Option<String> {
+    let payee = run.get_node(request.payee);
+    payee.find_disk_loss(request.time).filter(|&loss_time| loss_time <= time)?;
+    payee.channel_indices.iter().find_map(|&index| run.channels[index].find_fault(time))
 }

@@ -316,3 +316,16 @@ fn unknown_payment_needs_the_disk_loss_of_both_parties() {
         history.assert_violations(expected);
     }
 }
+
+#[test]
+fn paid_invoice_may_be_forgotten_only_if_the_channel_peer_lost_its_disk_too() {
+    use meshpay_history::InvoiceStatus::{Expired, Paid};
+    for (kind, expected) in [(FaultKind::EmptyDisk, &[][..]), (FaultKind::Reboot, &[FinalInvoice])]
+    {
+        let mut history = History::new_saved();
+        history.push(Entry::Invoice { index: 0, status: Paid }).set_time(5.0);
+        history.restart_node(RELAY, kind).restart_node(PAYEE, FaultKind::EmptyDisk);
+        history.push(Entry::Invoice { index: 0, status: Expired }).close_channels();
+        history.assert_violations(expected);
+    }
+}
