@@ -339,9 +339,9 @@ impl Router {
     }
 
     /// Ends a search, with the route that the payee accepted, if any.
-    pub fn finish_search(&mut self, _now: Instant, search: SearchId, route: Option<&[Address]>) {
+    pub fn finish_search(&mut self, now: Instant, search: SearchId, route: Option<&[Address]>) {
         if let (Some(search), Some(route)) = (self.searches.remove(search), route) {
-            search.cache_route(&mut self.shared, route);
+            search.cache_route(&mut self.shared, now, route);
         }
     }
 

@@ -214,8 +214,9 @@ impl Search {
         self.discovery.handle_answer();
     }
 
-    /// Keeps the edges of the accepted `route` that came from hints or answers.
-    pub fn cache_route(&self, shared: &mut Shared, route: &[Address]) {
+    /// Records the accept, and keeps the edges of its `route` that came from hints or answers.
+    pub fn cache_route(&self, shared: &mut Shared, now: Instant, route: &[Address]) {
+        shared.cache.record_accept(now, self.payee);
         let hops = route
             .windows(2)
             .filter(|hop| shared.table.get_graph().find_edge(hop[0], hop[1]).is_none());

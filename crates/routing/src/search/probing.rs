@@ -102,12 +102,15 @@ impl Search {
         path: &[Hop],
     ) -> Option<Instant> {
         let options = &shared.config.options;
+        // Without the exception, a relay's limit on probes would cap a stream of payments to a phone.
+        let may_be_absent =
+            plan.graph.is_phone(self.payee) && !shared.cache.has_recent_accept(now, self.payee);
         let is_risky = self.attempt_count > 0
             || self.probes.sent_count > 0
             || plan.count_unlocated_relays(path) > 0
             || plan.find_carried_hop(path).is_some()
             || self.is_in_burst
-            || (!self.schedule.is_interactive && plan.graph.is_phone(self.payee));
+            || (!self.schedule.is_interactive && may_be_absent);
         // A probe is not carried. An interactive payment also probes for a live alternative.
         let is_live = plan.get_carry_delay(path).is_zero();
         let is_useful = options.probe_risky_routes

@@ -83,6 +83,18 @@ fn payment_to_an_address_locks_on_a_confirmed_route() {
 }
 
 #[test]
+fn phone_is_probed_unless_it_accepted_in_the_last_second() {
+    let mut network = create_detour(RouterOptions::default());
+    let pay_after = |delay_ms| {
+        network.run_for(Duration::from_millis(delay_ms));
+        let payment = network.pay_address(3, 4, 600);
+        assert_eq!(payment.result, Some(Ok(DIRECT_ROUTE.into())));
+        payment.discovery_message_count > 0
+    };
+    assert_eq!([0, 0, 1100].map(pay_after), [true, false, true]);
+}
+
+#[test]
 fn payment_to_an_address_signs_no_lock_on_a_hop_that_refused_a_probe() {
     let mut network = create_detour(RouterOptions::default());
     let hints = network.get_hints(4, None);
