@@ -38,6 +38,9 @@ pub struct Args {
     /// How long each run offers payments, after 40 s of warm-up
     #[arg(long, default_value_t = 180, value_parser = value_parser!(u32).range(1..))]
     duration_s: u32,
+    /// Caps the sum of each device's links [default: no cap]
+    #[arg(long, value_name = "BPS", value_parser = value_parser!(u64).range(1..))]
+    device_rate_bps: Option<u64>,
     /// The first rates to try for meshpay and for LDK, in payments per hour
     #[arg(long, num_args = 2, default_values_t = [540_000, 120_000], value_parser = value_parser!(u32).range(1..))]
     start_rates: Vec<u32>,
@@ -121,6 +124,7 @@ fn build_scenario(args: &Args, rate: f64) -> anyhow::Result<Scenario> {
         funding_scale: FUNDING_SCALE,
         ..GeneratorOptions::new(Preset::PortHalder, args.seed)
     })?;
+    scenario.settings.link.device_rate_bps = args.device_rate_bps;
     scenario.payments.retain(|payment| payment.time_us >= u64::from(WARM_UP_S) * SECOND_US);
     Ok(scenario)
 }

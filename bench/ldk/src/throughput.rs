@@ -42,6 +42,9 @@ pub struct Args {
     /// The number of payers, and of payees
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..=32))]
     pair_count: u32,
+    /// Run meshpay's payees as phones. Its payers and its relay are always kiosks
+    #[arg(long = "phone-payees")]
+    has_phone_payees: bool,
     /// The payments that each payer keeps in flight. LDK skips values above its 114 HTLCs
     #[arg(long, value_delimiter = ',', default_value = "1,8,32,64,110,200", value_parser = value_parser!(u32).range(1..=500))]
     windows: Vec<u32>,

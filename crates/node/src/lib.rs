@@ -27,4 +27,4 @@ pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
 pub use reservation_policy::ReservationOptions;
 pub use retransmit::{Path as DeliveryPath, select_spread};
-pub use transport::PAYMENT_MESSAGE_LIFETIME;
+pub use transport::{MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME};

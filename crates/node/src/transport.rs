@@ -33,9 +33,9 @@ const ADVERT_KIND: u8 = 0x83;
 pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
 const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long after an urgent lock the messages of its channel are urgent too.
-const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);
+pub const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);
 /// A lock with at most this much time left is one that a customer waits for.
-const MAX_URGENT_TIME_LEFT: Duration = Duration::from_secs(130);
+pub const MAX_URGENT_TIME_LEFT: Duration = Duration::from_secs(130);
 /// A prime that keeps every mesh topic within two bytes on the wire.
 const PAYMENT_TOPIC_COUNT: u32 = 16_001;
 /// The keys of payers and payees that a node remembers. A retransmission carries its sender's key.

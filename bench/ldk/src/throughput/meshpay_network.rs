@@ -12,6 +12,7 @@ use meshpay_daemon::{Client, Config, Home, LogLevel};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{self, ChannelPlan};
 use meshpay_protocol::{Amount, Identity, PaymentId};
+use meshpay_scenario::NodeId;
 use tokio::process::{Child, Command};
 
 use super::{Args, BALANCE_CENTS, Network, RELAY, get_pair_nodes};
@@ -25,12 +26,18 @@ pub struct MeshpayNetwork {
     amount_cents: u64,
 }
 
-/// Creates the homes of a relay and its `node_count - 1` channel peers.
-fn create_homes(directory: &Path, node_count: u32) -> anyhow::Result<Vec<Home>> {
+fn get_node_kind(args: &Args, node: NodeId) -> NodeKind {
+    let is_payee = (0..args.pair_count).any(|index| get_pair_nodes(index)[1] == node);
+    if is_payee && args.has_phone_payees { NodeKind::Phone } else { NodeKind::Kiosk }
+}
+
+/// Creates the homes of the relay, the payers and the payees.
+fn create_homes(args: &Args, directory: &Path) -> anyhow::Result<Vec<Home>> {
+    let node_count = 2 * args.pair_count + 1;
     let identities = provision::derive_identities(KEY_SEED, node_count).into_iter();
     let deposits = [Amount(BALANCE_CENTS); 2];
     let town = provision::Town {
-        nodes: identities.map(|identity| (identity, NodeKind::Kiosk)).collect(),
+        nodes: identities.zip((0..).map(|node| get_node_kind(args, node))).collect(),
         channels: (1..node_count as usize)
             .map(|node| ChannelPlan { nodes: [RELAY as usize, node], deposits })
             .collect(),
@@ -45,7 +52,7 @@ fn create_homes(directory: &Path, node_count: u32) -> anyhow::Result<Vec<Home>> 
     let mut homes = Vec::new();
     for (node, channel_list) in (0..).zip(channel_lists) {
         let mut config = Config {
-            kind: NodeKind::Kiosk,
+            kind: get_node_kind(args, node),
             udp_listen: Some(addresses[node as usize]),
             neighbors: if node == RELAY { leaf_addresses } else { relay_address }
                 .iter()
@@ -77,7 +84,7 @@ async fn wait_for_node(home: &Home) -> Client {
 
 impl Network for MeshpayNetwork {
     async fn start_nodes(args: &Args, directory: &Path) -> anyhow::Result<Self> {
-        let homes = create_homes(directory, 2 * args.pair_count + 1)?;
+        let homes = create_homes(args, directory)?;
         let spawn_node = |home: &Home| {
             let mut command = Command::new(&args.meshpay_path);
             command.args(["node", "--home"]).arg(home.get_directory()).kill_on_drop(true);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, Message, PathEstimate, Priority};
-use meshpay_node::{DeliveryPath, PAYMENT_MESSAGE_LIFETIME, select_spread};
+use meshpay_node::{DeliveryPath, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME, select_spread};
 use meshpay_scenario::NodeId;
 use meshpay_sim::engine::{self, Device, Input};
 
@@ -66,6 +66,8 @@ struct Process {
     streams: BTreeMap<NodeId, (Address, Stream)>,
     /// The peers whose streams must be polled.
     changed_peers: BTreeSet<NodeId>,
+    /// Until when the segments for a peer belong to a payment that a customer waits for.
+    urgent_peers: BTreeMap<NodeId, Instant>,
     stream_deadline: Option<Instant>,
     needs_processing: bool,
     is_syncing: bool,
@@ -92,6 +94,15 @@ impl Machine {
         let now = self.convert_time(time_us);
         if let Power::On(process) = &mut self.power {
             process.mesh.announce_location(now);
+        }
+    }
+
+    /// Makes the next segments for `peer` urgent, as a meshpay node does for a lock with a near
+    /// deadline.
+    pub fn mark_urgent(&mut self, time_us: i64, peer: NodeId) {
+        let now = self.convert_time(time_us);
+        if let Power::On(process) = &mut self.power {
+            process.urgent_peers.insert(peer, now + URGENT_EXCHANGE_TIME);
         }
     }
 
@@ -141,6 +152,7 @@ impl Machine {
             mesh: Mesh::new(MeshConfig::new(address, kind), seed, now),
             streams: BTreeMap::new(),
             changed_peers: BTreeSet::new(),
+            urgent_peers: BTreeMap::new(),
             stream_deadline: None,
             needs_processing: true,
             is_syncing: false,
@@ -332,7 +344,8 @@ impl Process {
         for peer in std::mem::take(&mut self.changed_peers) {
             let Some((address, stream)) = self.streams.get_mut(&peer) else { continue };
             let path = DeliveryPath::estimate(&self.mesh, now, *address, None);
-            let is_urgent = stream.get_unacked_byte_count() <= tuning.urgent_bytes;
+            let is_short = stream.get_unacked_byte_count() <= tuning.urgent_bytes;
+            let is_urgent = self.urgent_peers.get(&peer).is_some_and(|until| now < *until);
             for Transmission { segment, topic } in stream.poll_transmissions(now, path, tuning) {
                 let (payload, spread) =
                     (postcard::to_vec(&segment)?, select_spread(stream.get_loss_count()));
@@ -340,9 +353,9 @@ impl Process {
                 let message = Message {
                     destination: *address,
                     locator: None,
-                    priority: if is_urgent { Priority::Resolve } else { Priority::Lock },
+                    priority: if is_short { Priority::Resolve } else { Priority::Lock },
                     lifetime: PAYMENT_MESSAGE_LIFETIME,
-                    carry: Some(Carry { spread, ..Carry::default() }),
+                    carry: Some(Carry { spread, is_urgent, ..Carry::default() }),
                     topic,
                     payload,
                 };

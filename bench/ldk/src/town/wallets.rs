@@ -2,10 +2,13 @@
 //! payee could claim both of two parallel attempts.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use lightning::types::payment::PaymentHash;
 use meshpay_history::{Entry, Fingerprint, NodeEvent, PaymentName, PaymentStatus};
-use meshpay_scenario::{Method, NodeId, Payment, SECOND_US};
+use meshpay_node::MAX_URGENT_TIME_LEFT;
+use meshpay_routing::MAX_INTERACTIVE_TIMEOUT;
+use meshpay_scenario::{Method, NodeId, Payment};
 use meshpay_sim::plan;
 
 use super::machine::Command;
@@ -13,8 +16,6 @@ use super::routes::Query;
 use super::{Task, Town};
 use crate::ldk::{Attempt, AttemptId, Hop, Invoice, Outcome};
 
-/// The least time to the deadline at which an HTLC is handed to carriers, as in meshpay.
-const MIN_CARRY_US: u64 = 120 * SECOND_US;
 /// A payer with no route looks again this many times within the payment's timeout.
 const SEARCH_COUNT: u64 = 100;
 /// Later retries are paced like searches. An attempt that the payer's own node refuses takes no
@@ -92,12 +93,20 @@ impl Town<'_> {
             self.fail_payment(index);
             return Ok(());
         }
-        let may_be_carried = remaining_us >= MIN_CARRY_US;
+        let time_left = Duration::from_micros(remaining_us);
+        let may_be_carried = time_left > MAX_INTERACTIVE_TIMEOUT;
         let Some(route) = self.find_route(index, may_be_carried) else {
             let delay_us = payment.timeout_us.div_ceil(SEARCH_COUNT);
             self.tasks.push(now_us + delay_us.cast_signed(), Task::Attempt { index });
             return Ok(());
         };
+        if time_left <= MAX_URGENT_TIME_LEFT {
+            for (node, peer) in
+                route.windows(2).flat_map(|hop| [(hop[0], hop[1]), (hop[1], hop[0])])
+            {
+                self.engine.visit_device(node, |machine| machine.mark_urgent(now_us, peer));
+            }
+        }
         let hops = self.build_hops(&route, payment.amount_cents);
         let Some(order) = self.wallets.orders.get_mut(&index) else { return Ok(()) };
         let id = AttemptId { payment_index: index, attempt_index: order.attempt_count };
