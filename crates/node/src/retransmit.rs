@@ -82,6 +82,9 @@ pub(crate) struct Retransmitter {
     timers: BTreeMap<Topic, Timer>,
     by_deadline: BTreeSet<(Instant, Topic)>,
     by_receiver: BTreeMap<Address, BTreeSet<Topic>>,
+    /// Includes every receiver with a carried message. Every live message would otherwise visit all
+    /// timers of its sender, of which a busy payer has thousands.
+    carried_receivers: BTreeSet<Address>,
 }
 
 #[derive(Debug)]
@@ -127,11 +130,15 @@ impl Retransmitter {
         );
         self.by_deadline.insert((deadline, topic));
         self.by_receiver.entry(receiver).or_default().insert(topic);
+        self.record_path(receiver, path);
         (retry_count, select_spread(loss_count))
     }
 
     /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
     pub fn handle_live_message(&mut self, now: Instant, sender: Address) {
+        if !self.carried_receivers.remove(&sender) {
+            return;
+        }
         self.move_deadlines(sender, |timer, deadline| {
             if !std::mem::take(&mut timer.is_carried) {
                 return deadline;
@@ -153,10 +160,17 @@ impl Retransmitter {
 
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
     pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
+        self.record_path(receiver, path);
         self.move_deadlines(receiver, |timer, deadline| {
             timer.is_carried |= matches!(path, Path::Carried(_));
             deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
         });
+    }
+
+    fn record_path(&mut self, receiver: Address, path: Path) {
+        if matches!(path, Path::Carried(_)) && self.by_receiver.contains_key(&receiver) {
+            self.carried_receivers.insert(receiver);
+        }
     }
 
     fn move_deadlines(
@@ -200,6 +214,7 @@ impl Retransmitter {
         topics.remove(&topic);
         if topics.is_empty() {
             self.by_receiver.remove(&timer.receiver);
+            self.carried_receivers.remove(&timer.receiver);
         }
         Some(timer)
     }
@@ -240,6 +255,21 @@ mod tests {
             Path::Live(Duration::from_millis(latency_ms)).compute_timeout(0).as_millis()
         });
         assert_eq!(timeouts_ms, [2320, 6000, 10_000, 20_000]);
+    }
+
+    #[test]
+    fn a_live_message_brings_forward_the_repeat_of_a_carried_one() {
+        let carried = Path::Carried(Duration::from_secs(300));
+        let [mut sent_carried, mut sent_live] = [carried, LIVE].map(|path| {
+            let mut retransmitter = Retransmitter::default();
+            retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, path);
+            retransmitter
+        });
+        sent_live.handle_undeliverable(RECEIVER, carried);
+        for retransmitter in [&mut sent_carried, &mut sent_live] {
+            retransmitter.handle_live_message(at_ms(9000), RECEIVER);
+            assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
+        }
     }
 
     #[test]
