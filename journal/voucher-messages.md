@@ -17,6 +17,7 @@ commits, which is already over. Where messages are carried, each one also costs 
 | a beneficiary with no record, before the resume | silence (V3); a status that decides nothing | The status. With silence the funder's other payments wait behind the voucher until their deadline, although a route may exist. |
 | a commit whose invoice another payment holds | refuse (V5); wait | Wait. A wiped beneficiary can recover a lock that it had released while it showed the voucher as paid, and a refusal would reverse that. |
 | an accepted voucher's hold on its invoice | in memory; stored | Stored, at the cost of one commit. Otherwise the invoice would show `expired` after a reboot, and then be paid. The hold ends with any higher claim, since the voucher's total can then never be exact. |
+| an offer that is rejected while an abandoned voucher holds its invoice | fail the payment; abort the hold and offer again | The second. With the first, a payer that timed out and paid the same invoice again got `invoice_taken` from its own voucher, in 4 of 4 tries on real processes. The rejection lists the holds, so the answer that aborts them carries the offer too. |
 | repeating the highest claim (V6) | on the retransmission timer; after the first hop has lagged for an hour, then at doubling intervals | The second. In a scattered town the first hop normally lags for tens of minutes, and a wiped beneficiary asks by itself, with its funding accept. |
 | an ordinary search beside the voucher | at once; only when the voucher is rejected | Only then. Both need the same exchanges between payer and payee, so a route adds locks and no chance. |
 

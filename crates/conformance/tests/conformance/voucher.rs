@@ -312,6 +312,22 @@ fn old_offer_does_not_free_the_invoice_of_a_commit() {
     assert_eq!(world.get_status(other), Some(Status::Failed));
 }
 
+#[test]
+fn abandoned_voucher_does_not_fail_the_next_payment_of_its_invoice() {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice_for(BENEFICIARY, 1, HOLD_DURATION);
+    let abandoned = world.pay_by_voucher(ENDS, 1, Some(invoice));
+    let late_offer = world.take_packet(FUNDER, Kind::Funder);
+    world.advance_time(meshpay_conformance::TIMEOUT);
+    assert_eq!(world.get_status(abandoned), Some(Status::Failed));
+    world.deliver(&late_offer);
+    world.drop_packets();
+    let payment = world.pay_by_voucher(ENDS, 1, Some(invoice));
+    world.deliver_matching(is_direct);
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    assert_saved(&mut world, payment, &[-1, 0, 1]);
+}
+
 /// X65
 #[test]
 fn payment_is_paid_by_a_route_or_by_a_delayed_commit() {

@@ -8,6 +8,7 @@ use crate::engine::payer::Payer;
 use crate::engine::{Defect, Scope};
 use crate::funding::FundingClaim;
 use crate::keys::NodeKey;
+use crate::lock::ReleaseCause;
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
     VoucherDecision,
@@ -140,6 +141,9 @@ impl Funder {
         new.follow_first_hop(scope, payer);
         if new.phase == Phase::Open && new.get_total() == old.get_total() {
             self.commit_offer(scope, payer, &mut new, &accepted);
+            // The cause may be the hold of an abandoned voucher. The answer aborts that one and
+            // repeats the offer, so the beneficiary decides again.
+            let decision = decision.filter(|(_, it)| accepted.is_empty() || !is_due_to_hold(it));
             self.handle_rejection(scope, &new, status, decision);
         }
         let aborted = Vec::from_iter(accepted.iter().copied().filter(|hash| {
@@ -155,6 +159,14 @@ impl Funder {
         }
         Ok(())
     }
+}
+
+/// Whether an accepted voucher that holds an invoice can cause `decision`.
+fn is_due_to_hold(decision: &VoucherDecision) -> bool {
+    matches!(
+        decision,
+        VoucherDecision::Rejected(ReleaseCause::InvoiceTaken | ReleaseCause::TooManyLocks)
+    )
 }
 
 /// Closes a virtual channel of which this node has no record (V7). It stores nothing, since any
