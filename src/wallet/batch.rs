@@ -8,22 +8,24 @@ mod results;
 mod status;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
-use meshpay_daemon::model::{ErrorBody, ErrorCode, HistoryState, Info, PayRequest, format_amount};
+use meshpay_daemon::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, format_amount};
 use meshpay_daemon::{Client, ClientError};
 
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
 use self::status::{BatchName, Status, find_statuses};
+use super::history::wait_for_verification;
 use super::payment::PaymentLimits;
 use super::{Context, Outcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// How long a node that has just started gets to learn from its peers that its store is old.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const UNVERIFIED_MESSAGE: &str = "a channel peer has not answered since the node started, so this \
+    wallet cannot confirm whom the batch has paid. Run it again when `channel list` shows no channel \
+    as resuming; if the batch is new or the wallet's data is not from a backup, add --force";
 
 #[derive(clap::Args)]
 pub struct BatchArgs {
@@ -52,14 +54,17 @@ pub struct BatchArgs {
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
     let recipients = read_recipients(&args.file)?;
     let client = args.limits.create_client(context)?;
-    let info = wait_for_verification(&client).await?;
+    let (info, is_unverified) = wait_for_verification(&client).await?;
     let (mut statuses, doubt) = find_statuses(&client, &info, &args.batch, &recipients).await?;
     let summary = Summary::count(&recipients, &statuses);
     let (due_cents, balance_cents) = (summary.get_due_cents(), info.balance.balance_cents);
-    let doubt = doubt.filter(|_| !args.force && due_cents > 0);
+    let doubt = doubt
+        .or(is_unverified.then(|| UNVERIFIED_MESSAGE.to_owned()))
+        .filter(|_| !args.force && due_cents > 0);
     let shortage = (due_cents > balance_cents).then(|| {
         let [due, balance] = [due_cents, balance_cents].map(format_amount);
-        format!("the batch needs {due} and the relays' fees, and you have {balance}")
+        let held = info.balance.describe_held_funds();
+        format!("the batch needs {due} and the relays' fees, and you have {balance}.{held}")
     });
     if args.dry_run {
         results::print_plan(context, &recipients, &statuses, &summary)?;
@@ -98,17 +103,6 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
             .print_warnings(&[format!("{error:#}; run the command again for the results")]);
     }
     Ok(summary.get_outcome())
-}
-
-async fn wait_for_verification(client: &Client) -> Result<Info, ClientError> {
-    let start = Instant::now();
-    loop {
-        let info = client.get_info().await?;
-        if info.history != HistoryState::Unverified || start.elapsed() > VERIFICATION_TIMEOUT {
-            return Ok(info);
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
 }
 
 /// Gives each recipient that is not paid one more payment, or waits for the one that it has.

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshpay_base::Address;
 use meshpay_daemon::model::{
-    Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name,
+    Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name, is_awaiting_resume,
 };
 use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
@@ -20,6 +20,9 @@ use crate::console::ignore_broken_pipe;
 const PAGE_SIZE: usize = HistoryQuery::MAX_LIMIT;
 /// How often the export tries to read the balance between two equal ends of the history.
 const SNAPSHOT_ATTEMPT_COUNT: usize = 10;
+/// How long a node that has just started gets to learn from its peers that its store is old.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct HistoryArgs {
@@ -68,6 +71,22 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
         context.printer.print_note(&format!("Older entries: add --before {before}"));
     }
     Ok(Outcome::Success)
+}
+
+/// Waits for the resumes that show whether the store is old. Returns the node's state, and whether
+/// one is still missing after [`VERIFICATION_TIMEOUT`].
+pub async fn wait_for_verification(client: &Client) -> Result<(Info, bool), ClientError> {
+    let start = Instant::now();
+    loop {
+        // Read first, so that a resume in between shows in the history's state.
+        let channels = client.list_channels().await?;
+        let info = client.get_info().await?;
+        let is_unverified = is_awaiting_resume(info.history, &channels);
+        if !is_unverified || start.elapsed() > VERIFICATION_TIMEOUT {
+            return Ok((info, is_unverified));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Calls `visit` for every entry, newest first.
@@ -166,7 +185,7 @@ impl Statement {
         let other_cents =
             i128::from(info.balance.balance_cents) - held_change_cents - self.balance_cents;
         let other_memo = if info.statistics.busy_channel_count > 0 {
-            "Channels are still settling; export again later"
+            "Channels are still settling, or relay a reservation that has not ended"
         } else {
             "Activity that this store has no record of, as after a restore"
         };

@@ -53,7 +53,7 @@ pub struct PayArgs {
     #[arg(value_parser = parse_amount)]
     amount: Option<u64>,
     /// Send the most that can reach the address: the whole balance, less the fees
-    #[arg(long, conflicts_with_all = ["amount", "repeat"])]
+    #[arg(long, conflicts_with = "amount")]
     all: bool,
     /// Show the amount and the fee, and pay nothing
     #[arg(long, conflicts_with = "id")]
@@ -84,8 +84,25 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         may_reuse_id: args.id.is_some() && !args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
-    if args.all || args.quote {
+    // The first request with this id has set the amount of `--all`, and changed the balance.
+    let mut missing_record = None;
+    if args.all && args.id.is_some() {
+        let client = context.create_client(Duration::ZERO)?;
+        match client.wait_for_payment(id, Wait::None, Duration::ZERO).await {
+            Ok(earlier) => request.amount_cents = Some(earlier.amount_cents),
+            Err(error) if args.repeat => return Err(error.into()),
+            Err(ClientError::Api(error)) if error.code == ErrorCode::NotFound => {}
+            Err(ClientError::Api(error)) if error.code == ErrorCode::Unrecorded => {
+                missing_record = (!args.first).then_some(ClientError::Api(error));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    if args.quote || args.all && request.amount_cents.is_none() {
         let quote = request_quote(context, &request, args.all).await?;
+        if let Some(error) = missing_record.filter(|_| quote.failure.is_some()) {
+            return Err(error.into());
+        }
         if args.quote || quote.failure.is_some() {
             return report_quote(context, &quote);
         }

@@ -7,7 +7,7 @@ use meshpay_daemon::Client;
 use meshpay_daemon::model::{HistoryKind, PayRequest, Refund};
 use meshpay_protocol::PaymentId;
 
-use super::history::visit_entries;
+use super::history::{visit_entries, wait_for_verification};
 use super::payee::Payees;
 use super::payment::{PaymentLimits, report_payment};
 use super::{Context, Outcome};
@@ -16,7 +16,7 @@ use super::{Context, Outcome};
 pub struct RefundArgs {
     /// The id of a received payment, as `history` shows it, or its receipt (mpr1...)
     payment: String,
-    /// Refund although the wallet has lost history, and cannot rule out an earlier refund
+    /// Refund although the wallet may have lost history, and cannot rule out an earlier refund
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -29,6 +29,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Ok(id) => find_receipt(&client, id).await?,
         Err(_) => args.payment,
     };
+    wait_for_verification(&client).await?;
     let Refund { id, target, amount_cents, memo, payment, warnings } =
         client.prepare_refund(receipt).await?;
     if let Some(warning) = warnings.first().filter(|_| !args.force) {

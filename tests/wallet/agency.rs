@@ -7,7 +7,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::network::{DEPOSIT_CENTS, Network};
+use crate::network::{DEPOSIT_CENTS, Network, Node, get_text};
 use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process, assert_contains, wait_until};
 
@@ -151,4 +151,41 @@ fn wallet_that_has_lost_history_does_not_guess_whom_it_paid() {
     agency.run("Week 1", &["--force"]).expect_error(1, "may hold receipts");
     assert_eq!(agency.read_column("status"), ["paid"; 2]);
     agency.expect_received([1100, 1250]);
+}
+
+#[test]
+fn old_store_repeats_no_batch_or_refund_before_its_channels_resume() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{0},10\n");
+    let sale_id = get_text(&agency.network.pay_invoice(0, 1, "3.00")["id"]);
+    agency.network.wait_until_idle();
+    let data = agency.network.nodes[1].home.get_data_directory();
+    let backup = data.with_extension("backup");
+    agency.network.nodes[1].kill();
+    assert!(Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
+    agency.network.nodes[1].start();
+    agency.network.wait_until_idle();
+
+    // After a failure, each is paid under an id that the backup does not derive.
+    agency.network.nodes[0].kill();
+    agency.run("Week 1", &["--timeout", "1"]).expect_code(3);
+    agency.network.nodes[1].run(&["refund", &sale_id, "--timeout", "1"]).expect_code(3);
+    agency.network.nodes[0].start();
+    agency.network.wait_until_idle();
+    agency.run("Week 1", &[]).expect_code(0);
+    agency.network.nodes[1].run(&["refund", &sale_id]).expect_code(0);
+    agency.expect_received([1000, 0]);
+
+    agency.network.nodes.iter_mut().for_each(Node::kill);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&backup, &data).unwrap();
+    agency.network.nodes[1].start();
+    let expected = "channel peer has not answered since";
+    agency.run("Week 1", &[]).expect_error(1, expected);
+    agency.network.nodes[1].run(&["refund", &sale_id]).expect_error(1, expected);
+    for index in [0, 2] {
+        agency.network.nodes[index].start();
+    }
+    agency.run("Week 1", &[]).expect_error(1, "has lost history");
+    agency.expect_received([1000, 0]);
 }

@@ -113,6 +113,21 @@ fn reservation_that_cannot_open_says_why_and_holds_nothing() {
     assert_eq!(network.get_idle_balances()[0], DEPOSIT_CENTS);
 }
 
+#[test]
+fn quote_and_shortage_take_reserved_money_into_account() {
+    let network = start_town();
+    let (payer, relay_address) = (&network.nodes[0], network.nodes[1].get_address());
+    payer.run_json(&["reservation", "open", "Water", "20.00"]);
+    payer.run_json(&["pay", &relay_address, "75.00"]);
+    for options in [&[][..], &["--quote"]] {
+        let exit = payer.run(&[&["pay", &relay_address, "10.00"], options].concat()).expect_code(3);
+        assert_contains(&exit.stdout, "you have 4.94. 20.06 more is in your reservations");
+    }
+    let quote = payer.run_json(&["pay", "Water", "10.00", "--quote"]);
+    assert_eq!(quote["fee_cents"], 3 * FEE_CENTS / 2);
+    assert_eq!(payer.run_json(&["pay", "Water", "10.00"])["fee_cents"], quote["fee_cents"]);
+}
+
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
 async fn resident_reserves_pays_and_closes_on_the_page() {

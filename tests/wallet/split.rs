@@ -1,6 +1,7 @@
 //! Payments that need several routes.
 
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, get_text};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID, get_text};
+use crate::outcomes::wipe_store;
 
 const PAYER: usize = 0;
 const PAYEE: usize = 4;
@@ -64,4 +65,25 @@ fn wallet_pays_what_it_says_it_can_send() {
     crate::process::assert_contains(&exit.stdout, "with the relays' fee of");
     assert_eq!(payer.run_json(&["pay", &address, &format!("{max_cents}c")])["part_count"], 2);
     assert_eq!(network.get_idle_balances()[0], 0);
+}
+
+#[test]
+fn second_request_for_the_whole_balance_reports_the_first_payment() {
+    let mut network = Network::start_line(2);
+    let address = network.nodes[1].get_address();
+    let arguments = ["pay", &address, "--all", "--id", PAYMENT_ID];
+    let repeat_arguments = [&arguments[..], &["--repeat"]].concat();
+    let payer = &network.nodes[0];
+    payer.run(&repeat_arguments).expect_error(1, "no payment has id");
+    let payment = payer.run_json(&arguments);
+    assert_eq!(payer.run_json(&arguments), payment);
+    network.pay_invoice(1, 0, "1.00");
+    assert_eq!(payer.run_json(&arguments), payment);
+    assert_eq!(payer.run_json(&repeat_arguments), payment);
+
+    network.pay_invoice(0, 1, "1.00");
+    network.wait_until_idle();
+    wipe_store(&mut network.nodes[0]);
+    assert_eq!(network.get_idle_balances()[0], 0);
+    network.nodes[0].run(&arguments).expect_error(4, "cannot know");
 }

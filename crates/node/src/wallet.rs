@@ -12,7 +12,7 @@ use meshpay_protocol::{
 
 use crate::api::{
     ApiError, CloseMode, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT,
-    NodeInfo, PayRequest, Request, Response, Wait,
+    NodeInfo, PayRequest, Quote, Request, Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -259,6 +259,9 @@ impl Node {
             resolve_target(target, amount.or(is_max.then_some(Amount::MAX)))?;
         self.check_other_node(&payee)?;
         check_amount(amount)?;
+        if let Some(fee) = self.engine.quote_voucher(payee.key, amount).filter(|_| !is_max) {
+            return Ok(Some(Response::Quote(Ok(Quote { amount, fee, part_count: 1 }))));
+        }
         let request = RouteRequest {
             payee: payee.key.to_address(),
             hints: payee.hints,

@@ -89,6 +89,11 @@ impl Engine {
         roles.funder.request_voucher(scope, &roles.payer, id, max_fee)
     }
 
+    /// The fee of paying `amount` to `payee` with a voucher, if an open reservation covers it.
+    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
+        self.roles.funder.quote_voucher(payee, amount)
+    }
+
     /// A new name for a reservation.
     pub fn draw_reservation_id(&mut self) -> ReservationId {
         ReservationId(self.services.draw_random())

@@ -69,6 +69,12 @@ impl Failure {
         }
     }
 
+    /// Whether the payer's own funds were too small.
+    pub fn is_own_shortage(&self) -> bool {
+        self.reason == FailureReason::NoLiquidity.as_str()
+            && self.party == Some(FailureParty::Payer)
+    }
+
     /// Records that the payment's open locks hold `locked`, and says so in the message.
     pub fn set_locked_funds(&mut self, locked: Amount) {
         self.locked_cents = Some(locked.0);

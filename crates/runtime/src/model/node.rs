@@ -6,7 +6,7 @@ use meshpay_protocol::NodeKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Payment, Receipt};
+use super::{Payment, Receipt, format_amount};
 use crate::link::LinkDescription;
 
 /// A node's identity, funds and counters.
@@ -68,6 +68,21 @@ pub struct Balance {
     pub max_receivable_cents: u64,
     /// The ledger account's balance at the last ledger visit.
     pub account_cents: u64,
+}
+
+impl Balance {
+    /// Returns a sentence on each part of the node's money that is not in `balance_cents`, to append
+    /// to a message on a shortage.
+    pub fn describe_held_funds(&self) -> String {
+        let parts = [
+            (self.locked_cents, "is locked for payments that have not ended"),
+            (self.reserved_cents, "is in your reservations; closing one returns its money"),
+            (self.unredeemed_cents, "joins the balance when your channel peers are in contact"),
+            (self.relayed_cents, "is held for the reservations of others"),
+        ];
+        let held = parts.into_iter().filter(|(cents, _)| *cents > 0);
+        held.map(|(cents, state)| format!(" {} more {state}.", format_amount(cents))).collect()
+    }
 }
 
 /// Gauges, and counters since the node's boot.

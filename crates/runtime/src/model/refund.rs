@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use super::Payment;
+use super::{Channel, ChannelPhase, HistoryState, Payment};
 
 /// The payment that returns a received one to its payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,6 +21,14 @@ pub struct Refund {
     pub payment: Option<Payment>,
     /// Why the payment may have been refunded although `payment` is null, for display.
     pub warnings: Vec<String>,
+}
+
+/// Whether a wallet with `history` and `channels` still waits for a channel peer to show if its
+/// store is old. An old store lacks failures too, so [`derive_payment_id`] would give an id that
+/// the payee has never seen, and the payee could not stop a second payment.
+pub fn is_awaiting_resume(history: HistoryState, channels: &[Channel]) -> bool {
+    history == HistoryState::Unverified
+        && channels.iter().any(|channel| channel.phase == ChannelPhase::Resuming)
 }
 
 /// Returns the id of the payment to `payee` for `subject`, after `failure_count` of them have

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_protocol::{PaymentId, text};
+use meshpay_protocol::{Amount, PaymentId, text};
 
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
-use crate::model::{PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery};
+use crate::model::{
+    Failure, Info, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+};
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
@@ -73,8 +75,20 @@ impl Wallet {
             && let Ok(Response::LockedFunds(locked)) =
                 self.handle.call_node(Request::GetLockedFunds { id: payment.id }).await
         {
+            self.add_held_funds(failure, locked).await;
             failure.set_locked_funds(locked);
         }
         payment
+    }
+
+    /// Adds the money outside the balance to a `failure` for lack of own funds. `excluded` is what
+    /// the failed payment itself has locked.
+    pub(super) async fn add_held_funds(&self, failure: &mut Failure, excluded: Amount) {
+        if failure.is_own_shortage()
+            && let Ok(Info { mut balance, .. }) = self.get_info().await
+        {
+            balance.locked_cents = balance.locked_cents.saturating_sub(excluded.0);
+            failure.message += &balance.describe_held_funds();
+        }
     }
 }

@@ -23,7 +23,9 @@ impl Wallet {
                 failure: None,
             },
             Err(reason) => {
-                Quote { failure: Some(Failure::new(reason, asked_amount)), ..Quote::default() }
+                let mut failure = Failure::new(reason, asked_amount);
+                self.add_held_funds(&mut failure, Amount::ZERO).await;
+                Quote { failure: Some(failure), ..Quote::default() }
             }
         })
     }

@@ -6,7 +6,9 @@ use meshpay_protocol::text::Contact;
 use meshpay_protocol::{PaymentStatus, Receipt};
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id};
+use crate::model::{
+    ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id, is_awaiting_resume,
+};
 
 impl Wallet {
     /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
@@ -17,6 +19,8 @@ impl Wallet {
         let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
         let receipt: Receipt =
             request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
+        // Read first, so that a resume in between shows in the history's state.
+        let channels = self.list_channels().await?;
         let info = call_node!(self, Request::GetInfo, Response::Info);
         if receipt.terms.payee != info.key || !receipt.verify() {
             return Err(reject(
@@ -40,10 +44,17 @@ impl Wallet {
                 Err(error) => return Err(error),
             }
         };
-        let warning =
-            "This wallet has lost history, so it cannot tell whether it has refunded this payment.";
-        let is_in_doubt = payment.is_none() && info.history == HistoryState::Lost;
-        let warnings = Vec::from_iter(is_in_doubt.then(|| warning.to_owned()));
+        let warning = match info.history {
+            _ if payment.is_some() => None,
+            HistoryState::Lost => Some(
+                "This wallet has lost history, so it cannot tell whether it has refunded this payment.",
+            ),
+            history => is_awaiting_resume(history, &channels).then_some(
+                "A channel peer has not answered since this wallet started. If its data is from a \
+                 backup, it may have refunded this payment already.",
+            ),
+        };
+        let warnings = Vec::from_iter(warning.map(str::to_owned));
         // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
         let contact =
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };

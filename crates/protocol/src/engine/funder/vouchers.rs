@@ -39,14 +39,25 @@ impl Reservation {
         (total <= self.condition.capacity).then(|| (total, cost.saturating_sub(amount)))
     }
 
+    /// The fee of a voucher for `amount` to `payee`, if this reservation can pay it.
+    fn compute_voucher_fee(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
+        let is_usable = self.phase == Phase::Open && self.condition.beneficiary == payee;
+        self.price_voucher(amount).filter(|_| is_usable).map(|(_, fee)| fee)
+    }
+
     fn can_pay(&self, request: &VoucherRequest) -> bool {
-        self.phase == Phase::Open
-            && self.condition.beneficiary == request.payee
-            && self.price_voucher(request.amount).is_some_and(|(_, fee)| fee <= request.max_fee)
+        self.compute_voucher_fee(request.payee, request.amount)
+            .is_some_and(|fee| fee <= request.max_fee)
     }
 }
 
 impl Funder {
+    /// The highest fee that a voucher for `amount` to `payee` may cost, if a reservation covers it.
+    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
+        let reservations = self.reservations.iter_with(payee.to_address());
+        reservations.filter_map(|it| it.compute_voucher_fee(payee, amount)).max()
+    }
+
     /// Pays the pending payment `id` with a voucher, if a reservation covers it. Returns whether one
     /// does. Should that change, [`Effect::VoucherFailed`] follows.
     pub fn request_voucher(
