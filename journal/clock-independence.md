@@ -23,13 +23,19 @@ Only the last was built; the others were rejected by reasoning.
 
 ## How it works
 
-An update that adds locks carries its sender's uptime and each lock's time left, in tenths of a second: about 5
+An update that adds locks carries its sender's uptime and each lock's time left, in tenths of a second: about 8
 bytes, and 1 on other updates. The receiver's clock minus that uptime is a constant plus the delay, so the fastest
 message so far gives the constant. Two corrections came from thinking through long runs:
 
 - Crystals drift. At 50 parts in a million a fixed minimum is 43 s wrong after ten days, and every short payment
   would look late. The minimum therefore ages by 200 parts in a million.
 - A virtual machine's monotonic clock can stall. Two messages in a row with the same delay reset the minimum.
+
+The first version stopped there, and broke the lock bound. Until one message of a boot has been fast, the estimate is too
+short by that message's whole delay, so a relay held an unsigned lock 10 s past its deadline in the fault search, and
+longer where locks are carried. The sender now also says what the receiver's uptime was at least, which bounds the delay from
+above. A date that lies between the two bounds decides. A wrong clock can therefore move a deadline only within what the
+monotonic clocks leave open, and never that of a lock with under a minute left, which no relay holds for more than 3 s.
 
 The date in the lock has a tolerance of 15 days: 7 for each of two nodes, and one for the ledger. A relay is safe as
 long as a new lock's claim expiry is more than 30 days after the last time that the ledger signed, and it now is at

@@ -24,6 +24,13 @@ const MAX_READING_DELAY: Duration = Duration::from_secs(3600);
 /// The channel peers whose readings a node keeps.
 const MAX_READING_COUNT: usize = 15;
 
+/// A lock with no more time left waits for seconds at most, so its date never shortens that time.
+const MAX_UNDATED_TIME_LEFT: Duration = Duration::from_secs(60);
+/// What a lock's date leaves it at least, so that a live route works with any clocks.
+const MIN_DATED_TIME_LEFT: Duration = Duration::from_secs(3);
+/// Dates and two nodes' estimates of the time are whole seconds.
+const DATE_ROUNDING: Duration = Duration::from_secs(2);
+
 /// A duration in tenths of a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticks(pub u32);
@@ -57,6 +64,8 @@ pub struct ClockReading {
 pub struct LockTiming {
     /// Since the sender's boot. The receiver derives the time in transit from it.
     pub uptime: Ticks,
+    /// What the receiver's uptime was at least when the update left, which bounds that time.
+    pub min_receiver_uptime: Ticks,
     /// For each lock that the update's lists add, in their order.
     pub times_left: Vec<Ticks>,
 }
@@ -196,27 +205,50 @@ impl Clock {
         }
     }
 
-    /// The timing of an update that adds locks with `deadlines`; `None` if it adds none.
+    /// The timing of an update to the boot `nonce` of `peer` that adds locks with `deadlines`; `None`
+    /// if it adds none.
     pub fn make_timing(
         &self,
         now: Instant,
+        (peer, nonce): (Address, BootNonce),
         deadlines: impl Iterator<Item = Instant>,
     ) -> Option<LockTiming> {
         let times_left = Vec::from_iter(deadlines.map(|deadline| Ticks::new(deadline - now)));
-        (!times_left.is_empty()).then(|| LockTiming { uptime: self.get_uptime(now), times_left })
+        (!times_left.is_empty()).then(|| {
+            let uptime = self.transits.get(&peer).map(|it| it.get_min_uptime(nonce, now));
+            let min_receiver_uptime = Ticks::new(uptime.unwrap_or_default());
+            LockTiming { uptime: self.get_uptime(now), min_receiver_uptime, times_left }
+        })
     }
 
-    /// The deadlines in the `timing` from the boot `nonce` of `peer`, on this node's clock.
+    /// The deadlines in the `timing` from the boot `nonce` of `peer`, on this node's clock. The
+    /// locks have `dates`.
+    ///
+    /// The monotonic clocks give the time in transit only as a range, which is wide until a message
+    /// has been fast in each direction. A date within that range decides, so that a relay does not
+    /// hold a lock past its deadline. A date outside it shows a wrong clock, and is ignored.
     pub fn handle_timing(
         &mut self,
-        now: Instant,
+        now: Now,
         (peer, nonce): (Address, BootNonce),
         timing: &LockTiming,
+        dates: impl Iterator<Item = Timestamp>,
     ) -> Vec<Instant> {
-        let delay = self.estimate_delay(now, (peer, nonce), timing.uptime);
-        let convert =
-            |left: &Ticks| now + left.to_duration().min(MAX_TIMEOUT).saturating_sub(delay);
-        timing.times_left.iter().map(convert).collect()
+        let min_delay = self.estimate_delay(now.monotonic, (peer, nonce), timing.uptime);
+        let uptime = now.monotonic - self.booted_at;
+        let max_delay = uptime.saturating_sub(timing.min_receiver_uptime.to_duration());
+        let time = self.get_time(now);
+        let convert = |(left, date): (&Ticks, Timestamp)| {
+            let sent_left = left.to_duration().min(MAX_TIMEOUT);
+            let max_left = sent_left.saturating_sub(min_delay);
+            let is_date_possible = time + sent_left <= date + max_delay + DATE_ROUNDING;
+            if max_left > MAX_UNDATED_TIME_LEFT && is_date_possible {
+                now.monotonic + (date - time).clamp(MIN_DATED_TIME_LEFT, max_left)
+            } else {
+                now.monotonic + max_left
+            }
+        };
+        timing.times_left.iter().zip(dates).map(convert).collect()
     }
 
     fn get_uptime(&self, now: Instant) -> Ticks {
@@ -301,6 +333,27 @@ mod tests {
         let get_time = |peer_s| create_clock(&[peer_s]).get_time(create_now(0, 0));
         assert_eq!(get_time(0), SIGNED);
         assert_eq!(get_time(u64::MAX), SIGNED + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE);
+    }
+
+    /// The time left to a lock that had `sent_left_s` when it left the peer 100 s after this node's
+    /// boot, and arrives 200 s later as that peer's first message.
+    fn compute_left_s(sent_left_s: u64, clock_error_s: i64) -> u64 {
+        let timing = LockTiming {
+            uptime: Ticks(0),
+            min_receiver_uptime: Ticks::new(Duration::from_secs(50)),
+            times_left: vec![Ticks::new(Duration::from_secs(sent_left_s))],
+        };
+        let date = Timestamp((SIGNED.0 + 100 + sent_left_s).saturating_add_signed(clock_error_s));
+        let (now, peer) = (create_now(300, SIGNED.0 + 300), (Address([0; 6]), BootNonce([0; 8])));
+        let deadlines = create_clock(&[]).handle_timing(now, peer, &timing, [date].into_iter());
+        (deadlines[0] - now.monotonic).as_secs()
+    }
+
+    #[test]
+    fn date_corrects_an_unknown_time_in_transit_unless_a_clock_is_wrong() {
+        assert_eq!([600, 150].map(|left_s| compute_left_s(left_s, 0)), [400, 3]);
+        assert_eq!([-3600, 3600].map(|error_s| compute_left_s(600, error_s)), [600, 600]);
+        assert_eq!(compute_left_s(30, -45), 30);
     }
 
     #[test]

@@ -46,6 +46,13 @@ impl TransitEstimator {
         Self { nonce, fastest: sample, last: sample }
     }
 
+    /// The uptime that the peer's boot `nonce` has at least `now`.
+    pub fn get_min_uptime(&self, nonce: BootNonce, now: Instant) -> Duration {
+        let elapsed_ms = (now.0 / 1000).cast_signed() - self.fastest.received_ms;
+        let uptime_ms = self.fastest.get_uptime_ms() + elapsed_ms - elapsed_ms / DRIFT_DIVISOR;
+        Duration::from_millis(if nonce == self.nonce { uptime_ms.unsigned_abs() } else { 0 })
+    }
+
     /// The delay of a message that arrives `now`, and that the boot `nonce` sent at its `uptime`.
     pub fn estimate_delay(&mut self, nonce: BootNonce, now: Instant, uptime: Duration) -> Duration {
         let sample = Sample::new(now, uptime);

@@ -147,7 +147,7 @@ impl Engine {
             }
         }
         let deadlines = times.map(|times| {
-            let (clock, now) = (&mut scope.services.clock, context.now.monotonic);
+            let (clock, now) = (&mut scope.services.clock, context.now);
             scope.channels.read_times(clock, now, (sender, nonce), times)
         });
         let deadlines = deadlines.unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshpay_base::{Instant, Now};
+use meshpay_base::{Instant, Now, Timestamp};
 
 use super::ChannelSet;
 use crate::channel::Channel;
@@ -39,7 +39,8 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
     };
     let known = &channel.signed_deadlines;
     let deadlines = update.iter_added_locks().map(|lock| find_deadline(known, clock, now, lock));
-    let timing = clock.make_timing(now.monotonic, deadlines);
+    let (nonce, _) = channel.session.get_expected_echo().expect("an update has a session");
+    let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), deadlines);
     let hashes =
         channel.replica.iter_unconfirmed_operations().filter_map(|operation| match operation {
             Operation::Add(lock) => Some(lock.condition.hash),
@@ -55,7 +56,7 @@ impl ChannelSet {
     pub fn read_times(
         &self,
         clock: &mut Clock,
-        now: Instant,
+        now: Now,
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
     ) -> LockDeadlines {
@@ -69,10 +70,11 @@ impl ChannelSet {
         }
         let peer = (sender.to_address(), nonce);
         if let Some(reading) = times.reading {
-            clock.handle_reading(now, peer, reading);
+            clock.handle_reading(now.monotonic, peer, reading);
         }
-        let deadlines = times.timing.map(|timing| clock.handle_timing(now, peer, &timing));
-        times.hashes.into_iter().zip(deadlines.unwrap_or_default()).collect()
+        let dates = times.locks.iter().map(|(_, date)| *date);
+        let deadlines = times.timing.map(|timing| clock.handle_timing(now, peer, &timing, dates));
+        times.locks.into_iter().map(|(hash, _)| hash).zip(deadlines.unwrap_or_default()).collect()
     }
 }
 
@@ -80,8 +82,8 @@ impl ChannelSet {
 pub(crate) struct MessageTimes {
     reading: Option<ClockReading>,
     timing: Option<LockTiming>,
-    /// Of the locks that `timing` describes.
-    hashes: Vec<SecretHash>,
+    /// The hash and the date of each lock that `timing` describes.
+    locks: Vec<(SecretHash, Timestamp)>,
 }
 
 impl MessageTimes {
@@ -95,7 +97,7 @@ impl MessageTimes {
             _ => return None,
         };
         let timing = update.timing.take();
-        let hashes = update.iter_added_locks().map(|lock| lock.condition.hash).collect();
-        (reading.is_some() || timing.is_some()).then_some(Self { reading, timing, hashes })
+        let locks = update.iter_added_locks().map(|it| (it.condition.hash, it.deadline)).collect();
+        (reading.is_some() || timing.is_some()).then_some(Self { reading, timing, locks })
     }
 }
