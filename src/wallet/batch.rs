@@ -143,7 +143,7 @@ async fn pay_recipient(
         amount_cents: Some(status.get_amount_cents(recipient)),
         memo: Some(args.batch.to_string()),
         is_repeat,
-        may_reuse_id: !args.force,
+        is_first: args.force,
         ..args.limits.create_request(id, recipient.address.clone())
     };
     loop {

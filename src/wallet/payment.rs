@@ -81,7 +81,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         amount_cents: args.amount,
         memo: args.memo,
         is_repeat: args.repeat,
-        may_reuse_id: args.id.is_some() && !args.first,
+        is_first: args.id.is_none() || args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // The first request with this id has set the amount of `--all`, and changed the balance.

@@ -41,6 +41,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     let request = PayRequest {
         amount_cents: Some(amount_cents),
         memo: Some(memo),
+        is_first: args.force,
         ..args.limits.create_request(id, target)
     };
     let payment = args.limits.create_client(context)?.pay_with_repeats(request).await?;

@@ -198,6 +198,7 @@ impl Payer {
             max_fee_cents: Some(self.rng.random_range(5..60)),
             timeout_ms: Some(self.rng.random_range(1_500..5_000)),
             wait: Some(if self.rng.random() { Wait::Final } else { Wait::Decided }),
+            is_first: true,
             ..PayRequest::new(id.parse().unwrap(), target)
         };
         let (payer, calls) = (self.index, Vec::new());

@@ -50,6 +50,7 @@ fn build_order(
         max_fee_cents: Some(50),
         timeout_ms: Some(60_000),
         wait: Some(Wait::Final),
+        is_first: true,
         ..PayRequest::new(id.parse().unwrap(), target)
     };
     let (amount_cents, calls) = (AMOUNT_CENTS, Vec::new());

@@ -4,8 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::api::send_request;
 use crate::browser::Browser;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
@@ -132,7 +133,7 @@ fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
 fn restored_nodes_never_call_a_paid_payment_unpaid() {
     let mut network = Network::start_line(3);
     let address = network.nodes[2].get_address();
-    let ids = ["0", "1", "2"].map(|digit| digit.repeat(32));
+    let ids = ["0", "1", "2", "3"].map(|digit| digit.repeat(32));
     let pay = |node: &Node, id: &str, options: &[&str]| {
         node.run(&[&["pay", &address, "4.00", "--id", id], options].concat())
     };
@@ -159,7 +160,18 @@ fn restored_nodes_never_call_a_paid_payment_unpaid() {
         assert!(!output.contains("Nothing was paid"), "{output}");
         payer.run(&["status", id]).expect_code(4);
     }
+    let send_payment = |id: &str, is_first: Option<bool>| {
+        let mut request =
+            json!({ "id": id, "target": address, "amount_cents": 400, "wait": "final" });
+        if let Some(is_first) = is_first {
+            request["is_first"] = is_first.into();
+        }
+        let body = send_request(payer, "POST", "/v1/payments", &request.to_string()).body;
+        serde_json::from_str::<Value>(&body).unwrap()["status"].clone()
+    };
+    assert_eq!(send_payment(&ids[3], None), "unknown");
     assert_eq!(network.get_idle_balances(), balances);
+    assert_eq!(send_payment(&"4".repeat(32), Some(true)), "saved");
     let rows = payer.export_history();
     assert!(rows.iter().all(|row| row["kind"] != "sent" || !row["receipt"].is_empty()), "{rows:?}");
     pay(payer, PAYMENT_ID, &["--first"]).expect_code(0);

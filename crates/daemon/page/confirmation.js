@@ -193,6 +193,8 @@ function createPaymentForm({ text, refund, target, amountCents, reservedCents },
       timeout_ms: timeout.valueAsNumber * 1000,
       sent_at_ms: Date.now(),
       is_repeat: false,
+      // A refund's id is derived, so only a payer that confirms despite a warning vouches for it.
+      is_first: !refund || refund.warnings.length > 0,
       wait: "none",
     });
   const options = createElement(

@@ -37,6 +37,7 @@ interface PayRequest {
   timeout_ms: number;
   sent_at_ms: number;
   is_repeat: boolean;
+  is_first: boolean;
   wait: "none";
 }
 

@@ -127,6 +127,7 @@ impl PayerClient {
             amount_cents: Some(self.payment.amount_cents),
             max_fee_cents: Some(plan::compute_max_fee(&self.run.scenario, &self.payment).0),
             is_repeat,
+            is_first: !is_repeat,
             ..PayRequest::new(plan::build_payment_id(self.index), target)
         };
         while !self.is_final() {

@@ -79,11 +79,12 @@ pub struct PayRequest {
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub is_repeat: bool,
-    /// Whether the client cannot tell if it has used this `id` before. If payer and payee have both
-    /// lost history, the node then pays nothing and answers `unknown`.
+    /// Whether the client is sure that it has never sent this `id`, as when it has just drawn it.
+    /// Without this, a node that has lost history pays only if the payee vouches that the `id` is
+    /// unused, and otherwise answers `unknown`. `is_repeat` overrides it.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
-    pub may_reuse_id: bool,
+    pub is_first: bool,
     /// The status at which to answer; `decided` by default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub wait: Option<Wait>,
@@ -93,7 +94,7 @@ impl PayRequest {
     /// The default of every `timeout_ms`.
     pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 
-    /// A first request with every default.
+    /// A request with every default.
     pub fn new(id: PaymentId, target: impl Into<String>) -> Self {
         Self {
             id,
@@ -104,7 +105,7 @@ impl PayRequest {
             sent_at_ms: None,
             memo: None,
             is_repeat: false,
-            may_reuse_id: false,
+            is_first: false,
             wait: None,
         }
     }
@@ -124,10 +125,10 @@ impl From<PayRequest> for api::PayRequest {
             amount: request.amount_cents.map(Amount),
             max_fee: request.max_fee_cents.map(Amount),
             memo: request.memo,
-            id_use: match (request.is_repeat, request.may_reuse_id) {
+            id_use: match (request.is_repeat, request.is_first) {
                 (true, _) => api::IdUse::Repeat,
-                (false, true) => api::IdUse::Unspecified,
-                (false, false) => api::IdUse::First,
+                (false, true) => api::IdUse::First,
+                (false, false) => api::IdUse::Unspecified,
             },
             wait: request.wait.unwrap_or(Wait::Decided).into(),
         }
