@@ -174,9 +174,21 @@ impl Run {
         self.iter_hash_nodes(hash).all(|node| self.is_honest(node))
     }
 
-    /// Returns whether every node that handles the locks with `hash` is cooperative.
+    /// Returns whether every node that handles the locks with `hash`, or another part of their
+    /// set, is cooperative.
     pub(crate) fn is_hash_cooperative(&self, hash: Fingerprint) -> bool {
-        self.iter_hash_nodes(hash).all(|node| self.is_cooperative(node))
+        let hashes = self.list_set(hash).into_iter().map(|part| part.hash).chain([hash]);
+        hashes.flat_map(|hash| self.iter_hash_nodes(hash)).all(|node| self.is_cooperative(node))
+    }
+
+    /// Returns the committed parts among which is the attempt `hash`, if it is one of them. The
+    /// payee settles them only together (M2).
+    pub(crate) fn list_set(&self, hash: Fingerprint) -> Vec<&Attempt> {
+        let attempt = self.attempts_by_hash.get(&hash).map(|&index| &self.attempts[index]);
+        let index = attempt.filter(|it| it.part.is_some()).and_then(|it| it.payment_index);
+        let payments = index.into_iter().map(|index| &self.payments[&index]);
+        let parts: Vec<_> = payments.flat_map(|it| self.iter_committed_parts(it)).collect();
+        if parts.iter().any(|part| part.hash == hash) { parts } else { Vec::new() }
     }
 }
 

@@ -113,7 +113,11 @@ pub(super) fn check_reservations(
 
 /// Checks that among cooperative nodes every lock ends in the drain, all with one claim.
 fn check_locks(run: &Run, reservation: &Reservation, findings: &mut Findings) {
-    if !run.is_whole_path(reservation, |node| run.is_cooperative(node)) {
+    let is_cooperative = |node| run.is_cooperative(node);
+    // Without the funder's event, any node may be on the route.
+    if !run.is_whole_path(reservation, is_cooperative)
+        || (reservation.route.is_empty() && !(0..run.header.node_count).all(is_cooperative))
+    {
         return;
     }
     let locks = run.iter_funding_locks(reservation);

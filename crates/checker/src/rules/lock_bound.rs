@@ -192,7 +192,16 @@ impl Hop<'_> {
         let counterpart_pair = [lock.receiver, counterpart];
         if lock.receiver == request.payee {
             if is_recovered {
-                let resume_time = run.find_channel_exchange(lock.get_nodes(), start);
+                // The payee settles a part only once the last channel of every part has resumed.
+                let parts = run.list_set(lock.hash);
+                let part_locks = parts.iter().flat_map(|part| run.iter_locks(part.hash));
+                let last_locks = part_locks.filter(|it| it.receiver == request.payee).chain([lock]);
+                let resume_time = last_locks
+                    .map(|it| match run.is_honest(it.offerer) {
+                        true => run.find_channel_exchange(it.get_nodes(), start),
+                        false => Time::MAX,
+                    })
+                    .fold(start, Time::max);
                 return run.find_direct_exchange(counterpart_pair, resume_time);
             }
             let secret_time = attempt.secret_time.map_or(Time::MAX, |time| time.max(start));

@@ -2,7 +2,9 @@
 
 use meshpay_checker::Rule::*;
 use meshpay_history::LockChange::{self, Released, Settled};
-use meshpay_history::{Entry, FaultKind, Fingerprint, NodeEvent, PaymentStatus, StateCause};
+use meshpay_history::{
+    Entry, FaultKind, Fingerprint, NodeEvent, PaymentStatus, PublicKey, StateCause,
+};
 
 use crate::history::*;
 
@@ -55,4 +57,28 @@ fn settled_part_counts_without_the_event_of_its_commit() {
         !matches!(record.entry, Entry::Node { event: NodeEvent::Committed { .. }, .. })
     });
     history.save_payment().close_channels().assert_violations(&[]);
+}
+
+#[test]
+fn part_may_stay_open_only_if_another_part_has_an_absent_node() {
+    for (is_absent, is_violation) in [(true, false), (false, true)] {
+        let mut history = build_split(&[]);
+        history.header.node_count = 4;
+        let (address, public_key) = (get_identity(3).address(), PublicKey(get_identity(3).key().0));
+        history.push(Entry::Identity { node: 3, address, public_key, is_dishonest: false });
+        for (hash, relay) in [(Fingerprint([1; 8]), 3), (HASH, RELAY)] {
+            let route = [relay, PAYEE].map(|node| get_identity(node).address()).to_vec();
+            let event =
+                NodeEvent::Attempt { payment: PAYMENT, hash, route, fee: 0, part: Some(50) };
+            history.lock.0 = hash;
+            history.push(Entry::Node { node: PAYER, event }).report_commit();
+        }
+        history.add_lock(0, 50).add_lock(1, 50).push_reply(PaymentStatus::Committed, None);
+        history.restart_node(PAYEE, FaultKind::Reboot).report_state(1, 1, StateCause::Resumed);
+        if is_absent {
+            history.push_fault(3, FaultKind::Reboot, 1e9);
+        }
+        let expected = if is_violation { &[LockBound, FinishedAfterDrain][..] } else { &[] };
+        history.close_channels().assert_violations(expected);
+    }
 }
