@@ -44,6 +44,9 @@ money at the payee, which took the funds that the purchase needed.
 
 The ceiling's liquidity replay gives each payment one route, so a run that splits can exceed it.
 
+`ten-days` with 126 nodes gains nothing: 108.4% of the ceiling on time with splits, and 108.7% without (counter 119.4% against
+120.1%, remote 88.4% against 88.1%). Reservations put both above 100%. 630 nodes were too slow to simulate.
+
 ## Checks
 
 Ten models cover the rules, and X72 to X78 are tests. The largest searches so far had no violation:
@@ -62,3 +65,7 @@ The fault search rarely needs a split: 56 were committed in 600 seeds, which all
 payment into three parts. Its first 500 seeds failed 16 times, and the two that were traced were the checker's: a crash had cost
 the record of the commit, or of the settlements at both ends. With the checker corrected, 1,000 seeds committed 7,177 sets and lost
 no money. One of them was late, by a resume that took 9 s on a direct link.
+
+A later search found the price of taking all parts or none. A rebooted payee needs its fence on the last channel of *every*
+part, so a slow or dishonest last hop holds up the other parts too. Releasing those is not safe, because an earlier boot may have
+given a receipt away. The lock bound now says so.
