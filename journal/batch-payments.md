@@ -24,9 +24,9 @@ equal payments in the last 24 hours. Refunds use the same derivation, from the r
 A wallet that has lost its history does not know the number of failures. Asking the payee about the first id proves
 nothing about the second, so the command refuses instead of guessing. At first it went ahead after 10 s if a
 channel had not resumed yet. A backup restored with its peer off then paid a batch and a refund twice, each of which had
-failed once before it was paid. Such a wallet now asks for `--force` too. An open reservation also leaves the history
-unverified, but for up to 14 days, so it does not count: an old copy whose only newer payments are unredeemed vouchers
-goes unnoticed.
+failed once before it was paid. Such a wallet now asks for `--force` too. An unredeemed voucher shows in no resume,
+and a batch was paid twice that way as well. A reservation leaves the history unverified for up to 14 days, so only one at
+a recipient counts.
 
 ## Files
 

@@ -28,7 +28,7 @@ pub use payment::{
     PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
 pub use quote::{Quote, QuoteRequest};
-pub use refund::{Refund, derive_payment_id, is_awaiting_resume};
+pub use refund::{Refund, derive_payment_id, is_awaiting_resume, may_miss_voucher};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 

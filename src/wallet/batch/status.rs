@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use meshpay_daemon::model::{
     Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
-    derive_payment_id,
+    derive_payment_id, may_miss_voucher,
 };
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
@@ -163,6 +163,14 @@ pub async fn find_statuses(
         .chain(payments.iter().map(|it| ((Some(it.payee_key), it.amount_cents), &it.memo)))
         .collect();
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
+    let reservations = client.list_reservations().await?;
+    let is_reserved =
+        |(it, _): (&Recipient, _)| may_miss_voucher(info.history, &reservations, it.key);
+    let missed_voucher = due.clone().any(is_reserved).then(|| {
+        "this wallet has restarted with a reservation at a recipient, so it cannot confirm whom the \
+         batch has paid. If the batch is new or the wallet's data is not from a backup, add --force"
+            .to_owned()
+    });
     let memos: Vec<_> =
         due.filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents))).collect();
     let doubt = memos.first().map(|memo| {
@@ -178,7 +186,7 @@ pub async fn find_statuses(
          recipients that an earlier result file shows as paid or running, and add --force"
             .to_owned()
     });
-    Ok((statuses, lost_history.or(doubt)))
+    Ok((statuses, lost_history.or(doubt).or(missed_voucher)))
 }
 
 #[cfg(test)]

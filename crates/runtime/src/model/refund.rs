@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use super::{Channel, ChannelPhase, HistoryState, Payment};
+use super::{Channel, ChannelPhase, HistoryState, Payment, Reservation};
 
 /// The payment that returns a received one to its payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -29,6 +29,19 @@ pub struct Refund {
 pub fn is_awaiting_resume(history: HistoryState, channels: &[Channel]) -> bool {
     history == HistoryState::Unverified
         && channels.iter().any(|channel| channel.phase == ChannelPhase::Resuming)
+}
+
+/// Whether a newer copy of the store may have paid `payee` from one of `reservations`. No resume
+/// shows that until the payee has redeemed the payment.
+pub fn may_miss_voucher(
+    history: HistoryState,
+    reservations: &[Reservation],
+    payee: NodeKey,
+) -> bool {
+    history == HistoryState::Unverified
+        && reservations
+            .iter()
+            .any(|it| it.is_outgoing && it.peer_key == payee && it.failure.is_none())
 }
 
 /// Returns the id of the payment to `payee` for `subject`, after `failure_count` of them have

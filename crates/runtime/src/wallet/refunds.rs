@@ -8,6 +8,7 @@ use meshpay_protocol::{PaymentStatus, Receipt};
 use super::{Answer, Wallet, call_node};
 use crate::model::{
     ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id, is_awaiting_resume,
+    may_miss_voucher,
 };
 
 impl Wallet {
@@ -20,7 +21,8 @@ impl Wallet {
         let receipt: Receipt =
             request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
         // Read first, so that a resume in between shows in the history's state.
-        let channels = self.list_channels().await?;
+        let (channels, reservations) =
+            (self.list_channels().await?, self.list_reservations().await?);
         let info = call_node!(self, Request::GetInfo, Response::Info);
         if receipt.terms.payee != info.key || !receipt.verify() {
             return Err(reject(
@@ -48,6 +50,10 @@ impl Wallet {
             _ if payment.is_some() => None,
             HistoryState::Lost => Some(
                 "This wallet has lost history, so it cannot tell whether it has refunded this payment.",
+            ),
+            history if may_miss_voucher(history, &reservations, key) => Some(
+                "This wallet has restarted with a reservation at the payer. If its data is from a \
+                 backup, it may have refunded this payment already.",
             ),
             history => is_awaiting_resume(history, &channels).then_some(
                 "A channel peer has not answered since this wallet started. If its data is from a \
