@@ -70,7 +70,7 @@ fn read_variable(name: &str, default: &str) -> Vec<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[ignore = "takes 5 minutes per seed; see docs/promises.md"]
+#[ignore = "takes over a minute per round and seed; see docs/promises.md"]
 async fn long_run_keeps_every_promise() {
     let round_count = read_variable("AUDIT_ROUNDS", "4")[0];
     let mut failed_seeds = Vec::new();
