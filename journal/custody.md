@@ -1,5 +1,7 @@
 # Custody: how many copies, and how they find a phone
 
+Replaced by [replication](replication.md). The code is in `e099bb6`.
+
 ## Problem
 
 `islands` committed about a third of its payments. The first guess was that walkers carried messages

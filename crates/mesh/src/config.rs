@@ -28,8 +28,8 @@ pub struct MeshOptions {
     /// Whether messages cross more than one link. Off, this is the direct-contact-only baseline.
     pub relay: bool,
     /// How much older than the freshest news that a replica has passed a node's news may be, for the
-    /// node to pass the replica on. More slack is faster and costs radio time; 65535 is a plain
-    /// epidemic (`journal/replication.md`).
+    /// node to pass the replica on. More slack is faster and costs radio time; 65535 ignores
+    /// the gradient (`journal/replication.md`).
     pub replica_slack_s: u16,
     /// What a phone spends on other nodes' replicas. A kiosk spends four times as much.
     pub replica_bytes_per_hour: u64,

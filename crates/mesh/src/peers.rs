@@ -91,7 +91,8 @@ impl Peers {
         }
     }
 
-    /// The spread for an answer to `address`. It applies once, or two nodes would keep it for good.
+    /// The spread for an answer to `address`. It is one step narrower and applies once, or two nodes
+    /// would keep it for good.
     pub fn take_spread(&mut self, now: Instant, address: Address) -> Spread {
         let spread = self.get(now, address).spread;
         self.record_spread(now, address, Spread::Narrow);

@@ -79,7 +79,7 @@ impl Mesh {
         }
         match link {
             Some(link) => {
-                // The route may fail, and the link with it, but then the packet is replicated again.
+                // A packet that has found a route is replicated again wherever that route fails.
                 if std::mem::take(&mut packet.is_replicated_here) && packet.held_since.is_some() {
                     self.replicator.mark_routed(&packet);
                 }

@@ -33,6 +33,7 @@ use crate::{
     PurgeToken,
 };
 
+/// A sighting must be this much later than a live packet to replace its location.
 const SIGHTING_MARGIN: Duration = Duration::from_secs(5);
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
 

@@ -9,6 +9,6 @@ pub(crate) type Seconds = i32;
 pub(crate) const UNKNOWN_AGE_S: Seconds = 1 << 28;
 
 pub(crate) fn to_seconds(now: Instant) -> Seconds {
-    // The offset keeps a clock with a distant origin in range, at a wrap every 17 years.
+    // The remainder keeps a clock with a distant origin in range. It wraps every 17 years.
     (now.0 / 1_000_000 % (2 * UNKNOWN_AGE_S as u64)) as Seconds
 }

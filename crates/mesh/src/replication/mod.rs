@@ -78,7 +78,7 @@ pub(crate) struct Replicator {
     store: Store,
     sessions: Vec<Session>,
     budget: Budget,
-    /// The id and the token of this node's latest replicated packet of each destination and topic.
+    /// The token of this node's latest replicated packet of each destination and topic.
     own_topics: ExpiringMap<(Address, u32), PurgeToken, 4096>,
     /// When each prefix was first requested, so that two neighbors are not asked for one replica.
     requested_at: BTreeMap<u16, Instant>,

@@ -301,7 +301,7 @@ impl Replica {
         }
     }
 
-    /// Whether `token` opens this replica's commitment.
+    /// Whether the token behind `commitment` ends this replica.
     pub fn is_purged_by(&self, commitment: Commitment) -> bool {
         self.packet.commitment == Some(commitment)
     }

@@ -213,3 +213,20 @@ fn a_full_store_evicts_its_oldest_packets() {
     assert!(!is_delivered(0));
     assert!((1400..2000).all(is_delivered));
 }
+
+#[test]
+fn an_urgent_packet_crosses_a_long_chain_of_phones_where_replicas_are_common() {
+    let measure_delay = |is_urgent| {
+        let mut network = Network::new(&"P".repeat(41));
+        network.connect_path(&Vec::from_iter(0..40));
+        (0..20).for_each(|index| network.send(0, create_carried_message(40, &[index])));
+        network.run_for_ms(20_000);
+        let (sent_at, carry) = (network.now, Some(Carry { is_urgent, ..Carry::default() }));
+        network.send(0, Message { carry, ..create_carried_message(39, b"far") });
+        network.run_for_ms(20_000);
+        network.find_delivery(39, b"far").unwrap() - sent_at
+    };
+    let [urgent_delay, normal_delay] = [true, false].map(measure_delay);
+    assert!(urgent_delay < Duration::from_secs(2), "{urgent_delay:?}");
+    assert!(urgent_delay < normal_delay * 2 / 3, "{urgent_delay:?} against {normal_delay:?}");
+}
