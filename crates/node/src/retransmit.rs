@@ -17,6 +17,9 @@ const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
 /// The latency that is assumed toward a node of unknown position.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
+/// The most latency that is assumed toward a neighbor. The measured one covers all links, and a repeat
+/// replaces a message that is still queued for the neighbor, so it adds no congestion.
+const MAX_NEIGHBOR_LATENCY: Duration = Duration::from_millis(60);
 /// The bounds on the timeout of a message that is replicated. A repeat costs hundreds of copies, and
 /// the mesh reports a live path that returns.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
@@ -51,6 +54,9 @@ impl Path {
         locator: Option<Locator>,
     ) -> Self {
         match mesh.estimate_path(now, receiver, locator) {
+            PathEstimate::Live { latency, hop_count: 0 | 1 } => {
+                Self::Live(latency.min(MAX_NEIGHBOR_LATENCY))
+            }
             PathEstimate::Live { latency, .. } => Self::Live(latency),
             PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY),
             PathEstimate::Unreachable => Self::Carried(

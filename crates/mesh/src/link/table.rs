@@ -17,6 +17,8 @@ use crate::{Frame, Priority};
 const REQUEST_RATE: Rate =
     Rate { token_interval: Duration::from_millis(10), burst_token_count: 400 };
 
+const CONTENTION_TIME: Duration = Duration::from_secs(2);
+
 /// The node at the other end of a link.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Neighbor {
@@ -70,6 +72,10 @@ pub(crate) struct LinkTable {
     pub changes: VecDeque<LinkChange>,
     /// Whether the usable neighbours or their advertisements changed. The owner resets it.
     pub has_changed: bool,
+    /// When a frame last waited long in the driver, as on a radio that its links saturate.
+    slow_at: Option<Instant>,
+    /// When this node last sent a payment message of its own to a neighbor.
+    pub direct_payment_at: Option<Instant>,
     pub stall_count: u64,
     /// See [`MeshStatistics`](crate::MeshStatistics).
     pub max_resolve_wait_frame_count: u32,
@@ -87,6 +93,8 @@ impl LinkTable {
             orphans: Vec::new(),
             changes: VecDeque::new(),
             has_changed: false,
+            slow_at: None,
+            direct_payment_at: None,
             stall_count: 0,
             max_resolve_wait_frame_count: 0,
         }
@@ -172,6 +180,9 @@ impl LinkTable {
     pub fn handle_drained(&mut self, now: Instant, id: LinkId, frame_count: usize) {
         if let Some(slot) = self.find_slot(id) {
             slot.link.handle_drained(now, frame_count);
+            if slot.link.is_driver_slow {
+                self.slow_at = Some(now);
+            }
             self.mark_dirty(id);
         }
     }
@@ -337,6 +348,14 @@ impl LinkTable {
                 self.dirty_links.push(slot.id);
             }
         }
+    }
+
+    /// Whether this node's own exchange with a neighbor competes for a saturated radio. The links
+    /// share it in turn, so no priority within one link protects that exchange.
+    pub fn is_contended(&self, now: Instant) -> bool {
+        [self.slow_at, self.direct_payment_at]
+            .iter()
+            .all(|at| at.is_some_and(|at| now - at < CONTENTION_TIME))
     }
 
     /// The measured round-trip time of a radio link.

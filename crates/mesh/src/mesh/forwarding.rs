@@ -83,6 +83,12 @@ impl Mesh {
                 if std::mem::take(&mut packet.is_replicated_here) && packet.held_since.is_some() {
                     self.replicator.mark_routed(&packet);
                 }
+                if packet.is_local
+                    && packet.priority.is_payment()
+                    && self.find_direct_link(packet.destination, true) == Some(link)
+                {
+                    self.links.direct_payment_at = Some(now);
+                }
                 self.enqueue_packet(link, ingress, packet)
             }
             None => self.hold_packet(now, packet),

@@ -114,6 +114,11 @@ impl Replicator {
         if self.flush_at.take_if(|at| *at <= now).is_some() || is_scan_due {
             self.select_offers(now, is_scan_due);
             self.flush_sessions(now, links);
+            for index in 0..self.sessions.len() {
+                if !self.sessions[index].requested_ids.is_empty() {
+                    self.send_requested(now, links, self.sessions[index].link);
+                }
+            }
         }
     }
 
@@ -122,6 +127,9 @@ impl Replicator {
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
         };
+        if !session.requested_ids.is_empty() && links.is_contended(now) {
+            return schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
+        }
         while !session.requested_ids.is_empty()
             && links.count_bytes_ahead(link, Priority::Lock) < MAX_QUEUED_BYTES
         {
@@ -231,6 +239,7 @@ impl Replicator {
         let (mut requested_bits, mut deferred_bits, mut tokens) = Default::default();
         self.requested_at.retain(|_, at| now - *at < REQUEST_MEMORY);
         let session = self.sessions.iter().find(|session| session.link == link);
+        let is_contended = links.is_contended(now);
         let session_bit = session.map_or(0, |session| session.bit);
         for (index, (prefix, checksum)) in digests.iter().enumerate() {
             let Ok(prefix) = u16::try_from(prefix) else { break };
@@ -240,6 +249,7 @@ impl Replicator {
                     self.store.get_held_mut(index).offered_bits |= session_bit
                 }
                 Some(Record::Delivered(_)) => {}
+                None if is_contended => set_bit(&mut deferred_bits, index),
                 None => match self.requested_at.get(&prefix) {
                     Some(&at) if now - at < REQUEST_TIMEOUT => set_bit(&mut deferred_bits, index),
                     earlier => {
