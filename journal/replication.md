@@ -93,3 +93,10 @@ The last three losers were never committed; `026d7bd` has the first rule, and `8
 A kiosk restarted without its links ending. Its neighbor saw a new session and the same offer, so it never told the phone behind it to register
 again. A new session on an uplink now does. The seeded test then failed once more in 265 restarts: a resolver had drawn the same 8-bit boot
 number, so nobody published to it again. The number has 16 bits now.
+
+## A neighbor's message that waited
+
+With replication, the fault search had 4 seeds in 5,000 in which an exchange on a direct link took over 10 s, after replicas had been moved
+below live resolutions. In one, a capped radio served many new links in turn; in another, one message took 10.9 s on a link that
+was otherwise quick, which matches the longest first timeout. Replicas now pause on a saturated radio, and the first timeout toward a neighbor is at most 3 s.
+The two together gave no such seed in over 4,300. They were not measured apart on enough seeds to tell which one helps.
