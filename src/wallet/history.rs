@@ -178,7 +178,7 @@ impl Statement {
             ("locked", locked_cents, "Held for payments in flight"),
             ("reserved", reserved_cents, "Set aside at payees"),
             ("relayed", relayed_cents, "Held for the reservations of others"),
-            ("unredeemed", unredeemed_cents, "Paid from reservations, and not yet in a channel"),
+            ("unredeemed", unredeemed_cents, "Owed from reservations, and not yet in a channel"),
         ]
         .map(|(kind, cents, memo)| (kind, -i128::from(cents), memo));
         let held_change_cents: i128 = held_funds.iter().map(|(_, cents, _)| cents).sum();

@@ -88,7 +88,7 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
         let parts = [
             (
                 balance.unredeemed_cents,
-                "has been paid to you from reservations, and joins the balance when your channel \
+                "is owed to you from reservations, and joins the balance when your channel \
                  peers are in contact.",
             ),
             (balance.reserved_by_payers_cents, "is reserved for you by your payers."),

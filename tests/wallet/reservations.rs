@@ -85,6 +85,35 @@ fn vendor_is_paid_with_every_relay_off_and_the_channels_catch_up() {
 }
 
 #[test]
+fn relay_counts_what_it_paid_downstream_and_has_not_redeemed_upstream() {
+    let mut network = start_town();
+    let id = get_text(&network.nodes[0].run_json(&["reservation", "open", "Water", "20.00"])["id"]);
+    network.nodes[1].kill();
+    network.pay_invoice(0, VENDOR, "5.00");
+    network.nodes[0].kill();
+    network.nodes[1].start();
+    let expect_funds = |relay: &Node, relayed_cents: i64| {
+        wait_until(&format!("relayed_cents is {relayed_cents}"), || {
+            get_cents(relay, "relayed_cents") == relayed_cents
+        });
+        // The next two relays' fees for a quarter of the capacity are 1 cent.
+        assert_eq!(get_cents(relay, "unredeemed_cents"), 501);
+        assert_eq!(relay.get_balance() + relayed_cents + 501, 2 * DEPOSIT_CENTS);
+        assert_contains(&relay.run(&["balance"]).stdout, "5.01 is owed to you");
+        assert!(!relay.list_history_kinds().contains(&"adjustment".to_owned()));
+    };
+    expect_funds(&network.nodes[1], 1503);
+    network.nodes[1].kill();
+    network.nodes[1].start();
+    expect_funds(&network.nodes[1], 1503);
+
+    network.nodes[0].start();
+    wait_until("the relay has redeemed", || get_cents(&network.nodes[1], "unredeemed_cents") == 0);
+    network.nodes[0].run_json(&["reservation", "close", &id]);
+    assert_eq!(network.get_idle_balances()[..2], [DEPOSIT_CENTS - 501, 2 * DEPOSIT_CENTS]);
+}
+
+#[test]
 fn vendor_that_loses_its_disk_before_redeeming_gets_its_money() {
     let mut network = start_town();
     let id = get_text(&network.nodes[0].run_json(&["reservation", "open", "Water", "20.00"])["id"]);

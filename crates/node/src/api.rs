@@ -193,7 +193,7 @@ pub struct ReservedFunds {
     pub relayed: Amount,
     /// What payers can still pay from their reservations at this node.
     pub receivable: Amount,
-    /// What they have paid, and this node's channels do not show yet.
+    /// What reservations owe this node as a payee or a relay, and its channels do not show yet.
     pub unredeemed: Amount,
 }
 

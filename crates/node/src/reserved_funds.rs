@@ -18,10 +18,11 @@ pub(crate) fn sum_reserved_funds(engine: &Engine, channels: &[ChannelView]) -> R
     let own = Vec::from_iter(engine.iter_reservations());
     let incoming = Vec::from_iter(engine.iter_incoming_reservations());
     let offered: Amount = channels.iter().map(|channel| channel.funding.outgoing_amount).sum();
+    let unredeemed = incoming.iter().map(|view| view.paid.saturating_sub(view.redeemed));
     ReservedFunds {
         own: own.iter().map(compute_unspent).sum(),
         relayed: offered.saturating_sub(own.iter().map(|view| view.locked).sum()),
         receivable: incoming.iter().map(ReservationView::get_available).sum(),
-        unredeemed: incoming.iter().map(|view| view.paid.saturating_sub(view.redeemed)).sum(),
+        unredeemed: unredeemed.chain([engine.sum_unredeemed_forwards()]).sum(),
     }
 }

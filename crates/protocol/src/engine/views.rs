@@ -9,9 +9,10 @@ use crate::channel::Channel;
 use crate::clock::ClockError;
 use crate::codec::encode;
 use crate::envelope::PeerSession;
+use crate::funding::get_claim_total;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
-use crate::lock::{ChannelId, Lock};
+use crate::lock::{ChannelId, Lock, LockReference};
 use crate::records::Payment;
 use crate::state::ChannelState;
 use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
@@ -41,6 +42,27 @@ impl Engine {
         };
         let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
         locks.filter(|lock| is_of_payment(lock)).map(|lock| lock.amount).sum()
+    }
+
+    /// What this node has paid out on forwarded funding locks, and has yet to redeem on their
+    /// incoming locks. The fees are not included.
+    pub fn sum_unredeemed_forwards(&self) -> Amount {
+        let amounts = self.channels.iter().flat_map(|channel| {
+            let incoming = channel.get_funding_set(channel.peer_side()).iter();
+            incoming.filter(|(_, entry)| !entry.is_ended).filter_map(move |(index, entry)| {
+                let (lock, location) = (&entry.lock, LockReference { channel: channel.id, index });
+                let forwarded = lock.amount.saturating_sub(lock.route.first()?.fee);
+                // A dropped outgoing lock has left its claim in the incoming channel's queue.
+                let total = (self.channels.iter_funding_locks(&lock.condition))
+                    .filter(|it| it.is_outgoing && it.entry.lock.reference == Some(location))
+                    .map(|it| it.entry.get_total())
+                    .fold(get_claim_total(channel.find_highest_claim(index, entry)), Amount::max);
+                let [paid, redeemed] = [total, entry.get_total()]
+                    .map(|total| lock.condition.compute_payout(forwarded, total));
+                Some(paid.saturating_sub(redeemed))
+            })
+        });
+        amounts.sum()
     }
 
     /// The committed state of channel `id`.

@@ -58,7 +58,7 @@ pub struct Balance {
     pub reserved_cents: u64,
     /// This node's money that it holds as a relay for others' reservations. Not in `balance_cents`.
     pub relayed_cents: u64,
-    /// What this node has been paid from reservations, and `balance_cents` does not show yet.
+    /// What reservations owe this node as a payee or a relay, and `balance_cents` does not show yet.
     pub unredeemed_cents: u64,
     /// What payers can still pay from their reservations at this node.
     pub reserved_by_payers_cents: u64,
