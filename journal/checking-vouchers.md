@@ -31,6 +31,7 @@ payer's, the payee's and the total stay exact.
 | An invoice was `unknown` to a payee with its disk intact: 56 of 400 seeds | fault search | the new rule. A rebooted payee cannot verify its disk while a channel peer is absent. |
 | One part of a split payment was late, or stayed open: 3 of about 3,800 seeds | fault search | the checker, and a limit that nobody had stated: a rebooted payee waits for the last channel of every part. |
 | A relay released an unforwarded lock 10 s after the deadline | fault search | the node, which could not tell the transit time of a boot's first lock. The rule is stricter than the promise, and was kept. |
+| A payment was shown as paid with no settled lock: 3 of about 19,000 seeds, each with the right payouts | fault search | the checker. A crash had cost the event that named the attempt, so it now also reads the receipt. |
 | A paused payer saved a payment 1.2 s into its pause | audit | the audit. SIGSTOP goes to one thread, and while that one waits for the disk the others run. It now waits until the process has stopped. |
 
 ## A check that was replaced

@@ -118,7 +118,13 @@ impl Run {
         self.iter_attempts(payment).filter(|attempt| attempt.voucher.is_some()).find(|attempt| {
             match payment.receipt_hash {
                 Some(hash) => hash == attempt.hash,
-                None => payment.paid.is_some() && attempt.secret_time.is_some(),
+                // A crash may have cost the payee the event of the secret.
+                None => {
+                    let is_only_commit = self
+                        .iter_attempts(payment)
+                        .all(|other| other.commit_time.is_some() == (other.hash == attempt.hash));
+                    payment.paid.is_some() && (attempt.secret_time.is_some() || is_only_commit)
+                }
             }
         })
     }

@@ -125,7 +125,9 @@ pub(super) fn compute_balance(run: &Run, channel: &Channel, side: usize) -> i128
     });
     let changes = channel.lock_indices.iter().map(|&index| {
         let change = get_settled_change(channel, &locks[index], side);
-        match locks[index].outcome {
+        // The final views still count a lock that only the close resolved.
+        let is_open = channel.is_after_drain(locks[index].get_close_time());
+        match if is_open { Outcome::Open } else { locks[index].outcome } {
             Outcome::Settled => change,
             Outcome::Open => change.min(0),
             Outcome::Released | Outcome::Void => 0,

@@ -329,3 +329,14 @@ fn paid_invoice_may_be_forgotten_only_if_the_channel_peer_lost_its_disk_too() {
         history.assert_violations(expected);
     }
 }
+
+#[test]
+fn receipt_names_the_attempt_whose_lock_the_ledger_must_pay() {
+    for (payee_cents, expected) in [(BALANCE + AMOUNT, &[][..]), (BALANCE, &[NodeBalance])] {
+        let mut history = History::new_locked(&[]);
+        history.push(Entry::ForcedClose { node: PAYER, peer: RELAY });
+        history.push(Entry::ForcedClose { node: RELAY, peer: PAYEE }).save_payment();
+        history.close_channels().push_payout(0, BALANCE + AMOUNT + FEE).push_payout(1, payee_cents);
+        history.assert_violations(expected);
+    }
+}
