@@ -2,7 +2,7 @@
 
 use meshpay_checker::Rule::*;
 use meshpay_history::FundingLockChange::{self, Added, Ended, Recovered, Redeemed};
-use meshpay_history::PaymentStatus::Failed;
+use meshpay_history::PaymentStatus::{Committed, Failed};
 use meshpay_history::{
     ChannelName, Entry, FaultKind, Fingerprint, LockChange, NodeEvent, StateCause,
 };
@@ -178,7 +178,8 @@ fn lost_claim_is_excused_only_if_both_ends_lost_their_disks_in_time() {
 fn committed_voucher_that_the_payee_shows_as_paid_must_be_redeemed() {
     for (total, is_paid) in [(AMOUNT, true), (0, false)] {
         let mut history = History::new_reserved();
-        history.report_commit().push(Entry::Paid { index: 0, amount: AMOUNT });
+        history.report_commit().push_reply(Committed, None);
+        history.push(Entry::Paid { index: 0, amount: AMOUNT });
         history.end_reservation([total; 2]).push_fault(PAYER, FaultKind::Reboot, 1e9);
         history.assert_violations(if is_paid { &[] } else { &[SavedIsSettled, NodeBalance] });
     }
