@@ -31,6 +31,10 @@ the peer keeps that signature. If every channel resumes without showing a newer 
 - A payment with a lock at the boot still needs the payee: a newer disk may have committed it without any signature.
 - Refusing every payment between two nodes that have lost history would be safe and useless. Only a request whose
   client cannot tell that the id is new is answered with `unknown`.
+- A wiped payer that reused a paid id with another amount dropped the payee's receipt as a mismatch, and answered
+  "nothing was paid". The receipt's terms now replace the order, and the request gets the conflict that a payer with
+  its history gives. A committed payer still drops it, or a payee could settle one amount and attest another. The
+  payee's releases no longer count as its answer either: they can outrun the receipt.
 
 The first version let a payer wait until it or the payee was verified. The fault search then failed on 3 of its seeds: a
 channel peer never came back, and a payment between two honest nodes stayed `recovering` for good. The wait is now a

@@ -130,6 +130,32 @@ fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
 }
 
 #[test]
+fn wiped_payer_that_reuses_a_paid_id_with_other_terms_learns_of_the_earlier_payment() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    let ids = ["0", "1", "2"].map(|digit| digit.repeat(32));
+    let receipts = ids.each_ref().map(|id| {
+        network.nodes[0].run_json(&["pay", &address, "3.00", "--id", id])["receipt"].clone()
+    });
+    // A channel keeps its latest receipt, which a restored node finds there.
+    network.pay_invoice(0, 2, "1.00");
+    let balances = network.get_idle_balances();
+    wipe_store(&mut network.nodes[0]);
+    network.wait_until_idle();
+
+    let (payer, invoice) = (&network.nodes[0], network.nodes[2].create_invoice("3.00", "").1);
+    let targets = [&[&address, "4.00"][..], &[&address, "4.00", "--repeat"], &[&invoice]];
+    for ((id, target), receipt) in ids.iter().zip(targets).zip(&receipts) {
+        payer.run(&[&["pay", "--id", id], target].concat()).expect_error(1, "already used");
+        let payment = payer.run_json(&["status", id]);
+        assert_eq!([&payment["amount_cents"], &payment["receipt"]], [&json!(300), receipt]);
+    }
+    assert_eq!(network.get_idle_balances(), balances);
+    assert!(!payer.list_history_kinds().contains(&"failed".to_owned()));
+    payer.run(&["pay", &invoice]).expect_code(0);
+}
+
+#[test]
 fn restored_nodes_never_call_a_paid_payment_unpaid() {
     let mut network = Network::start_line(3);
     let address = network.nodes[2].get_address();

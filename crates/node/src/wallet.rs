@@ -401,6 +401,13 @@ fn resolve_target(
     }
 }
 
+impl PayRequest {
+    /// Whether `order` has the payee, the invoice and the amount of this request.
+    pub fn is_for(&self, order: &Order) -> bool {
+        make_order(self).is_ok_and(|(own, _)| order.is_for(own.payee, own.invoice_id, own.amount))
+    }
+}
+
 fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
     let (payee, invoice_id, amount, memo) =
         resolve_target(request.target.parse()?, request.amount)?;

@@ -70,12 +70,24 @@ struct Attempt {
 }
 
 impl Order {
+    /// The order of a payment of which only the `terms` are known.
+    fn from_terms(terms: &Terms) -> Self {
+        let Terms { payment_id: id, payee, invoice_id, amount, .. } = *terms;
+        Self { id, payee, payee_locator: Vec::new(), invoice_id, amount, memo: String::new() }
+    }
+
     fn make_terms(&self, payer: NodeKey, hash: SecretHash, deadline: Timestamp) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
     }
 
-    fn is_for(&self, payee: NodeKey, invoice_id: Option<InvoiceId>, amount: crate::Amount) -> bool {
+    /// Whether a request with these terms repeats this order (S8).
+    pub fn is_for(
+        &self,
+        payee: NodeKey,
+        invoice_id: Option<InvoiceId>,
+        amount: crate::Amount,
+    ) -> bool {
         (self.payee, self.invoice_id, self.amount) == (payee, invoice_id, amount)
     }
 }
@@ -147,12 +159,11 @@ impl Payer {
     pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
-            // A payee that has its history would have answered a paid id with the receipt. No
-            // other failure says anything about an earlier request, so the payee is asked (S8).
+            // A payee judges the invoice only if it has no record of the id. No other failure
+            // says anything about an earlier request, so the payee is asked (S8).
             let is_answered = matches!(
                 reason,
-                FailureReason::Refused
-                    | FailureReason::InvalidInvoice
+                FailureReason::InvalidInvoice
                     | FailureReason::InvoiceTaken
                     | FailureReason::InvoiceCancelled
             );
@@ -179,8 +190,12 @@ impl Payer {
         payee: NodeKey,
         id: InvoiceId,
     ) -> Result<Option<Payment>, StoreError> {
-        let Some(id) = outbox.get(store, Key::InvoicePayment(payee, id))? else { return Ok(None) };
-        let payment = self.get_payment(outbox, store, id)?;
+        let Some(payment_id) = outbox.get(store, Key::InvoicePayment(payee, id))? else {
+            return Ok(None);
+        };
+        // An earlier payment with the same id may have replaced the order (S8).
+        let payment = (self.get_payment(outbox, store, payment_id)?)
+            .filter(|it| (it.order.payee, it.order.invoice_id) == (payee, Some(id)));
         Ok(payment.filter(|payment| !matches!(payment.status, PaymentStatus::Failed(_))))
     }
 

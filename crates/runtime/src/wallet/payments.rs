@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_protocol::{Amount, PaymentId, text};
+use meshpay_node::api::{self, ApiError, Request, Response};
+use meshpay_protocol::{Amount, PaymentId, Refusal, text};
 
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
@@ -21,7 +21,12 @@ impl Wallet {
     /// an error. After a lost connection, send the same request with `is_repeat`.
     pub async fn create_payment(&self, request: PayRequest) -> Answer<Payment> {
         let sent_at = request.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
-        match self.handle.call_node_since(Request::Pay(request.into()), sent_at).await? {
+        let request = api::PayRequest::from(request);
+        match self.handle.call_node_since(Request::Pay(request.clone()), sent_at).await? {
+            // The payee has returned the receipt of a payment that this node had no record of.
+            Response::Payment(payment) if !request.is_for(&payment.order) => {
+                Err(ApiError::from(Refusal::PaymentIdConflict(request.id)).into())
+            }
             Response::Payment(payment) => Ok(self.add_locked_funds((&*payment).into()).await),
             other => unreachable!("expected a payment, got {other:?}"),
         }

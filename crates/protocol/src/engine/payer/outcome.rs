@@ -7,7 +7,7 @@ use crate::lock::{ChannelId, Lock};
 use crate::message::hash_refusal;
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::store::StoreError;
-use crate::terms::{PaymentId, Proof, Receipt, SecretHash, Terms};
+use crate::terms::{PaymentId, Proof, Receipt, SecretHash};
 
 impl Payer {
     pub fn handle_receipt(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
@@ -16,8 +16,11 @@ impl Payer {
         let payment = &active.payment;
         // Besides the committed attempt, only one from before a disk loss can be paid.
         let is_possible = !active.attempts.contains(&terms.hash);
-        let is_expected =
-            is_possible && payment.order.is_for(terms.payee, terms.invoice_id, terms.amount);
+        // The request that used the id in lost history may have had other terms (S8).
+        let may_differ = scope.services.get_history_state() != HistoryState::Complete
+            && !matches!(payment.status, PaymentStatus::Committed { .. });
+        let is_expected = is_possible
+            && (may_differ || payment.order.is_for(terms.payee, terms.invoice_id, terms.amount));
         if is_expected && receipt.verify() {
             self.save_payment(scope, receipt);
         } else {
@@ -40,9 +43,7 @@ impl Payer {
             Some(payment) if payment.status.is_final() => return Ok(()),
             Some(_) => {}
             None => {
-                let Terms { payment_id: id, payee, invoice_id, amount, deadline, .. } = terms;
-                let (payee_locator, memo) = Default::default();
-                let order = Order { id, payee, payee_locator, invoice_id, amount, memo };
+                let (order, deadline) = (Order::from_terms(&terms), terms.deadline);
                 let (created_at, status) = (scope.now.wall, PaymentStatus::Recovering);
                 self.insert_payment(
                     scope,
@@ -65,7 +66,12 @@ impl Payer {
             }
             _ => None,
         };
-        index_by_invoice(scope.services, &self.active[&id].payment.order);
+        let order = &mut self.active.get_mut(&id).expect("the payment is active").payment.order;
+        let terms = &receipt.terms;
+        if !order.is_for(terms.payee, terms.invoice_id, terms.amount) {
+            *order = Order::from_terms(terms);
+        }
+        index_by_invoice(scope.services, order);
         self.set_status(scope, id, PaymentStatus::Saved { receipt: Box::new(receipt), path });
     }
 
