@@ -36,6 +36,7 @@ short by that message's whole delay, so a relay held an unsigned lock 10 s past 
 longer where locks are carried. The sender now also says what the receiver's uptime was at least, which bounds the delay from
 above. A date that lies between the two bounds decides. A wrong clock can therefore move a deadline only within what the
 monotonic clocks leave open, and never that of a lock with under a minute left, which no relay holds for more than 3 s.
+One seed in 10,000 was still late by those 3 s, so such a lock now waits 1 s once its date has passed.
 
 The date in the lock has a tolerance of 15 days: 7 for each of two nodes, and one for the ledger. A relay is safe as
 long as a new lock's claim expiry is more than 30 days after the last time that the ledger signed, and it now is at

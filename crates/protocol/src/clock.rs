@@ -28,6 +28,8 @@ const MAX_READING_COUNT: usize = 15;
 const MAX_UNDATED_TIME_LEFT: Duration = Duration::from_secs(60);
 /// What a lock's date leaves it at least, so that a live route works with any clocks.
 const MIN_DATED_TIME_LEFT: Duration = Duration::from_secs(3);
+/// What such a lock may still wait for its turn on a channel when its date has passed.
+const MIN_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// Dates and two nodes' estimates of the time are whole seconds.
 const DATE_ROUNDING: Duration = Duration::from_secs(2);
 
@@ -183,6 +185,15 @@ impl Clock {
     /// disagree, so it serves only where no [`LockTiming`] is known.
     pub fn estimate_instant(&self, now: Now, deadline: Timestamp) -> Instant {
         now.monotonic + (deadline - self.get_time(now)).min(MAX_TIMEOUT)
+    }
+
+    /// The latest end of the wait of an unsigned lock with `date`, whose payer waits until `deadline`.
+    /// The date does not shorten a near deadline, which may thus be late, but it shortens this wait.
+    pub fn limit_queue_time(&self, now: Now, date: Timestamp, deadline: Instant) -> Instant {
+        if deadline - now.monotonic > MAX_UNDATED_TIME_LEFT {
+            return deadline;
+        }
+        deadline.min(self.estimate_instant(now, date).max(now.monotonic + MIN_QUEUE_TIME))
     }
 
     /// What this node tells a peer in a resume.
@@ -354,6 +365,16 @@ mod tests {
         assert_eq!([600, 150].map(|left_s| compute_left_s(left_s, 0)), [400, 3]);
         assert_eq!([-3600, 3600].map(|error_s| compute_left_s(600, error_s)), [600, 600]);
         assert_eq!(compute_left_s(30, -45), 30);
+    }
+
+    #[test]
+    fn lock_past_its_date_waits_a_second_unless_its_deadline_is_distant() {
+        let now = create_now(0, SIGNED.0 + 100);
+        let limit_s = |date_s, left_s| {
+            let (date, deadline) = (Timestamp(SIGNED.0 + date_s), create_now(left_s, 0).monotonic);
+            (create_clock(&[]).limit_queue_time(now, date, deadline) - now.monotonic).as_secs()
+        };
+        assert_eq!([limit_s(0, 30), limit_s(130, 30), limit_s(0, 600)], [1, 30, 600]);
     }
 
     #[test]

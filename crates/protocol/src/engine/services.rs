@@ -142,7 +142,14 @@ impl<'a> Scope<'a> {
         lock: Arc<Lock>,
         deadline: Instant,
     ) -> Result<(), ReleaseCause> {
-        self.channels.offer_lock(self.to_context(), self.services.config.kind, peer, lock, deadline)
+        let max_expiry = self.services.clock.limit_queue_time(self.now, lock.deadline, deadline);
+        self.channels.offer_lock(
+            self.to_context(),
+            self.services.config.kind,
+            peer,
+            lock,
+            [deadline, max_expiry],
+        )
     }
 
     /// Queues `lock` for a list on the channel with `peer`.

@@ -22,14 +22,15 @@ pub(crate) enum Absence {
 }
 
 impl ChannelSet {
-    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until `deadline`.
+    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until
+    /// `deadline`, and it stays unsigned until `max_expiry` at most.
     pub fn offer_lock(
         &mut self,
         context: Context<'_>,
         kind: NodeKind,
         peer: Address,
         lock: Arc<Lock>,
-        deadline: Instant,
+        [deadline, max_expiry]: [Instant; 2],
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
@@ -46,7 +47,7 @@ impl ChannelSet {
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
         })?;
-        let expires_at = now.monotonic + wait.min(time_left);
+        let expires_at = max_expiry.min(now.monotonic + wait);
         self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at, deadline });
         Ok(())
     }
