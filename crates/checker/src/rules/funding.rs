@@ -39,8 +39,13 @@ pub(super) fn decide_totals(run: &mut Run, findings: &mut Findings) {
     }
     // The final agreement rule compares this guess with the channel's balances.
     for index in unreported_indices {
-        let reservation = &run.reservations[run.funding_locks[index].reservation_index];
-        let total = run.iter_funding_locks(reservation).map(|lock| lock.total).max();
+        let reservation_index = run.funding_locks[index].reservation_index;
+        let reservation = &run.reservations[reservation_index];
+        let payments = reservation.payment_indices.iter().map(|index| &run.payments[index]);
+        let vouchers = payments.filter_map(|payment| run.find_paid_voucher(payment)?.voucher);
+        let own_vouchers = vouchers.filter(|it| it.reservation_index == reservation_index);
+        let lock_totals = run.iter_funding_locks(reservation).map(|lock| lock.total);
+        let total = lock_totals.chain(own_vouchers.map(|voucher| voucher.total)).max();
         run.funding_locks[index].total = total.unwrap_or(0);
     }
 }

@@ -184,3 +184,22 @@ fn committed_voucher_that_the_payee_shows_as_paid_must_be_redeemed() {
         history.assert_violations(if is_paid { &[] } else { &[SavedIsSettled, NodeBalance] });
     }
 }
+
+#[test]
+fn end_that_no_node_logged_is_judged_by_the_final_balances() {
+    for (total, expected) in [(AMOUNT, &[][..]), (0, &[FinalAgreement, NodeBalance])] {
+        let mut history = History::new_reserved();
+        let record_count = history.save_payment().records.len();
+        history.change_funding_lock(1, total, Ended).change_funding_lock(0, total, Ended);
+        history.records.truncate(record_count);
+        for node in [PAYER, RELAY, PAYEE] {
+            history.restart_node(node, FaultKind::Reboot);
+        }
+        for cause in [StateCause::Loaded, StateCause::Resumed] {
+            for (hop, side) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+                history.report_state(hop, side, cause);
+            }
+        }
+        history.close_channels().assert_violations(expected);
+    }
+}
