@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Measures how soon a kiosk with many channels is on time again after a reboot.
 
-Generates `port-halder`, gives the kiosk with the most counter payments CHANNEL_COUNT channels, and
-lets the phones in its range pay it twice a second. Simulates that town with and without the reboot,
-and prints the on-time share of these payments per 5 s after the restart.
+Generates `port-halder`, gives the kiosk with the most counter payments many channels. Twice a
+second, a phone in its range pays the kiosk ("received") and a random channel peer of the kiosk
+("relayed"). Simulates that town with and without the reboot, and prints how many of these payments
+are on time, per 10 s from the restart.
 """
 
 import argparse
@@ -14,11 +15,11 @@ import pathlib
 import random
 import subprocess
 
-DURATION_S = 300
-FAULT_TIME_S = 120
+DURATION_S = 180
+FAULT_TIME_S = 70
 OUTAGE_S = 10
 BALANCE_CENTS = 100_000
-WINDOW_S = 5
+WINDOW_S = 10
 
 
 def read_rows(path):
@@ -40,44 +41,50 @@ def list_peers(rows, node):
 
 
 def extend_town(town, channel_count, seed):
-    """Adds the channels and the payments. Returns the kiosk and the added payments' times by index."""
+    """Adds channels and payments. Returns the kiosk, and each new payment's role and time by index."""
     generator = random.Random(seed)
     kinds = {row["id"]: row["kind"] for row in read_rows(town / "nodes.csv")}
     payments = read_rows(town / "payments.csv")
     payees = [row["payee"] for row in payments if row["method"] == "invoice"]
     kiosk = collections.Counter(n for n in payees if kinds[n] == "kiosk").most_common(1)[0][0]
     contacts = list_peers(read_rows(town / "contacts.csv"), kiosk)
-    added_payments = []
-    for step in range(2 * (FAULT_TIME_S - 30), 2 * (DURATION_S - 30)):
-        time_s = step / 2
-        payers = [
+
+    def select_customer(time_s):
+        return generator.choice([
             peer
             for peer, row in contacts
             if kinds[peer] == "phone" and float(row["start_s"]) + 2 <= time_s <= float(row["end_s"]) - 5
-        ]
-        if payers:
-            added_payments.append([time_s, generator.choice(payers), kiosk, 100, 30, "invoice"])
-    append_rows(town / "payments.csv", added_payments)
+        ])
 
+    times_s = [step / 2 for step in range(2 * (FAULT_TIME_S - 20), 2 * DURATION_S)]
+    customers = [select_customer(time_s) for time_s in times_s]
     peers = {peer for peer, _ in list_peers(read_rows(town / "channels.csv"), kiosk)}
     phones = [node for node, kind in kinds.items() if kind == "phone" and node not in peers]
     generator.shuffle(phones)
-    payers = {row[1] for row in added_payments}
-    phones.sort(key=lambda phone: phone not in payers)
-    new_peers = phones[: max(channel_count - len(peers), 0)]
+    phones.sort(key=lambda phone: phone not in customers)
+    new_peers = phones[: max(channel_count - len(peers), 1)]
     append_rows(town / "channels.csv", [[p, kiosk, BALANCE_CENTS, BALANCE_CENTS] for p in new_peers])
     print(f"kiosk {kiosk}: {len(peers) + len(new_peers)} channels")
-    return kiosk, {len(payments) + index: row[0] for index, row in enumerate(added_payments)}
+
+    added_payments = []
+    for time_s, customer in zip(times_s, customers):
+        payee = generator.choice([peer for peer in new_peers if peer != customer])
+        added_payments.append(("received", time_s, customer, kiosk))
+        added_payments.append(("relayed", time_s, customer, payee))
+    append_rows(town / "payments.csv", [[*row[1:], 100, 30, "invoice"] for row in added_payments])
+    return kiosk, {index: row[:2] for index, row in enumerate(added_payments, len(payments))}
 
 
-def print_shares(results_path, times_s):
-    windows = collections.defaultdict(list)
+def print_shares(results_path, added_payments):
+    flags_by_role = collections.defaultdict(lambda: collections.defaultdict(list))
     for row in read_rows(results_path):
-        if (time_s := times_s.get(int(row["index"]))) is not None:
+        if payment := added_payments.get(int(row["index"])):
+            role, time_s = payment
             start_s = int((time_s - FAULT_TIME_S - OUTAGE_S) // WINDOW_S * WINDOW_S)
-            windows[start_s].append(row["on_time"] == "true")
-    cells = (f"{start_s} s: {sum(flags)}/{len(flags)}" for start_s, flags in sorted(windows.items()))
-    print(f"{results_path.parent.name}: {', '.join(cells)}", flush=True)
+            flags_by_role[role][start_s].append(row["on_time"] == "true")
+    for role, windows in flags_by_role.items():
+        cells = (f"{start_s} s: {sum(flags)}/{len(flags)}" for start_s, flags in windows.items())
+        print(f"{results_path.parent.name}, {role}: {', '.join(cells)}", flush=True)
 
 
 def main():
@@ -94,12 +101,12 @@ def main():
     def simulate_town(name):
         directory = args.output_directory / name
         run_meshpay("sim", town, "--skip-drain", "--history", "none", "--out", directory)
-        print_shares(directory / "results.csv", times_s)
+        print_shares(directory / "results.csv", added_payments)
 
     town = args.output_directory / "town"
     options = ["--seed", args.seed, "--duration-s", DURATION_S, "--fault-rate", 0, "--out", town]
     run_meshpay("scenario", "generate", "port-halder", *options)
-    kiosk, times_s = extend_town(town, args.channel_count, args.seed)
+    kiosk, added_payments = extend_town(town, args.channel_count, args.seed)
     simulate_town("control")
     append_rows(town / "faults.csv", [[FAULT_TIME_S, kiosk, "reboot", OUTAGE_S, ""]])
     simulate_town("reboot")
