@@ -63,6 +63,7 @@ struct Trial {
     counter_on_time_of_ceiling: Option<f64>,
     counter_median_s: Option<f64>,
     liquidity_replay: f64,
+    has_violation: bool,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -88,12 +89,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         series: results.each_ref().map(|(_, trials)| trials.iter().map(to_point).collect()),
     };
     chart.write_svg(&args.output_directory.join("capacity.svg"))?;
-    let bounds = results.map(|(bounds, _)| bounds);
+    let bounds = results.each_ref().map(|(bounds, _)| bounds);
     let figures = [
         Figure::new("highest rate that passed (per hour)", Better::Higher, bounds.map(|b| b.0)),
         Figure::new("lowest rate that failed (per hour)", Better::Higher, bounds.map(|b| b.1)),
     ];
-    publish_figures(&figures, &args.output_directory)
+    publish_figures(&figures, &args.output_directory)?;
+    let has_violation = results.iter().flat_map(|(_, trials)| trials).any(|t| t.has_violation);
+    ensure!(!has_violation, "a run broke a promise; see has_violation in runs.csv");
+    Ok(())
 }
 
 /// Returns the highest rate that passed `try_rate` and the lowest that failed.
@@ -136,7 +140,6 @@ fn run_trial(args: &Args, system: System, rate: f64) -> anyhow::Result<Trial> {
     let engine = EngineOptions { seed: args.seed, thread_count, ..EngineOptions::default() };
     let directory = args.output_directory.join(&name);
     let report = system.simulate_scenario(&scenario, engine, args.tuning, &directory)?;
-    ensure!(!report.verdict.has_violation(), "run {name} broke a promise; see its report.json");
     let (all, counter) = (report.payments.all, report.payments.counter);
     let share =
         all.on_time_of_ceiling.with_context(|| format!("the ceiling of run {name} is 0"))?;
@@ -148,6 +151,7 @@ fn run_trial(args: &Args, system: System, rate: f64) -> anyhow::Result<Trial> {
         counter_on_time_of_ceiling: counter.on_time_of_ceiling,
         counter_median_s: counter.receipt_time_s.p50,
         liquidity_replay: all.liquidity_replay,
+        has_violation: report.verdict.has_violation(),
     })
 }
 

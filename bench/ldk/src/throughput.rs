@@ -131,7 +131,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     publish_medians(args, &measurements)
 }
 
-/// Publishes each system's median run at the window that suits it best.
+/// Publishes each system's median run at the window that suits LDK best, or meshpay if it ran alone.
 fn publish_medians(args: &Args, measurements: &[Measurement]) -> anyhow::Result<()> {
     let compare_rates =
         |a: &Measurement, b: &Measurement| a.payments_per_s.total_cmp(&b.payments_per_s);
@@ -152,26 +152,18 @@ fn publish_medians(args: &Args, measurements: &[Measurement]) -> anyhow::Result<
         series: medians.each_ref().map(|runs| runs.iter().map(to_point).collect()),
     };
     chart.write_svg(&args.output_directory.join("throughput.svg"))?;
-    let fastest = medians.each_ref().map(|runs| runs.iter().copied().max_by(compare_rates));
-    let find_least = |get: fn(&Measurement) -> f64| {
-        medians.each_ref().map(|runs| runs.iter().map(get).min_by(f64::total_cmp))
+    let fastest = medians.iter().rev().find_map(|runs| runs.iter().copied().max_by(compare_rates));
+    let runs = medians.each_ref().map(|runs| {
+        runs.iter().find(|run| Some(run.window) == fastest.map(|fastest| fastest.window))
+    });
+    let build_figure = |name, better, get: fn(&Measurement) -> f64| {
+        Figure::new(name, better, runs.map(|run| run.map(get)))
     };
     let figures = [
-        Figure::new(
-            "payments per second",
-            Better::Higher,
-            fastest.map(|run| Some(run?.payments_per_s)),
-        ),
-        Figure::new(
-            "CPU per payment (ms)",
-            Better::Lower,
-            find_least(|run| run.cpu_ms_per_payment),
-        ),
-        Figure::new(
-            "the relay's part (ms)",
-            Better::Lower,
-            find_least(|run| run.relay_cpu_ms_per_payment),
-        ),
+        build_figure("payments in flight per payer", Better::Higher, |run| run.window.into()),
+        build_figure("payments per second", Better::Higher, |run| run.payments_per_s),
+        build_figure("CPU per payment (ms)", Better::Lower, |run| run.cpu_ms_per_payment),
+        build_figure("the relay's part (ms)", Better::Lower, |run| run.relay_cpu_ms_per_payment),
     ];
     publish_figures(&figures, &args.output_directory)
 }
