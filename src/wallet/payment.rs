@@ -81,6 +81,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         amount_cents: args.amount,
         memo: args.memo,
         is_repeat: args.repeat,
+        skips_reservations: args.all,
         is_first: args.id.is_none() || args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };

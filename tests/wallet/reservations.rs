@@ -157,6 +157,21 @@ fn quote_and_shortage_take_reserved_money_into_account() {
     assert_eq!(payer.run_json(&["pay", "Water", "10.00"])["fee_cents"], quote["fee_cents"]);
 }
 
+#[test]
+fn paying_all_empties_the_balance_and_leaves_the_reservation() {
+    let network = start_town();
+    let payer = &network.nodes[0];
+    payer.run_json(&["reservation", "open", "Water", "20.00"]);
+    payer.run_json(&["pay", &network.nodes[1].get_address(), "70.00"]);
+    let payment = payer.run_json(&["pay", "Water", "--all"]);
+    assert_eq!(payment["amount_cents"], 1000 - 6 * FEE_CENTS);
+    assert_eq!(payment["reservation_id"], Value::Null);
+    assert_eq!(
+        ["balance_cents", "reserved_cents"].map(|it| get_cents(payer, it)),
+        [0, 2000 + 3 * FEE_CENTS]
+    );
+}
+
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
 async fn resident_reserves_pays_and_closes_on_the_page() {

@@ -112,6 +112,8 @@ pub struct PayRequest {
     /// For the payer's own history; an invoice's memo by default.
     pub memo: Option<String>,
     pub id_use: IdUse,
+    /// Whether to pay from the balance alone: no reservation pays, and none is closed.
+    pub skips_reservations: bool,
     pub wait: Wait,
 }
 

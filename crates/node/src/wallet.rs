@@ -241,7 +241,11 @@ impl Node {
                 deadline,
                 is_invoice,
             };
-            self.start_attempts(now, store, id, search);
+            if request.skips_reservations {
+                self.start_payment_search(now.monotonic, id, &search);
+            } else {
+                self.start_attempts(now, store, id, search);
+            }
         }
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
     }

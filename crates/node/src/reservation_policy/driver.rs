@@ -221,7 +221,12 @@ impl Node {
         }
     }
 
-    fn start_payment_search(&mut self, now: Instant, id: PaymentId, request: &RouteRequest) {
+    pub(crate) fn start_payment_search(
+        &mut self,
+        now: Instant,
+        id: PaymentId,
+        request: &RouteRequest,
+    ) {
         let radio = MeshRadio { mesh: &self.mesh, now };
         self.pathfinder.start_search(&radio, SearchSubject::Payment(id), request);
     }

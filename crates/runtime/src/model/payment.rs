@@ -88,6 +88,11 @@ pub struct PayRequest {
     /// The status at which to answer; `decided` by default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub wait: Option<Wait>,
+    /// Whether to pay from the balance alone: no reservation pays, and none is closed. Set it to
+    /// pay the amount of a quote for the most that can be sent.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub skips_reservations: bool,
 }
 
 impl PayRequest {
@@ -107,6 +112,7 @@ impl PayRequest {
             is_repeat: false,
             is_first: false,
             wait: None,
+            skips_reservations: false,
         }
     }
 
@@ -125,6 +131,7 @@ impl From<PayRequest> for api::PayRequest {
             amount: request.amount_cents.map(Amount),
             max_fee: request.max_fee_cents.map(Amount),
             memo: request.memo,
+            skips_reservations: request.skips_reservations,
             id_use: match (request.is_repeat, request.is_first) {
                 (true, _) => api::IdUse::Repeat,
                 (false, true) => api::IdUse::First,

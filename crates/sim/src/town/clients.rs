@@ -238,6 +238,7 @@ impl Town<'_> {
             timeout: self.get_remaining_time(index),
             memo: None,
             id_use: if is_repeat { IdUse::Repeat } else { IdUse::First },
+            skips_reservations: false,
             wait: Wait::Decided,
         };
         self.push_record(plan::build_request_entry(index, &payment, is_repeat));
