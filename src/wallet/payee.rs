@@ -87,3 +87,19 @@ impl Payees {
         payee.map_or_else(|| key.to_address().to_string(), format_payee)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A real collision takes about 2^24 keys, so the entry is given the other key's short address.
+    #[test]
+    fn name_matches_the_whole_key_and_not_the_short_address() {
+        let (key, other_key) = (NodeKey([1; 32]), NodeKey([2; 32]));
+        let short_address = other_key.to_address();
+        let payee = Payee { name: "Water".into(), address: String::new(), short_address, key };
+        let payees = Payees(vec![payee]);
+        assert_eq!(payees.format_node(key), format!("Water ({short_address})"));
+        assert_eq!(payees.format_node(other_key), short_address.to_string());
+    }
+}
