@@ -61,7 +61,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let doubt = doubt
         .or(is_unverified.then(|| UNVERIFIED_MESSAGE.to_owned()))
         .filter(|_| !args.force && due_cents > 0);
-    let shortage = (due_cents > balance_cents).then(|| {
+    let shortage = (due_cents > balance_cents + info.balance.releasable_cents).then(|| {
         let [due, balance] = [due_cents, balance_cents].map(format_amount);
         let held = info.balance.describe_held_funds();
         format!("the batch needs {due} and the relays' fees, and you have {balance}.{held}")

@@ -1,11 +1,15 @@
 //! Reservations: paying a vendor while every relay is off, and the channels catching up.
 
+use std::fs;
+
+use meshpay_daemon::model::format_amount;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Browser;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::{assert_contains, wait_until};
+use crate::process::{Process, assert_contains, wait_until};
 
 const VENDOR: usize = 4;
 
@@ -170,6 +174,51 @@ fn paying_all_empties_the_balance_and_leaves_the_reservation() {
         ["balance_cents", "reserved_cents"].map(|it| get_cents(payer, it)),
         [0, 2000 + 3 * FEE_CENTS]
     );
+}
+
+/// Makes a purchase of node 0 at node 2 so slow that the wallet reserves there. Returns how much.
+fn trigger_automatic_reservation(network: &Network) -> i64 {
+    let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
+    let invoice = vendor.create_invoice("6.00", "").1;
+    let get_phase = || payer.run_json(&["reservation", "list"])[0]["phase"].clone();
+    vendor.get_process().send_signal(Signal::STOP);
+    let mut payment = Process::spawn(payer.create_command(&["pay", &invoice]));
+    wait_until("the wallet reserves", || !get_phase().is_null());
+    vendor.get_process().send_signal(Signal::CONT);
+    assert_eq!(payment.wait_for_exit(), Some(0));
+    wait_until("the reservation is open", || get_phase() == "open");
+    get_cents(payer, "releasable_cents")
+}
+
+#[test]
+fn quote_and_batch_count_the_reservations_that_a_payment_releases() {
+    let network = Network::start_line(3);
+    let releasable_cents = trigger_automatic_reservation(&network);
+    assert!(releasable_cents >= 600, "releasable_cents is {releasable_cents}");
+    let payer = &network.nodes[0];
+    let [relay, vendor] = [1, 2].map(|index| network.nodes[index].get_address());
+    let run_quote = |address: &str, cents: i64| {
+        payer.run(&["pay", address, &format!("{cents}c"), "--quote", "--json"])
+    };
+    // The reservation alone does not cover this amount.
+    let quote = run_quote(&vendor, 8000).expect_code(0).parse_json();
+    assert_eq!([&quote["amount_cents"], &quote["fee_cents"]], [8000, FEE_CENTS]);
+    assert!(payer.get_balance() < 8000);
+
+    payer.run_json(&["pay", &relay, "--all"]);
+    assert_eq!(payer.get_balance(), 0);
+    run_quote(&relay, releasable_cents).expect_code(0);
+    run_quote(&relay, releasable_cents + 100).expect_code(3);
+    let path = network.directory.path().join("recipients.csv");
+    let run_batch = |cents: i64| {
+        let amount = format_amount(cents);
+        fs::write(&path, format!("address,amount\n{relay},{amount}\n")).unwrap();
+        payer.run(&["pay-all", path.to_str().unwrap(), "--batch", "wages"])
+    };
+    run_batch(releasable_cents + 100).expect_error(1, "nothing was paid");
+    assert_eq!(get_cents(payer, "releasable_cents"), releasable_cents);
+    run_batch(releasable_cents).expect_code(0);
+    assert_eq!(network.get_idle_balances()[0], FEE_CENTS);
 }
 
 #[tokio::test]

@@ -67,7 +67,8 @@ export async function loadOrder(source, amountCents, signal) {
  */
 function listWarnings({ reservedCents, refund, target, info, activePayments, entries }) {
   const warnings = [...info.warnings, ...(refund?.warnings ?? [])];
-  if ((target.amount_cents ?? 0) > Math.max(info.balance.max_sendable_cents, reservedCents)) {
+  const sendableCents = info.balance.max_sendable_cents + info.balance.releasable_cents;
+  if ((target.amount_cents ?? 0) > Math.max(sendableCents, reservedCents)) {
     warnings.push("This is more than you can send now.");
   }
   /** @param {number} cents */

@@ -13,6 +13,7 @@ interface Info {
     proposed_cents: number;
     locked_cents: number;
     reserved_cents: number;
+    releasable_cents: number;
     relayed_cents: number;
     unredeemed_cents: number;
     reserved_by_payers_cents: number;

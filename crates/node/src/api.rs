@@ -171,6 +171,8 @@ pub struct NodeInfo {
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
     pub reserved: ReservedFunds,
+    /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
+    pub releasable: Amount,
     /// The most that one payment can deliver over all usable channels, after their peers' fees.
     pub max_sendable: Amount,
     /// The most that one payment can bring over all usable channels.

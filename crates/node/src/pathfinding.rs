@@ -124,6 +124,17 @@ impl Pathfinder {
         subject: SearchSubject,
         request: &RouteRequest,
     ) {
+        self.start_search_with(radio, subject, request, BTreeMap::new());
+    }
+
+    /// As [`Self::start_search`]. A quote adds `released_cents` to each hop.
+    pub fn start_search_with(
+        &mut self,
+        radio: &MeshRadio<'_>,
+        subject: SearchSubject,
+        request: &RouteRequest,
+        released_cents: BTreeMap<[Address; 2], u64>,
+    ) {
         let request = SearchRequest {
             payee: request.payee,
             hints: &request.hints,
@@ -140,9 +151,14 @@ impl Pathfinder {
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
         match subject {
-            SearchSubject::Quote(_, is_max) => {
-                self.router.start_quote(radio.now, search_id, request, is_max, radio)
-            }
+            SearchSubject::Quote(_, is_max) => self.router.start_quote(
+                radio.now,
+                search_id,
+                request,
+                is_max,
+                released_cents,
+                radio,
+            ),
             _ => self.router.start_search(radio.now, search_id, request, radio),
         }
         self.search_ids.insert(subject, search_id);

@@ -1,5 +1,6 @@
 //! Validates and answers a client's requests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
@@ -276,7 +277,14 @@ impl Node {
             is_invoice: true,
         };
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-        self.pathfinder.start_search(&radio, SearchSubject::Quote(request_id, is_max), &request);
+        let released_cents =
+            if is_max { BTreeMap::new() } else { self.predict_release(now, amount) };
+        self.pathfinder.start_search_with(
+            &radio,
+            SearchSubject::Quote(request_id, is_max),
+            &request,
+            released_cents,
+        );
         Ok(None)
     }
 
@@ -377,6 +385,7 @@ impl Node {
             ledger_mismatch: self.visits.mismatch.clone(),
             locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
             reserved: sum_reserved_funds(&self.engine, &channels),
+            releasable: self.sum_releasable_funds(now),
             max_sendable: self.pathfinder.router.estimate_max_sendable(now.monotonic),
             max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
             account_balance,

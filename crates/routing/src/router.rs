@@ -1,6 +1,6 @@
 //! The router's interface: it dispatches inputs to the table, the upkeep and the searches.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_protocol::{Amount, ReleaseCause};
@@ -289,16 +289,19 @@ impl Router {
 
     /// Finds out what a payment would cost, and locks nothing. With `is_max`, the amount of
     /// `request` is only a limit, and the quote is for the most that can be sent.
+    /// `released_cents` is what the payment would first return to each hop.
     pub fn start_quote(
         &mut self,
         now: Instant,
         id: SearchId,
         request: SearchRequest<'_>,
         is_max: bool,
+        released_cents: BTreeMap<[Address; 2], u64>,
         radio: &dyn Radio,
     ) {
         let hints = decode_hints(request.hints, self.shared.get_tick(now)).unwrap_or_default();
-        self.searches.insert(id, Search::new(id, request, hints, now).into_quote(is_max));
+        self.searches
+            .insert(id, Search::new(id, request, hints, now).into_quote(is_max, released_cents));
         self.update_search(now, id, radio, |_, _| {});
     }
 

@@ -197,6 +197,31 @@ impl Node {
         self.resume_waiting_payments(now);
     }
 
+    /// What a payment of `amount` would first take back from reservations, by hop.
+    pub(crate) fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
+        let funds = self.measure_funds(now);
+        let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
+        let ids = self.policy_driver.policy.plan_release(&funds, amount, with_fee);
+        let mut released_cents = BTreeMap::new();
+        for view in &funds.reservations {
+            if (ids.contains(&view.id) || view.phase == ReservationPhase::Closing)
+                && let Some(path) = &view.path
+            {
+                let senders = std::iter::once(self.key.to_address()).chain(path.nodes.clone());
+                for (sender, receiver) in senders.zip(&path.nodes) {
+                    *released_cents.entry([sender, *receiver]).or_default() += get_unspent(view).0;
+                }
+            }
+        }
+        released_cents
+    }
+
+    /// What a payment can take back from the policy's reservations.
+    pub(crate) fn sum_releasable_funds(&self, now: Now) -> Amount {
+        let funds = self.measure_funds(now);
+        funds.iter_managed().filter(|view| view.path.is_some()).map(get_unspent).sum()
+    }
+
     /// Starts the search of each waiting payment that has its money, or cannot get it in time.
     pub(crate) fn resume_waiting_payments(&mut self, now: Now) {
         if self.policy_driver.waiting_payments.is_empty() {

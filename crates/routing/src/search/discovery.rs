@@ -85,7 +85,8 @@ impl Search {
         radio: &dyn Radio,
     ) {
         let mut channels = shared.table.get_own_channels().values();
-        let is_funded = channels.any(|channel| channel.outbound_cents >= self.amount_cents);
+        let is_funded = !self.released_cents.is_empty()
+            || channels.any(|channel| channel.outbound_cents >= self.amount_cents);
         if !is_funded
             || !self.is_query_allowed(shared, now)
             || !self.discovery.start_round(now, self.schedule.query_delay)

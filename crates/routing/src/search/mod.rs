@@ -11,6 +11,7 @@ mod releases;
 mod schedule;
 mod split;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -66,6 +67,8 @@ pub struct Search {
     /// What one route has to carry: the amount, unless the search is splitting it.
     amount_cents: u64,
     max_fee: Amount,
+    /// What a quote adds to each hop. It is empty for a payment.
+    released_cents: BTreeMap<[Address; 2], u64>,
     is_invoice: bool,
     started_at: Instant,
     timeout: Duration,
@@ -120,6 +123,7 @@ impl Search {
             payee,
             amount_cents,
             max_fee: Amount(request.max_fee_cents),
+            released_cents: BTreeMap::new(),
             is_invoice,
             started_at: now,
             timeout,

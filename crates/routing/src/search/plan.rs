@@ -168,7 +168,10 @@ impl Search {
         let model = CostModel::for_payment(&graph, ends, shared, now, radio);
         let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
         for channel in shared.table.get_own_channels().values() {
-            if !channel.can_send(self.amount_cents)
+            let is_refunded =
+                channel.is_usable && self.released_cents.contains_key(&[address, channel.peer]);
+            if !is_refunded
+                && !channel.can_send(self.amount_cents)
                 && let Some((edge, side)) = graph.find_edge(address, channel.peer)
             {
                 costs[edge][side] = BLOCKED;

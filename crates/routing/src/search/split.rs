@@ -95,16 +95,22 @@ impl Split {
         self.open_parts.iter().filter_map(get_cents).sum()
     }
 
-    fn compute_flow(&self, pricer: &Pricer<'_>, estimate: Estimate) -> Flow {
+    fn compute_flow(
+        &self,
+        pricer: &Pricer<'_>,
+        released_cents: &BTreeMap<[Address; 2], u64>,
+        estimate: Estimate,
+    ) -> Flow {
         let (shared, graph) = (pricer.shared, &pricer.plan.graph);
         let own_channels = shared.table.get_own_channels();
         let capacities = graph.get_edges().iter().map(|edge| {
             let ends = graph.get_edge_vertices(edge).map(|vertex| vertex.address);
             [0, 1].map(|side| {
                 let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
+                let released_cents = released_cents.get(&hop).copied().unwrap_or(0);
                 if hop[0] == shared.config.address {
                     let own = own_channels.get(&hop[1]).filter(|own| own.is_usable);
-                    return own.map_or(0, |own| own.outbound_cents);
+                    return own.map_or(0, |own| own.outbound_cents + released_cents);
                 }
                 let [own, other] = [side, 1 - side].map(|side| liquidity[side].get_max_cents());
                 let cents = self.reported_cents.get(&hop).copied().unwrap_or(match estimate {
@@ -112,7 +118,7 @@ impl Split {
                     Estimate::High => own,
                     Estimate::Total => own.saturating_add(other),
                 });
-                cents.saturating_sub(self.sum_locked_cents(hop))
+                cents.saturating_add(released_cents).saturating_sub(self.sum_locked_cents(hop))
             })
         });
         let max_part_count = MAX_PART_COUNT - self.open_parts.len();
@@ -130,7 +136,8 @@ impl Split {
 
 impl Search {
     /// Makes the search end with an [`Output::Quote`] instead of attempts.
-    pub fn into_quote(mut self, is_max: bool) -> Self {
+    pub fn into_quote(mut self, is_max: bool, released_cents: BTreeMap<[Address; 2], u64>) -> Self {
+        self.released_cents = released_cents;
         let purpose = if is_max { Purpose::MaxQuote } else { Purpose::Quote };
         self.split = Some(Split::new(purpose, self.amount_cents));
         self
@@ -268,12 +275,19 @@ impl Search {
             && split.silent_round_count < MAX_SILENT_ROUND_COUNT
             && split.round_count < MAX_SURVEY_ROUND_COUNT;
         let pricer = Pricer { shared, plan, now };
-        let mut flow =
-            split.compute_flow(&pricer, if can_survey { Estimate::High } else { Estimate::Low });
+        let mut flow = split.compute_flow(
+            &pricer,
+            &self.released_cents,
+            if can_survey { Estimate::High } else { Estimate::Low },
+        );
         if can_survey {
             let mut routes = split.list_unsurveyed(&flow);
             if flow.sum_cents() < remaining_cents {
-                routes.extend(split.list_unsurveyed(&split.compute_flow(&pricer, Estimate::Total)));
+                routes.extend(split.list_unsurveyed(&split.compute_flow(
+                    &pricer,
+                    &self.released_cents,
+                    Estimate::Total,
+                )));
             }
             if !routes.is_empty() {
                 self.send_surveys(split, shared, now, routes);

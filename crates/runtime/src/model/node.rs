@@ -56,6 +56,8 @@ pub struct Balance {
     pub locked_cents: u64,
     /// What is left in this node's reservations, with the fees for it. Not in `balance_cents`.
     pub reserved_cents: u64,
+    /// The part of `reserved_cents` that the wallet takes back by itself when a payment needs it.
+    pub releasable_cents: u64,
     /// This node's money that it holds as a relay for others' reservations. Not in `balance_cents`.
     pub relayed_cents: u64,
     /// What reservations owe this node as a payee or a relay, and `balance_cents` does not show yet.
@@ -156,6 +158,7 @@ impl Info {
                 proposed_cents: info.proposed.0,
                 locked_cents: info.locked.0,
                 reserved_cents: info.reserved.own.0,
+                releasable_cents: info.releasable.0,
                 relayed_cents: info.reserved.relayed.0,
                 unredeemed_cents: info.reserved.unredeemed.0,
                 reserved_by_payers_cents: info.reserved.receivable.0,
