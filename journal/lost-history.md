@@ -28,6 +28,9 @@ the peer keeps that signature. If every channel resumes without showing a newer 
   channels that existed at its start.
 - A closed channel never resumes. The store records that it has ended; one that ends unverified leaves that boot in
   doubt, and a payout that the stored state cannot explain counts as a loss.
+- That last test was too eager, in 1 of about 24,000 seeds of the fault search. A payee that got a lock only from the
+  ledger's outcome was paid more than its stored state explains, and answered `unknown` from then on. Such a lock now
+  counts as explained if the store holds its payment's receipt, which a store from before the lock does not.
 - A payment with a lock at the boot still needs the payee: a newer disk may have committed it without any signature.
 - Refusing every payment between two nodes that have lost history would be safe and useless. Only a request whose
   client cannot tell that the id is new is answered with `unknown`.

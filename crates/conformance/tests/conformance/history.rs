@@ -132,3 +132,28 @@ fn payment_uses_no_channel_that_opened_after_its_start() {
     world.restore(PAYER);
     assert_eq!(world.assert_heals(), REFUNDED);
 }
+
+/// The payee never holds the list with the lock, and learns of it from the ledger's outcome.
+#[test]
+fn lock_that_only_the_ledger_delivered_shows_lost_history_only_to_a_store_without_its_payment() {
+    let mut world = create_line();
+    world.back_up(PAYEE);
+    let payment = world.pay(&[RELAY_2, PAYEE], AMOUNT);
+    world.close_channel(RELAY_2, PAYEE, true);
+    world.drop_packets();
+    world.reboot(PAYEE);
+    for _ in 0..4 {
+        world.drop_packets();
+        world.visit_with_honest_nodes();
+    }
+    for _ in 0..4 {
+        world.visit_with_honest_nodes();
+        world.retransmit(PAYEE);
+        world.deliver_all();
+    }
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.reboot(PAYEE);
+    assert_eq!(world.get_engine(PAYEE).get_history_state(), Complete);
+    world.restore_store(PAYEE);
+    assert_eq!(world.get_engine(PAYEE).get_history_state(), Lost);
+}

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Timestamp;
 
 use super::outbox::{Key, Outbox};
+use super::payee::IncomingRecord;
 use super::{Scope, Services};
+use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::codec::{decode, encode};
-use crate::ledger::{ChannelList, LedgerStatus};
+use crate::ledger::{ChannelList, Claim, LedgerStatus};
 use crate::lock::ChannelId;
 use crate::records::HistoryState;
 use crate::store::{Store, StoreError};
@@ -102,7 +104,7 @@ impl Scope<'_> {
             self.services.outbox.put(Key::EndedChannel(id), &());
             self.services.completeness.is_store_doubtful |= !channel.is_resumed;
         }
-        if !channel.is_resumed && has_unexplained_payout(channel) {
+        if !channel.is_resumed && has_unexplained_payout(channel, self.sum_unseen_receipts(id)?) {
             self.services.record_history_loss();
         }
         let Completeness { unverified, positions, .. } = &mut self.services.completeness;
@@ -115,13 +117,39 @@ impl Scope<'_> {
         }
         Ok(())
     }
+
+    /// What the ledger paid for incoming locks that reached this end only through the outcome of
+    /// channel `id` (L7), and whose payments the store has a receipt of.
+    fn sum_unseen_receipts(&self, id: ChannelId) -> Result<Amount, StoreError> {
+        let channel = &self.channels[id];
+        let LedgerStatus::Closed(outcome) = &channel.listing.status else {
+            return Ok(Amount::ZERO);
+        };
+        let mut sum = Amount::ZERO;
+        for entry in &outcome.locks {
+            let is_unseen = entry.offerer != channel.replica.side
+                && entry.index >= channel.peer_state().next_lock_index;
+            if is_unseen
+                && matches!(entry.claim, Claim::Paid(_))
+                && let Some((terms, _)) = entry.lock.open_terms(&self.services.identity)
+                && let Some(record) =
+                    self.load(Key::IncomingPayment(terms.payer, terms.payment_id))?
+                && !matches!(record, IncomingRecord::Closed)
+            {
+                sum = sum.checked_add(entry.lock.amount).unwrap_or(Amount::MAX);
+            }
+        }
+        Ok(sum)
+    }
 }
 
-/// Whether the ledger paid this end more or less than any outcome of the stored state's locks.
-fn has_unexplained_payout(channel: &Channel) -> bool {
+/// Whether the ledger paid this end more or less than any outcome of the stored state's locks, apart
+/// from `unseen_amount` for locks that the state lacks.
+fn has_unexplained_payout(channel: &Channel, unseen_amount: Amount) -> bool {
     let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
     let (replica, payout) = (&channel.replica, outcome.payouts[channel.replica.side]);
     let max_payout = replica.opening.sum_deposits().saturating_sub(channel.peer_state().balance);
     // A pending list may have locked more of the balance.
-    payout > max_payout || payout < channel.own_state().balance && !replica.is_pending()
+    payout.saturating_sub(unseen_amount) > max_payout
+        || payout < channel.own_state().balance && !replica.is_pending()
 }
