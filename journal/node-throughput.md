@@ -48,7 +48,7 @@ So 256 is the limit of a valid state, which both ends and the ledger must agree 
 
 ## The result
 
-The final code misses the CPU target by a hair, at 4.9 times ([figures](../docs/benchmarks.md#one-nodes-throughput)).
+The final code misses the CPU target by a hair, at 4.9 times.
 Unsigned accepts would close that gap.
 
 ## Payments that fail at start-up
@@ -64,3 +64,35 @@ By the code, an accept that is sent while the mesh knows no route is repeated af
 mesh reports that the path has returned. That is just past these payments' deadline. Where the held copies were lost
 was not traced. The likely fix is to treat any authenticated message from the receiver as that report. It is not
 built, since it changes retransmission in every town and needs its own measurements.
+
+## Phones as payees, and a regression in 0.2.0
+
+Single runs of 3 s on 8 cores, 110 payments in flight per payer.
+
+| build | kiosks as payees, payments/s | phones as payees |
+| --- | --- | --- |
+| before both changes | not run | 316 |
+| no probe within 1 s of an accept | 1,734 | 1,794 |
+| and no scan of the timers (medians of three runs of 5 s) | 3,468 | 3,180 |
+
+**Probes.** Every payment to a phone's address waited for a probe, and a relay forwards 200 a second. The rest
+were dropped and repeated after a timeout. A higher limit would let one peer fill a radio link with probes, so the
+payer now takes an accept in the last second as proof that the phone is reachable.
+
+**Timers.** The kiosks' rate was then a third of 0.1.0's, while LDK's had not changed. `perf` showed a third of all time
+in B-tree searches under `handle_live_message`, which was new with replication. It visited every timer of the
+sender for each message, and a timer outlives its answer by 2 s, so a busy payer has thousands. It now runs only
+if a message to that sender is carried. No simulated town has such a rate between two nodes, so none showed it.
+
+0.1.0 had 5,239 at this concurrency, with link-time optimization, on 32 cores and a disk twice as fast. The two
+versions were not timed on one machine, so how much of the remaining gap is the code's is unknown.
+
+## A kiosk's reboot
+
+The first version of `bench/kiosk_reboot.py` had only payments to the kiosk from phones in its range. They were on
+time at once, in 0.1.0 too, so it showed nothing. The delay is in payments to distant channel peers: on seed 1, of 20 per
+10 s, 5 and 11 were on time after the restart (0.1.0: 10 and 12; without a reboot: 16 and 15). The late ones were
+classified as queueing, a stale address or a timeout, and most had routes of 3 to 6 hops, where 2 suffice. This is not fixed.
+
+On seed 101 the first minute had 2, 7, 16, 16, 18 and 16 on time, against 13, 17, 16, 7, 12 and 15 in 0.1.0 and 104 in all
+without a reboot. The loss now comes sooner and ends sooner, but is no smaller.
