@@ -100,3 +100,8 @@ With replication, the fault search had 4 seeds in 5,000 in which an exchange on 
 below live resolutions. In one, a capped radio served many new links in turn; in another, one message took 10.9 s on a link that
 was otherwise quick, which matches the longest first timeout. Replicas now pause on a saturated radio, and the first timeout toward a neighbor is at most 3 s.
 The two together gave no such seed in over 4,300. They were not measured apart on enough seeds to tell which one helps.
+
+About 1 seed in 2,000 still failed. Frame traces of three showed that the link restarted its session 15 to 260 times in 15 s.
+One acknowledgement outside the window caused a restart, and the delayed frames of each session then restarted the next. Replicas keep
+links busy, so there are more such frames. In one seed the ends also disagreed for 11 s without a restart, which needed a stall, at a timeout of 1.6 s.
+A session now restarts when every acknowledgement has been outside the window for 2 s, whether or not the link is stalled.

@@ -9,6 +9,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -34,6 +35,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a frame waited this long in the driver's queue, which has no priorities, the queue gets one
 /// data frame at a time. A full queue at 250 kbit/s takes 136 ms.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A session restarts after every acknowledgement has been outside the window for this long. A
+/// delayed frame must not restart it, because the frames in flight would then restart the next one.
+const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 
@@ -59,6 +63,8 @@ struct Link {
     mtu_bytes: usize,
     session: u16,
     neighbor_session: Option<u16>,
+    /// Since when every acknowledgement has been outside the window.
+    diverged_at: Option<Instant>,
     scheduler: Scheduler,
     sender: Sender,
     receiver: Receiver,
@@ -74,6 +80,7 @@ impl Link {
             mtu_bytes: mtu_bytes.min(MAX_MTU_BYTES),
             session,
             neighbor_session: None,
+            diverged_at: None,
             scheduler: Scheduler::default(),
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
@@ -110,8 +117,14 @@ impl Link {
             (None, received) => self.neighbor_session = received,
             (Some(_), _) => {}
         }
-        if self.sender.has_diverged(header.acknowledgement) {
+        let ordering = self.sender.compare_with_window(header.acknowledgement);
+        if ordering == Ordering::Equal {
+            self.diverged_at = None;
+        } else if now - *self.diverged_at.get_or_insert(now) >= DIVERGENCE_TIMEOUT {
             return Err(SessionError::Diverged);
+        } else if ordering == Ordering::Greater {
+            // The frame may belong to an earlier session.
+            return Ok(());
         }
         self.sender.handle_acknowledgement(now, header.acknowledgement, radio);
         if let Some(sequence) = header.sequence {

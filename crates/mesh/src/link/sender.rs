@@ -1,5 +1,6 @@
 //! The frames of a link that are not yet acknowledged, and their retransmission.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -124,14 +125,15 @@ impl Sender {
         }
     }
 
-    /// Whether the neighbour acknowledges frames that were never sent, or keeps asking for frames that
-    /// it has acknowledged before.
-    pub fn has_diverged(&self, acknowledgement: Acknowledgement) -> bool {
+    /// Compares `acknowledgement` with the window. `Less` asks for a frame that was acknowledged
+    /// before, and `Greater` acknowledges a frame that was never sent.
+    pub fn compare_with_window(&self, acknowledgement: Acknowledgement) -> Ordering {
         match usize::try_from(
             acknowledgement.next_sequence.wrapping_sub(self.base_sequence).cast_signed(),
         ) {
-            Ok(read_count) => read_count > self.window.len(),
-            Err(_) => self.is_stalled,
+            Ok(read_count) if read_count > self.window.len() => Ordering::Greater,
+            Ok(_) => Ordering::Equal,
+            Err(_) => Ordering::Less,
         }
     }
 

@@ -74,3 +74,33 @@ fn direct_flow_outweighs_a_transit_flow() {
     let packets = std::iter::from_fn(|| queue.pop(START)).take(11);
     assert_eq!(packets.filter(|packet| packet.is_local).count(), 10);
 }
+
+/// Passes `link` an acknowledgement of `next_sequence`, and returns whether the session must restart.
+fn receive_acknowledgement(link: &mut Link, time_ms: u64, next_sequence: u8) -> bool {
+    let mut header = FrameHeader::default();
+    header.acknowledgement.next_sequence = next_sequence;
+    let (now, bytes) = (START + Duration::from_millis(time_ms), header.encode(&[]));
+    link.handle_frame(now, &bytes, &mut RadioEstimator::default(), &mut Vec::new()).is_err()
+}
+
+#[test]
+fn delayed_acknowledgements_do_not_restart_the_session() {
+    for (next_sequence, is_stalled) in [(50, false), (250, true)] {
+        let mut link = create_loaded_link(0);
+        link.sender.is_stalled = is_stalled;
+        for time_ms in [0, 1500, 3000] {
+            assert!(!receive_acknowledgement(&mut link, time_ms, next_sequence));
+            assert!(!receive_acknowledgement(&mut link, time_ms + 10, 0));
+        }
+    }
+}
+
+#[test]
+fn persistent_divergence_restarts_the_session_without_a_stall() {
+    for next_sequence in [50, 250] {
+        let mut link = create_loaded_link(0);
+        assert!(!receive_acknowledgement(&mut link, 0, next_sequence));
+        assert!(!receive_acknowledgement(&mut link, 1900, next_sequence));
+        assert!(receive_acknowledgement(&mut link, 2000, next_sequence));
+    }
+}
