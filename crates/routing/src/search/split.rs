@@ -271,8 +271,10 @@ impl Search {
         split.silent_routes.iter().for_each(|route| plan.penalize_route(route));
         let is_carried =
             plan.find_path(&plan.costs).is_some_and(|path| !plan.get_carry_delay(&path).is_zero());
+        // The table understates the most that can be sent, so that quote waits for the reports.
         let can_survey = !is_carried
-            && split.silent_round_count < MAX_SILENT_ROUND_COUNT
+            && (split.purpose == Purpose::MaxQuote
+                || split.silent_round_count < MAX_SILENT_ROUND_COUNT)
             && split.round_count < MAX_SURVEY_ROUND_COUNT;
         let pricer = Pricer { shared, plan, now };
         let mut flow = split.compute_flow(
