@@ -39,6 +39,8 @@ pub struct FundingView {
     pub outgoing_amount: Amount,
     /// What the peer's locks still hold.
     pub incoming_amount: Amount,
+    /// What locks of either kind and end hold in a newer state at the ledger, which this end lost.
+    pub unattributed_amount: Amount,
 }
 
 /// A proposal as one of its parties sees it.

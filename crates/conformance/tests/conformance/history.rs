@@ -157,3 +157,25 @@ fn lock_that_only_the_ledger_delivered_shows_lost_history_only_to_a_store_withou
     world.restore_store(PAYEE);
     assert_eq!(world.get_engine(PAYEE).get_history_state(), Lost);
 }
+
+#[test]
+fn old_store_shows_the_ledgers_balances_without_its_own_outdated_locks() {
+    let mut world = create_line();
+    let payment = world.pay(&PATH, AMOUNT);
+    world.deliver_channel_messages();
+    world.back_up(RELAY_1);
+    assert_eq!(world.get_channel(RELAY_1, PAYER).locks.len(), 1);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.pay(&PATH, AMOUNT / 2);
+    world.deliver_channel_messages();
+    let newest = world.get_channel(PAYER, RELAY_1);
+    world.close_channel(PAYER, RELAY_1, true);
+    world.visit_ledger(PAYER);
+    world.restore_store(RELAY_1);
+    world.drop_packets();
+    world.visit_ledger(RELAY_1);
+    let view = world.get_channel(RELAY_1, PAYER);
+    assert_eq!((view.own_balance, view.peer_balance), (newest.peer_balance, newest.own_balance));
+    assert_eq!((view.locks.len(), view.funding.unattributed_amount), (0, newest.locks[0].amount));
+}

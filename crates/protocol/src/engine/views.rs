@@ -120,9 +120,18 @@ fn describe_channel(channel: &Channel) -> ChannelView {
     let signed: Vec<_> =
         signed.map(|(index, lock)| describe_lock(channel, true, index, lock)).collect();
     let decided = channel.get_dispute().filter(|_| channel.is_behind_ledger());
-    let (own_balance, peer_balance) = match decided.and_then(|dispute| dispute.balances) {
-        Some(balances) => (balances[side], balances[side.opposite()]),
-        None => (channel.get_signed_balance(), channel.peer_state().balance),
+    let (own_balance, peer_balance, locks, funding) = match decided.and_then(|it| it.balances) {
+        // The stored locks are of an older state than these balances, which may include them.
+        Some(balances) => {
+            let total = channel.replica.opening.sum_deposits();
+            let unattributed_amount = total.saturating_sub(balances.into_iter().sum());
+            let funding = FundingView { unattributed_amount, ..FundingView::default() };
+            (balances[side], balances[side.opposite()], Vec::new(), funding)
+        }
+        None => {
+            let (locks, funding) = (committed.chain(signed).collect(), describe_funding(channel));
+            (channel.get_signed_balance(), channel.peer_state().balance, locks, funding)
+        }
     };
     ChannelView {
         id: channel.id,
@@ -134,8 +143,8 @@ fn describe_channel(channel: &Channel) -> ChannelView {
         peer_balance,
         is_pending: !channel.is_frozen() && channel.replica.is_pending(),
         is_frozen: channel.is_frozen(),
-        locks: committed.chain(signed).collect(),
-        funding: describe_funding(channel),
+        locks,
+        funding,
     }
 }
 
@@ -147,6 +156,7 @@ fn describe_funding(channel: &Channel) -> FundingView {
         lock_count: outgoing.count_open() + incoming.count_open() + signed.len(),
         outgoing_amount: signed.into_iter().chain([outgoing.sum_locked()]).sum(),
         incoming_amount: incoming.sum_locked(),
+        unattributed_amount: Amount::ZERO,
     }
 }
 

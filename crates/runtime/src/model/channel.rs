@@ -55,7 +55,8 @@ pub struct Channel {
     pub locks: Vec<Lock>,
     /// The open funding locks of reservations, which are not in `locks`.
     pub funding_lock_count: usize,
-    /// What those funding locks hold, in both directions. It is in neither balance.
+    /// What those funding locks hold, in both directions. It is in neither balance. If the ledger has
+    /// a newer state than this node, it is what all locks of that state hold, and none is listed.
     pub reserved_cents: u64,
     /// The end of the dispute window of a disputed channel.
     pub dispute_ends_at: Option<u64>,
@@ -189,7 +190,9 @@ impl From<api::ChannelView> for Channel {
             is_pending: view.is_pending,
             locks: view.locks.iter().map(|lock| Lock::describe(lock, peer)).collect(),
             funding_lock_count: view.funding.lock_count,
-            reserved_cents: view.funding.outgoing_amount.0 + view.funding.incoming_amount.0,
+            reserved_cents: view.funding.outgoing_amount.0
+                + view.funding.incoming_amount.0
+                + view.funding.unattributed_amount.0,
             dispute_ends_at,
             own_payout_cents,
             peer_payout_cents,
