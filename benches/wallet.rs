@@ -12,8 +12,8 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use meshpay_daemon::Client;
-use meshpay_daemon::model::{PayRequest, PaymentStatus, Wait};
 use meshpay_protocol::PaymentId;
+use meshpay_runtime::model::{PayRequest, PaymentStatus, Wait};
 
 use crate::network::{Network, Node};
 

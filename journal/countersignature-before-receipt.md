@@ -30,7 +30,7 @@ it delays a fifth of the receipts past the deadline.
 | rule | why it fails X20 |
 | --- | --- |
 | The payer is the second copy, by holding the receipt. | The payer is the dishonest party. |
-| Any radio neighbour stores the proof. | A payee with an empty disk does not know which neighbour to ask, and cannot wait for all of them before it honours an abort. |
+| Any radio neighbor stores the proof. | A payee with an empty disk does not know which neighbor to ask, and cannot wait for all of them before it honours an abort. |
 | A payee never releases a recovered lock. | It passes X20's first step, but has lost the secret, so the ledger refunds the lock at its claim expiry. Every aborted attempt across a reboot would also stay locked for 90 days. |
 | The receipt goes out at once, and only "paid" waits. | A receipt would then exist for a payment that can still be refunded, which breaks promise 1. A counter payment needs both, so it would gain nothing. |
 

@@ -17,7 +17,7 @@ of a sample of 60 messages per row:
 | phone to phone | 1 | 322 s | 648 s / not arrived | 473 / 1,298 s |
 | phone to phone | 2 | 605 s | not arrived | 963 / 1,665 s |
 
-Each lock had at least 30 minutes to arrive. Between neighbouring districts' kiosks, directed custody
+Each lock had at least 30 minutes to arrive. Between neighboring districts' kiosks, directed custody
 was already within 1.3 times the earliest journey. The losses were in messages to phones, which moved
 faster than their forwarding pointers, and in routes: 7% of the payments first tried a route that
 crossed ten gaps or more.

@@ -21,7 +21,7 @@ All but the last are direct exchanges that outlasted their time bound.
 | seed | cause | fix |
 | --- | --- | --- |
 | 146962 | After a restart during a pause, the ends of a link disagreed on sequence numbers for good. | Restart the link on an impossible acknowledgement. With this change alone, the seed passes on the old code. |
-| 11308 | A 13 s pause of the neighbour was the link's first round-trip sample, so one lost frame cost 9 s. | Clamp the first sample too, and take one sample per stall. |
+| 11308 | A 13 s pause of the neighbor was the link's first round-trip sample, so one lost frame cost 9 s. | Clamp the first sample too, and take one sample per stall. |
 | 41996 | Acknowledgements that had waited for a paused node counted as round trips, and raised the timeout of its new links to 12.5 s. The seed failed only once the checker's bound for lossy links was shortened. | Take no sample after a missed timer. |
 | many | Replays filled the links. | See below. |
 | 304055 | Both ends of a channel lost their disks, which is outside the guarantee. Locks routed toward that channel waited for it, and the checker did not name that fault. | In the checker. |
@@ -49,7 +49,7 @@ With working replays, all at 0.6 and from seed 200000 on:
 | only: equal challenges at most every 250 ms | 16 | | 129 MB |
 | only: drop copies of handled messages | 23 | | 209 MB |
 | both | 8 | | 81 MB |
-| and a flow of weight 16 for own messages to the neighbour | 1 | 5 of 1,277 | 80 MB |
+| and a flow of weight 16 for own messages to the neighbor | 1 | 5 of 1,277 | 80 MB |
 | and a rate limit on handshakes that arrive around a direct link | 0 | 11 of 2,000 | |
 | and a share of one quarter for link messages while payments wait | 0 | 1 of 894; 2 of those 11 | |
 | and data may share the queue slot that is reserved for acknowledgements | 0 | 2 of 2,000 | |
@@ -62,7 +62,7 @@ With working replays, all at 0.6 and from seed 200000 on:
   a link's payments for over 10 s. Under a backlog in one direction, three acknowledgements were always queued in
   the other, which then sent no data for 15 s.
 - Two earlier changes did not help against replays: on the code of 35017b5, 49 of 200 seeds failed without
-  them, 54 with a flow for stored packets, and 48 with priority for a neighbour's locks.
+  them, 54 with a flow for stored packets, and 48 with priority for a neighbor's locks.
 
 ## What remains
 

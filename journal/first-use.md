@@ -16,7 +16,7 @@ the tutorial worked as written.
 | An invoice that a terminal had wrapped was "mistyped: parse failed" | White space inside the text is ignored |
 | `2.5` and `2,50` were refused by the commands and accepted by the page | Both accept them. A bare `250` is still refused on the command line, which has no confirmation step |
 | A recovery phrase typed as a numbered list had an "unknown word 1" | Digits and punctuation separate words |
-| `restore` without options gave a phone with no links, and said that the balances would come back | It takes the kind from the channel list, and warns that there is no neighbour |
+| `restore` without options gave a phone with no links, and said that the balances would come back | It takes the kind from the channel list, and warns that there is no neighbor |
 | `init --home ana` said to run `meshpay node`, which opens another home | It prints the whole command |
 | `ledger fund ... 100.00` answered "holds 10000 cents", and advised a retry after a definite refusal | Same unit as the input; the advice only when the result is unknown |
 | From the source: on a closed pipe `demo` and `ledger` would panic, and `check` would exit with 1, as for a violation | One output function ignores a closed pipe |

@@ -44,7 +44,7 @@ state held about 500 locks, and the resume message of 100 kB could not cross a l
 5. Of 1,200 payments 193 were saved, against 901 with 64 slots.
 
 So 256 is the limit of a valid state, which both ends and the ledger must agree on, and how many slots a node
-*fills* is its own policy: 64 over the radio, and all of them when its neighbours are on a local network.
+*fills* is its own policy: 64 over the radio, and all of them when its neighbors are on a local network.
 
 ## The result
 
@@ -89,7 +89,7 @@ versions were not timed on one machine, so how much of the remaining gap is the 
 
 ## A kiosk's reboot
 
-The first version of `bench/kiosk_reboot.py` had only payments to the kiosk from phones in its range. They were on
+The first version of `lab/scripts/kiosk_reboot.py` had only payments to the kiosk from phones in its range. They were on
 time at once, in 0.1.0 too, so it showed nothing. The delay is in payments to distant channel peers: on seed 1, of 20 per
 10 s, 5 and 11 were on time after the restart (0.1.0: 10 and 12; without a reboot: 16 and 15). The late ones were
 classified as queueing, a stale address or a timeout, and most had routes of 3 to 6 hops, where 2 suffice. This is not fixed.

@@ -21,7 +21,7 @@ Each row turns one part off. `port-halder` with 1,260 nodes and 30 minutes, mean
 | defaults | 85.5% | 82.5% | 0.80 s | 927 |
 | `ask_kiosk_first=false` | 85.4% | 82.4% | 0.83 s | 936 |
 | `bridge_percent=0` | 85.7% | 82.2% | 0.84 s | 916 |
-| `refresh_from_neighbours=false` | 85.3% | 82.7% | 0.91 s | 938 |
+| `refresh_from_neighbors=false` | 85.3% | 82.7% | 0.91 s | 938 |
 
 They buy latency, not on-time share. This town's tables hold only 200 channels; the rows were not repeated
 at full size.

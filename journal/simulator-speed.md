@@ -39,7 +39,7 @@ So no thread count takes the storm below about 80 s, and the other phases add 35
 machine, a storm of 300 s takes 13.7 s on 4 threads, 10.5 s on 9, 9.9 s on 16 and 12.7 s on 32. Hence the
 default of one thread per 700 nodes.
 
-Going below that needs nodes that wait only for their radio neighbours, with the link model divided among
+Going below that needs nodes that wait only for their radio neighbors, with the link model divided among
 them. It was not built: the simulator and the emulator process would no longer share one link model.
 
 ## What was tried

@@ -3,7 +3,7 @@
 ## Problem
 
 Rule C1 allows one pending state per channel, so an end that has signed a list waits for the peer's.
-On a channel between kiosks of neighbouring districts, a lock waits unsigned for a median of 283 s
+On a channel between kiosks of neighboring districts, a lock waits unsigned for a median of 283 s
 (p90: 729 s), and then travels for 430 s. This looked like the reason why `islands` misses its target.
 
 ## How the causes were separated

@@ -36,7 +36,7 @@ emits contacts in order of start and keeps the link limits exact.
 **The third row met every stated range and was still too easy.** Its best counter path crossed 10 radio
 links, and its roofline was 0.37 s. The planning estimate for such a town was about 20 links and 0.52 s.
 Everybody had a channel with the nearest kiosk and shopped next door, so channel paths hardly left the
-neighbourhood. Wider circles gave 0.53 s.
+neighborhood. Wider circles gave 0.53 s.
 
 **Seed 1 hid the variance.** With the fourth row, seeds 2 to 5 gave 97.4%, 97.1%, 94.7% and 96.7%: two
 out of range. Flat batteries were independent draws, so the number of flat kiosks varied. With a constant

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshpay_cluster::{Cluster, Directories, Options, Placement};
-use meshpay_daemon::model::ReservationRequest;
-use meshpay_daemon::{Client, Home};
+use meshpay_daemon::Client;
 use meshpay_history::{Entry, LockChange, NodeEvent, PaymentStatus, Record, Time};
 use meshpay_ledger::provision::derive_identities;
+use meshpay_runtime::Home;
+use meshpay_runtime::model::ReservationRequest;
 use meshpay_scenario::Scenario;
 
 use self::narrator::Narrator;

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use meshpay_daemon::{LogConfig, LogFormat, LogLevel};
+use meshpay_runtime::{LogConfig, LogFormat, LogLevel};
 use tracing::Level;
 
 use crate::wallet::HomeArgs;

@@ -23,9 +23,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use meshpay_daemon::model::{ErrorBody, ErrorCode};
-use meshpay_daemon::{Client, ClientError, Home};
+use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_runtime::Home;
+use meshpay_runtime::model::{ErrorBody, ErrorCode};
 
 pub use self::amount::{parse_amount, parse_spreadsheet_amount};
 use self::output::Printer;

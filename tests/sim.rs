@@ -22,7 +22,7 @@ fn run_meshpay(directory: &Path, arguments: &str, expected_code: i32) -> Output 
 }
 
 /// Returns a directory with the scenario `town`: five nodes in a row, with channels and radio
-/// links between neighbours, and a fee of 2 cents.
+/// links between neighbors, and a fee of 2 cents.
 fn write_chain(payments: &str, faults: &str) -> TempDir {
     let files = [
         ("scenario.toml", "name = \"chain\"\nduration_s = 200\n[fees]\nbase_cents = 2\n"),

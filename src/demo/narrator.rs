@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use meshpay_base::Address;
-use meshpay_daemon::model::format_amount;
 use meshpay_history::{
     Entry, FundingLockChange, LockChange, NodeEvent, PaymentStatus, Record, Time,
 };
+use meshpay_runtime::model::format_amount;
 use meshpay_scenario::{NodeId, Scenario};
 
 use crate::cluster::format_time;

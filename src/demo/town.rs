@@ -19,7 +19,7 @@ pub const RESIDENT: NodeId = 0;
 const HARBOUR_KIOSK: NodeId = 1;
 /// The relay that the demo kills.
 pub const MARKET_KIOSK: NodeId = 2;
-const NEIGHBOUR: NodeId = 3;
+const NEIGHBOR: NodeId = 3;
 /// The water vendor.
 pub const VENDOR: NodeId = 4;
 const FISHER: NodeId = 5;
@@ -62,8 +62,8 @@ pub fn build_scenario() -> Scenario {
     let channels = [
         (RESIDENT, HARBOUR_KIOSK),
         (HARBOUR_KIOSK, MARKET_KIOSK),
-        (MARKET_KIOSK, NEIGHBOUR),
-        (NEIGHBOUR, VENDOR),
+        (MARKET_KIOSK, NEIGHBOR),
+        (NEIGHBOR, VENDOR),
         (HARBOUR_KIOSK, FISHER),
     ]
     .map(|(node_a, node_b)| Channel {
@@ -105,8 +105,8 @@ pub fn build_scenario() -> Scenario {
 fn build_contacts() -> Vec<Contact> {
     let contacts = [
         (RESIDENT, HARBOUR_KIOSK, 0, DURATION_S),
-        (MARKET_KIOSK, NEIGHBOUR, 0, DURATION_S),
-        (NEIGHBOUR, VENDOR, 0, DURATION_S),
+        (MARKET_KIOSK, NEIGHBOR, 0, DURATION_S),
+        (NEIGHBOR, VENDOR, 0, DURATION_S),
         (RESIDENT, VENDOR, 3, DURATION_S),
         (HARBOUR_KIOSK, FIRST_PASSER_BY, 0, 5),
         (MARKET_KIOSK, FIRST_PASSER_BY, 0, 5),

@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use meshpay_daemon::model::format_amount;
 use meshpay_ledger::wire::{AdjustmentKind, Cause, Statement};
+use meshpay_runtime::model::format_amount;
 
 use super::OperatorArgs;
 use super::transactions::{Account, parse_account};

@@ -9,13 +9,13 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_base::NodeKind;
-use meshpay_daemon::{Config, Home, Seed, read_channel_list};
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, Identity, NodeKey};
+use meshpay_runtime::{Config, Home, Seed, read_channel_list};
 use rayon::prelude::*;
 
 use self::table::{Member, Roster, read_roster};

@@ -1,7 +1,7 @@
 //! Amounts as people type them.
 
-use meshpay_daemon::model::format_amount;
 use meshpay_protocol::Amount;
+use meshpay_runtime::model::format_amount;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// Parses `2.50`, `2,5`, `.50`, `2.`, `1,250.00` or `250c`, in the digits of any script, into

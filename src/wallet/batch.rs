@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
-use meshpay_daemon::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, format_amount};
 use meshpay_daemon::{Client, ClientError};
+use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, format_amount};
 
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use meshpay_daemon::model::{
+use meshpay_daemon::{Client, ClientError};
+use meshpay_protocol::ChannelId;
+use meshpay_runtime::model::{
     Channel, ChannelPhase, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse,
     format_amount, get_variant_name,
 };
-use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::ChannelId;
 
 use super::output::{format_local_time, format_table};
 use super::overview::describe_locks;

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use meshpay_base::Address;
-use meshpay_daemon::model::{
+use meshpay_daemon::{Client, ClientError};
+use meshpay_runtime::model::{
     Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name, is_awaiting_resume,
 };
-use meshpay_daemon::{Client, ClientError};
 use serde::Serialize;
 
 use super::output::{escape_cell, escape_text, format_local_time, format_table, format_utc_time};

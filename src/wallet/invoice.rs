@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use meshpay_daemon::Client;
-use meshpay_daemon::model::{
-    HistoryQuery, Invoice, InvoiceRequest, InvoiceStatus, format_amount, get_variant_name,
-};
 use meshpay_protocol::InvoiceId;
 use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_runtime::model::{
+    HistoryQuery, Invoice, InvoiceRequest, InvoiceStatus, format_amount, get_variant_name,
+};
 
 use super::output::{describe_memo, escape_text, format_field, format_local_time, format_table};
 use super::overview::format_scannable_text;

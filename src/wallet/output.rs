@@ -1,7 +1,7 @@
 //! Prints results for people or for programs.
 
 use comfy_table::{CellAlignment, Table, presets};
-use meshpay_daemon::model::ErrorBody;
+use meshpay_runtime::model::ErrorBody;
 use serde::Serialize;
 
 use crate::console::{print_diagnostic, print_line};

@@ -3,10 +3,10 @@
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use meshpay_daemon::model::{Channel, Info, format_amount, get_variant_name};
 use meshpay_daemon::{ClientError, qr};
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::Contact;
+use meshpay_runtime::model::{Channel, Info, format_amount, get_variant_name};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};

@@ -1,9 +1,9 @@
 //! `payee add`, `list` and `remove`, and the names of saved payees in other commands.
 
 use anyhow::Context as _;
-use meshpay_daemon::AddressBook;
-use meshpay_daemon::model::{Payee, PayeeRequest};
 use meshpay_protocol::NodeKey;
+use meshpay_runtime::AddressBook;
+use meshpay_runtime::model::{Payee, PayeeRequest};
 
 use super::output::{escape_text, format_table};
 use super::{Context, Outcome};

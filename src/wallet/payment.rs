@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use meshpay_daemon::model::{
-    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
-};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::PaymentId;
+use meshpay_runtime::model::{
+    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
+};
 use serde_json::json;
 
 use super::output::{describe_memo, format_field, format_local_time};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use meshpay_daemon::model::{PayRequest, Quote, QuoteRequest, format_amount};
 use meshpay_protocol::text::Target;
+use meshpay_runtime::model::{PayRequest, Quote, QuoteRequest, format_amount};
 
 use super::output::format_field;
 use super::payment::describe_failure;

@@ -1,9 +1,9 @@
 //! `receipt verify`.
 
 use anyhow::Context as _;
-use meshpay_daemon::model::{self, format_amount};
 use meshpay_protocol::Receipt;
 use meshpay_protocol::text::Contact;
+use meshpay_runtime::model::{self, format_amount};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::bail;
 use meshpay_daemon::Client;
-use meshpay_daemon::model::{HistoryKind, PayRequest, Refund};
 use meshpay_protocol::PaymentId;
+use meshpay_runtime::model::{HistoryKind, PayRequest, Refund};
 
 use super::history::{visit_entries, wait_for_verification};
 use super::payee::Payees;

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use meshpay_daemon::Client;
-use meshpay_daemon::model::{
+use meshpay_protocol::ReservationId;
+use meshpay_runtime::model::{
     Reservation, ReservationPhase, ReservationRequest, format_amount, get_variant_name,
 };
-use meshpay_protocol::ReservationId;
 
 use super::output::{format_field, format_local_date, format_table};
 use super::payee::Payees;

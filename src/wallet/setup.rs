@@ -6,12 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
-use meshpay_daemon::link::Endpoint;
-use meshpay_daemon::{
-    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
-};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::{Identity, NodeKey};
+use meshpay_runtime::link::Endpoint;
+use meshpay_runtime::{
+    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
+};
 use serde_json::json;
 use zeroize::Zeroizing;
 

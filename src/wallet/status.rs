@@ -4,9 +4,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::bail;
-use meshpay_daemon::model::Wait;
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{InvoiceId, PaymentId};
+use meshpay_runtime::model::Wait;
 
 use super::invoice::{report_invoice, show_invoice};
 use super::overview::show_node;

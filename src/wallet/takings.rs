@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use meshpay_daemon::model::format_amount;
+use meshpay_runtime::model::format_amount;
 use serde::Serialize;
 use serde_json::json;
 

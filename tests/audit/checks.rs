@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use meshpay_daemon::model::{ChannelPhase, Event, InvoiceStatus, Payment, PaymentStatus};
+use meshpay_runtime::model::{ChannelPhase, Event, InvoiceStatus, Payment, PaymentStatus};
 
 use crate::receipt::verify_receipt;
 use crate::record::{Call, FaultKind, Order, PaymentId, Record, Sample, Subscription};

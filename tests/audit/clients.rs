@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use meshpay_daemon::model::{InvoiceRequest, PayRequest, Wait};
+use meshpay_runtime::model::{InvoiceRequest, PayRequest, Wait};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use meshpay_daemon::Config;
-use meshpay_daemon::model::{ChannelPhase, PayRequest, ReservationPhase, Wait};
 use meshpay_protocol::NodeKey;
+use meshpay_runtime::Config;
+use meshpay_runtime::model::{ChannelPhase, PayRequest, ReservationPhase, Wait};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 

@@ -19,7 +19,7 @@ const MAX_CUT_MS: u64 = 6_000;
 /// One end of a link.
 #[derive(Clone)]
 pub struct Port {
-    /// The socket that the node lists as its neighbour.
+    /// The socket that the node lists as its neighbor.
     pub proxy: Arc<UdpSocket>,
     pub node_address: SocketAddr,
     pub is_partitioned: Arc<AtomicBool>,

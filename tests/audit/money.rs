@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meshpay_daemon::model::{Channel, ChannelPhase, Event, Payment};
+use meshpay_runtime::model::{Channel, ChannelPhase, Event, Payment};
 
 use crate::checks::{Check, Findings};
 use crate::network::{DEPOSIT_CENTS, FEE_RATE_PPM, NODE_COUNT, get_base_fee_cents, list_peers};

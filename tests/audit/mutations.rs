@@ -1,6 +1,6 @@
 //! Shows that each check can fail: one change to a passing record must make it report.
 
-use meshpay_daemon::model::{ChannelPhase, Event, Invoice, InvoiceStatus, Payment, PaymentStatus};
+use meshpay_runtime::model::{ChannelPhase, Event, Invoice, InvoiceStatus, Payment, PaymentStatus};
 
 use crate::checks::{Check, LATE_SAMPLE_COUNT, check_record};
 use crate::record::{Account, CallError, Isolation, Order, Record, Time};

@@ -7,8 +7,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use meshpay_daemon::model::OpenChannelRequest;
-use meshpay_daemon::{Client, Home};
+use meshpay_daemon::Client;
+use meshpay_runtime::Home;
+use meshpay_runtime::model::OpenChannelRequest;
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 

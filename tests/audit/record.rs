@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_daemon::model::{
+use meshpay_runtime::model::{
     Channel, Event, Info, Invoice, PayRequest, Payment, PaymentStatus, Reservation,
 };
 use serde::{Deserialize, Serialize};

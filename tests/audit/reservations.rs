@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use meshpay_daemon::model::{Reservation, ReservationPhase, ReservationRequest};
+use meshpay_runtime::model::{Reservation, ReservationPhase, ReservationRequest};
 use rand::RngExt;
 use rand::rngs::StdRng;
 

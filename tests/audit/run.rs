@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshpay_daemon::model::{Channel, ChannelPhase};
+use meshpay_runtime::model::{Channel, ChannelPhase};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -156,7 +156,7 @@ async fn close_under_load(network: Arc<Network>, mut rng: StdRng, options: Optio
         let channels = client.list_channels().await.ok()?;
         let channel = channels.iter().find(|channel| channel.peer_key == peer_key)?;
         let force = close == Close::Forced;
-        let request = meshpay_daemon::model::CloseChannelRequest { force, accept_risk: force };
+        let request = meshpay_runtime::model::CloseChannelRequest { force, accept_risk: force };
         client.close_channel(channel.id, request).await.ok()
     };
     network

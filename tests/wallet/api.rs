@@ -4,8 +4,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 
-use meshpay_daemon::model::{Event, PaymentStatus};
-use meshpay_daemon::{Client, LogFormat};
+use meshpay_daemon::Client;
+use meshpay_runtime::LogFormat;
+use meshpay_runtime::model::{Event, PaymentStatus};
 use serde_json::{Value, json};
 
 use crate::network::{Network, Node, get_text, start_single_node};

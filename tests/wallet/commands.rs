@@ -136,7 +136,7 @@ fn commands_explain_a_missing_wallet_node_or_setting() {
     assert_contains(&node.run(&["balance"]).stdout, "warning: No channel can carry");
     node.kill();
     node.run(&["wallet"]).expect_error(5, "start it with `meshpay node --home ");
-    std::fs::write(node.home.get_config_path(), "version = 1\nneighbours = []\n").unwrap();
+    std::fs::write(node.home.get_config_path(), "version = 1\nneighbor_list = []\n").unwrap();
     node.run(&["node"]).expect_error(1, "config.toml: TOML parse error at line 2");
 }
 

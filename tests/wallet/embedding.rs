@@ -9,11 +9,11 @@ use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use meshpay_base::{LinkId, LinkKind};
-use meshpay_daemon::link::{LinkEvent, Radio, RadioDriver, RadioError, RadioEvents};
-use meshpay_daemon::model::{ErrorCode, PayRequest, PaymentStatus, Wait};
-use meshpay_daemon::{Config, EmbeddedNode, Home, HomeError, RunError, Seed};
 use meshpay_protocol::PaymentId;
 use meshpay_protocol::ledger::ChannelList;
+use meshpay_runtime::link::{LinkEvent, Radio, RadioDriver, RadioError, RadioEvents};
+use meshpay_runtime::model::{ErrorCode, PayRequest, PaymentStatus, Wait};
+use meshpay_runtime::{Config, EmbeddedNode, Home, HomeError, RunError, Seed};
 
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
 use crate::process::{Exit, Process, wait_until};

@@ -7,9 +7,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_daemon::{Config, Home};
 use meshpay_ledger::key_file;
 use meshpay_protocol::FeePolicy;
+use meshpay_runtime::{Config, Home};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -261,7 +261,7 @@ impl Network {
     }
 }
 
-/// Starts a node without neighbours or a ledger.
+/// Starts a node without neighbors or a ledger.
 pub fn start_single_node(edit_config: impl FnOnce(&mut Config)) -> (Node, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let mut node = Node::initialize(&directory.path().join("wallet"), &[]);

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use meshpay_daemon::Home;
+use meshpay_runtime::Home;
 use serde_json::json;
 
 use crate::browser::Browser;

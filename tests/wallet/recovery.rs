@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 
-use meshpay_daemon::Home;
+use meshpay_runtime::Home;
 use rustix::process::Signal;
 use serde_json::json;
 

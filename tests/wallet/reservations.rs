@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use meshpay_daemon::model::format_amount;
+use meshpay_runtime::model::format_amount;
 use rustix::process::Signal;
 use serde_json::Value;
 

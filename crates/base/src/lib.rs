@@ -27,7 +27,7 @@ pub struct LinkId(pub u32);
 /// The medium of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LinkKind {
-    /// A radio link to a neighbour. It carries frames for any destination.
+    /// A radio link to a neighbor. It carries frames for any destination.
     Radio,
     /// A connection to one channel peer over the internet. It carries that pair's messages only.
     Internet,

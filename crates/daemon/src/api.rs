@@ -17,14 +17,14 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_runtime::clock::get_boot_time;
+use meshpay_runtime::model::{ErrorBody, ErrorCode};
+use meshpay_runtime::{ApiLimits, Wallet};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
 use self::connections::Authentication;
 pub(crate) use self::listener::bind_api;
-use crate::clock::get_boot_time;
-use crate::model::{ErrorBody, ErrorCode};
-use crate::{ApiLimits, Wallet};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
 /// For the head of a request, for its body, between the requests of a connection, and for a client

@@ -11,17 +11,16 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, ReservationId};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use crate::clock::{get_boot_time, get_system_time};
-use crate::model::{
+use meshpay_runtime::clock::{get_boot_time, get_system_time};
+use meshpay_runtime::model::{
     Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
     InvoicePage, InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
     Quote, QuoteRequest, Refund, Reservation, ReservationRequest, Takings, Target, TextRequest,
     Wait, get_variant_name,
 };
-use crate::{Home, HomeError};
+use meshpay_runtime::{Home, HomeError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Well below the node's own limit, so that the node does not close a connection as it is reused.

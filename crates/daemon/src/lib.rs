@@ -1,5 +1,5 @@
 //! One meshpay node as a process: signals, the HTTP API and the wallet page on top of
-//! `meshpay-runtime`, and a client of that API. The runtime's items are re-exported.
+//! `meshpay-runtime`, and a client of that API.
 
 mod api;
 mod client;
@@ -7,5 +7,4 @@ mod process;
 pub mod qr;
 
 pub use client::{Client, ClientError, EventStream};
-pub use meshpay_runtime::*;
 pub use process::{run_node, run_node_with_drivers};

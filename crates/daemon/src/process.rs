@@ -4,10 +4,11 @@ use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 
+use meshpay_runtime::link::LinkDriver;
+use meshpay_runtime::{Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, Wallet};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::link::LinkDriver;
-use crate::{Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, Wallet, api};
+use crate::api;
 
 struct Signals {
     interrupt: Signal,

@@ -120,7 +120,7 @@ pub enum Event {
         source: Address,
         /// The sender's bytes.
         payload: Vec<u8>,
-        /// Whether the message was relayed or carried although its source is a neighbour now. A
+        /// Whether the message was relayed or carried although its source is a neighbor now. A
         /// source uses its direct link, so such a message is probably old.
         is_detoured: bool,
         /// Whether replicas of the message exist, which [`Mesh::purge`](crate::Mesh::purge) ends.
@@ -181,7 +181,7 @@ pub struct MeshStatistics {
     /// The most `Discovery` and `Upkeep` frames that one `Resolve` packet waited for on a link,
     /// without their retransmissions.
     pub max_resolve_wait_frame_count: u32,
-    /// Link messages refused because the neighbour exceeded its rate.
+    /// Link messages refused because the neighbor exceeded its rate.
     pub rate_limited_count: u64,
     /// Frames and messages that did not decode.
     pub invalid_count: u64,

@@ -50,7 +50,7 @@ impl Gradient {
         self.deadline
     }
 
-    /// The first link toward `kiosk`, if it is a neighbour or a selected route leads to it.
+    /// The first link toward `kiosk`, if it is a neighbor or a selected route leads to it.
     pub fn find_link(&self, links: &LinkTable, kiosk: ShortId) -> Option<LinkId> {
         let mut neighbors = links.iter_radio_neighbors();
         let direct = neighbors.find(|neighbor| neighbor.kiosk.map(ShortId::from) == Some(kiosk));
@@ -58,12 +58,12 @@ impl Gradient {
         direct.map(|neighbor| neighbor.link).or_else(|| Some(route()?.link))
     }
 
-    /// What the neighbour on `link` is offered: every route that does not use that link.
+    /// What the neighbor on `link` is offered: every route that does not use that link.
     pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
         self.iter_routes().filter(|route| route.link != link).map(|route| route.offer).collect()
     }
 
-    /// Selects the routes from the neighbours' advertisements.
+    /// Selects the routes from the neighbors' advertisements.
     pub fn select_routes(&mut self, now: Instant, links: &LinkTable) {
         self.hold_downs.retain(|(_, until)| *until > now);
         let mut selected = [None::<Route>; MAX_OFFER_COUNT];
@@ -103,7 +103,7 @@ impl Gradient {
         self.routes.iter().flatten().copied()
     }
 
-    /// A neighbour that is no farther from the kiosk than this phone recently was does not route
+    /// A neighbor that is no farther from the kiosk than this phone recently was does not route
     /// through this phone.
     fn is_feasible(&self, route: &Route) -> bool {
         let current = self.iter_routes().map(|route| route.offer);
@@ -121,7 +121,7 @@ impl Gradient {
     }
 }
 
-/// Every route that the neighbours offer.
+/// Every route that the neighbors offer.
 pub(crate) fn iter_candidates(links: &LinkTable) -> impl Iterator<Item = Route> {
     links.iter_radio_neighbors().flat_map(|neighbor| {
         neighbor.advertisement.iter_offers().map(|offer| Route {

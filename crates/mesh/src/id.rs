@@ -13,7 +13,7 @@ impl From<Address> for KioskId {
     }
 }
 
-/// The low half of a [`KioskId`]. It only has to tell the neighbours of one kiosk apart.
+/// The low half of a [`KioskId`]. It only has to tell the neighbors of one kiosk apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShortId(#[serde(with = "postcard::fixint::le")] pub u16);
 

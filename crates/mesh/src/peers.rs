@@ -18,7 +18,7 @@ const FRESH_LOCATION_AGE: Duration = Duration::from_secs(60);
 const UNREACHABLE_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Whereabouts {
+pub(crate) struct PeerLocation {
     kiosk: Option<KioskId>,
     heard_at: Option<Instant>,
     /// The radio links that the node's last relayed packet crossed.
@@ -31,7 +31,7 @@ pub(crate) struct Whereabouts {
     pub spread: Spread,
 }
 
-impl Whereabouts {
+impl PeerLocation {
     /// The kiosk to address, given the caller's `locator`.
     pub fn select_kiosk(&self, now: Instant, locator: Option<KioskId>) -> Option<KioskId> {
         let is_fresh = self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE);
@@ -55,13 +55,13 @@ impl Whereabouts {
 
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
-    channel_peers: BTreeMap<Address, (NodeKind, Whereabouts)>,
-    correspondents: ExpiringMap<Address, Whereabouts, MAX_CORRESPONDENT_COUNT>,
+    channel_peers: BTreeMap<Address, (NodeKind, PeerLocation)>,
+    correspondents: ExpiringMap<Address, PeerLocation, MAX_CORRESPONDENT_COUNT>,
 }
 
 impl Peers {
     pub fn add(&mut self, address: Address, kind: NodeKind) {
-        self.channel_peers.entry(address).or_insert((kind, Whereabouts::default())).0 = kind;
+        self.channel_peers.entry(address).or_insert((kind, PeerLocation::default())).0 = kind;
     }
 
     pub fn remove(&mut self, address: Address) {
@@ -87,7 +87,7 @@ impl Peers {
     pub fn record_spread(&mut self, now: Instant, address: Address, spread: Spread) {
         let old = self.get(now, address);
         if old.spread != spread {
-            self.set(now, address, Whereabouts { spread, ..old });
+            self.set(now, address, PeerLocation { spread, ..old });
         }
     }
 
@@ -112,8 +112,8 @@ impl Peers {
         self.channel_peers.keys().copied()
     }
 
-    pub fn get(&self, now: Instant, address: Address) -> Whereabouts {
-        let peer = self.channel_peers.get(&address).map(|(_, whereabouts)| whereabouts);
+    pub fn get(&self, now: Instant, address: Address) -> PeerLocation {
+        let peer = self.channel_peers.get(&address).map(|(_, location)| location);
         peer.or_else(|| self.correspondents.get(now, &address)).copied().unwrap_or_default()
     }
 
@@ -130,12 +130,12 @@ impl Peers {
         let (kiosk, heard_at) =
             if kiosk.is_some() { (kiosk, Some(now)) } else { (old.kiosk, old.heard_at) };
         let hop_count = hop_count.or(old.hop_count);
-        self.set(now, address, Whereabouts { kiosk, heard_at, hop_count, failed_at: None, ..old });
+        self.set(now, address, PeerLocation { kiosk, heard_at, hop_count, failed_at: None, ..old });
         old.failed_at.is_some()
     }
 
     pub fn record_failure(&mut self, now: Instant, address: Address) {
-        self.set(now, address, Whereabouts { failed_at: Some(now), ..self.get(now, address) });
+        self.set(now, address, PeerLocation { failed_at: Some(now), ..self.get(now, address) });
     }
 
     pub fn clear_failure(&mut self, now: Instant, address: Address) {
@@ -150,23 +150,23 @@ impl Peers {
         is_reachable: impl Fn(Address, Option<KioskId>) -> bool,
     ) -> Vec<Address> {
         let failed = self.channel_peers.iter_mut().filter(|(_, peer)| peer.1.failed_at.is_some());
-        let recovered = failed.filter(|(address, (kind, whereabouts))| {
+        let recovered = failed.filter(|(address, (kind, location))| {
             let own_kiosk = (*kind == NodeKind::Kiosk).then(|| (**address).into());
-            is_reachable(**address, own_kiosk.or(whereabouts.kiosk))
+            is_reachable(**address, own_kiosk.or(location.kiosk))
         });
         recovered.filter_map(|(address, peer)| peer.1.failed_at.take().map(|_| *address)).collect()
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let peer_bytes = self.channel_peers.len() * size_of::<(Address, NodeKind, Whereabouts)>();
+        let peer_bytes = self.channel_peers.len() * size_of::<(Address, NodeKind, PeerLocation)>();
         peer_bytes + self.correspondents.get_size_bytes()
     }
 
-    fn set(&mut self, now: Instant, address: Address, whereabouts: Whereabouts) {
+    fn set(&mut self, now: Instant, address: Address, location: PeerLocation) {
         match self.channel_peers.get_mut(&address) {
-            Some(peer) => peer.1 = whereabouts,
+            Some(peer) => peer.1 = location,
             None => {
-                self.correspondents.insert(now, address, whereabouts, now + CORRESPONDENT_LIFETIME)
+                self.correspondents.insert(now, address, location, now + CORRESPONDENT_LIFETIME)
             }
         }
     }

@@ -32,7 +32,7 @@ pub(crate) struct ChallengeLimit {
 }
 
 impl ChallengeLimit {
-    /// Whether to handle `message`, which was relayed although its sender is a neighbour. `session`
+    /// Whether to handle `message`, which was relayed although its sender is a neighbor. `session`
     /// is the current one with that sender.
     pub fn admit_detoured(
         &mut self,

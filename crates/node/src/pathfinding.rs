@@ -53,7 +53,7 @@ impl Radio for MeshRadio<'_> {
             .collect()
     }
 
-    fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
+    fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
         self.mesh.iter_neighbors().collect()
     }
 }

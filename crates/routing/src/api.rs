@@ -89,7 +89,7 @@ pub trait Radio {
     }
 
     /// The nodes at the other ends of this node's radio links.
-    fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
+    fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
         Vec::new()
     }
 }
@@ -144,7 +144,7 @@ pub enum Output {
     AnnounceLocation,
     /// Send a routing message once.
     Send {
-        /// A channel peer, a neighbour, a node near the payee of a running search, or the source
+        /// A channel peer, a neighbor, a node near the payee of a running search, or the source
         /// of a recent message.
         destination: Address,
         /// Whether `destination` is known to be a kiosk, which the mesh reaches without a lookup.

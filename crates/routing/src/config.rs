@@ -27,8 +27,8 @@ pub struct RouterOptions {
     pub ask_kiosk_first: bool,
     /// Probes several routes when the best one has a relay of unknown position, or has failed.
     pub probe_risky_routes: bool,
-    /// Pulls the delays and balances of backbone channels from radio neighbours.
-    pub refresh_from_neighbours: bool,
+    /// Pulls the delays and balances of backbone channels from radio neighbors.
+    pub refresh_from_neighbors: bool,
     /// The share of a kiosk's channel limit that holds reports of settled phones, at most 60.
     pub bridge_percent: usize,
     /// The time over which payments with a distant deadline start when a kiosk sees a burst.
@@ -42,7 +42,7 @@ impl Default for RouterOptions {
         Self {
             ask_kiosk_first: true,
             probe_risky_routes: true,
-            refresh_from_neighbours: true,
+            refresh_from_neighbors: true,
             bridge_percent: 30,
             burst_spread_seconds: 60,
             max_channel_count: 1024,

@@ -74,8 +74,8 @@ impl Shared {
 
     /// The kiosks in radio range or, if those are too few, the ones that phones lead to.
     pub fn list_nearby_kiosks(&self, radio: &dyn Radio) -> Vec<Address> {
-        let neighbours = radio.get_neighbours().into_iter();
-        let mut kiosks: Vec<Address> = neighbours
+        let neighbors = radio.get_neighbors().into_iter();
+        let mut kiosks: Vec<Address> = neighbors
             .filter(|&(_, kind)| kind == NodeKind::Kiosk)
             .map(|(kiosk, _)| kiosk)
             .collect();

@@ -13,7 +13,7 @@ mod context;
 mod cost;
 mod fees;
 mod graph;
-mod neighbours;
+mod neighbors;
 mod pacing;
 mod path;
 mod probe;

@@ -13,7 +13,7 @@ use crate::checkpoint::{Checkpointer, restore_table};
 use crate::context::Shared;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
-use crate::neighbours::Neighbours;
+use crate::neighbors::Neighbors;
 use crate::pacing::Pacer;
 use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
@@ -41,7 +41,7 @@ const MIN_OVERLAY_EDGE_COUNT: usize = 16;
 pub struct Router {
     shared: Shared,
     upkeep: Upkeep,
-    neighbours: Neighbours,
+    neighbors: Neighbors,
     searches: SearchSet,
     checkpointer: Checkpointer,
     pacer: Pacer,
@@ -66,7 +66,7 @@ impl Router {
         };
         Self {
             upkeep: Upkeep::new(&mut shared, now),
-            neighbours: Neighbours::new(&mut shared, now),
+            neighbors: Neighbors::new(&mut shared, now),
             shared,
             searches: SearchSet::default(),
             checkpointer: Checkpointer::new(now),
@@ -211,8 +211,7 @@ impl Router {
         let tick = self.shared.get_tick(now);
         let graph = graph.to_graph(tick)?;
         self.prepare_import(tick, radio);
-        if !(is_reply
-            && self.neighbours.handle_reply(&mut self.shared, tick, source, &graph, radio))
+        if !(is_reply && self.neighbors.handle_reply(&mut self.shared, tick, source, &graph, radio))
         {
             self.upkeep.handle_table(&mut self.shared, now, source, &graph);
         }
@@ -239,7 +238,7 @@ impl Router {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
         self.upkeep.handle_timeout(&mut self.shared, now, radio);
-        self.neighbours.handle_timeout(&mut self.shared, now, radio);
+        self.neighbors.handle_timeout(&mut self.shared, now, radio);
         self.checkpointer.handle_timeout(&mut self.shared, now);
         for id in self.searches.list_due_ids(now) {
             self.update_search(now, id, radio, |_, _| {});
@@ -250,7 +249,7 @@ impl Router {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let upkeep = [
             self.upkeep.get_next_deadline(),
-            self.neighbours.get_next_deadline(),
+            self.neighbors.get_next_deadline(),
             self.checkpointer.get_next_deadline(),
         ];
         upkeep.into_iter().chain(self.searches.get_next_deadline()).min()
@@ -389,7 +388,7 @@ impl Router {
             + self.shared.table.get_size_bytes()
             + self.shared.cache.get_size_bytes()
             + self.upkeep.get_size_bytes()
-            + self.neighbours.get_size_bytes()
+            + self.neighbors.get_size_bytes()
             + self.searches.get_size_bytes()
     }
 }

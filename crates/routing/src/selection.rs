@@ -178,7 +178,7 @@ fn rank_candidates(
     }
     for (index, edge) in graph.get_edges().iter().enumerate() {
         let [first, second] = edge.get_ends().map(|end| ranks[end]);
-        // A backbone edge from a radio neighbour may arrive before the edges that lead to it.
+        // A backbone edge from a radio neighbor may arrive before the edges that lead to it.
         if (first.1 && second.1) || graph.is_backbone(edge) {
             let rank = first.0.max(second.0) + ALTERNATIVE_RANK;
             candidates.push((rank as i16, Candidate::Edge(index as u16)));

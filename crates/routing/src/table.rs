@@ -341,7 +341,7 @@ impl Table {
             Scope::Backbone => {
                 graph.filter_edges(|_, edge| is_changed(edge) && graph.is_backbone(edge))
             }
-            Scope::Neighbourhood => {
+            Scope::Neighborhood => {
                 let mut changes = self.export_edges(receiver, Scope::Backbone, since);
                 changes.merge(&self.bridges.get_graph().filter_edges(|_, edge| is_changed(edge)));
                 changes

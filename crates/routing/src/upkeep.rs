@@ -1,7 +1,7 @@
 //! Upkeep with channel peers.
 //!
 //! Over the internet, they push every change to each other. Over the radio, a node asks them only
-//! for what its neighbours cannot know.
+//! for what its neighbors cannot know.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +24,7 @@ const MIN_PULL_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(3600);
 /// The interval between pulls for a node that the backbone already serves.
 const BACKGROUND_PULL_INTERVAL: Duration = Duration::from_secs(300);
-/// How long after a boot the neighbours get to supply a backbone.
+/// How long after a boot the neighbors get to supply a backbone.
 const BACKBONE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The progress of the exchange with one peer.
@@ -134,7 +134,7 @@ impl Upkeep {
         let table = &shared.table;
         let is_sufficient = table.is_sufficient();
         let needs_full_table = !is_sufficient && now - shared.created_at > BACKBONE_TIMEOUT;
-        // The neighbours serve a node with a kiosk channel first, at a tenth of the radio time.
+        // The neighbors serve a node with a kiosk channel first, at a tenth of the radio time.
         let is_due = needs_full_table
             || self.pull_interval >= BACKGROUND_PULL_INTERVAL
             || !self.peers.keys().any(|&peer| table.is_kiosk_peer(peer));

@@ -43,7 +43,7 @@ pub enum Scope {
     /// Channels between kiosks.
     Backbone,
     /// The backbone, and the reports of the phones nearby.
-    Neighbourhood,
+    Neighborhood,
     /// Everything that is useful to a channel peer.
     Full,
 }

@@ -30,7 +30,7 @@ pub struct Config {
     /// The loopback address of the HTTP API. Port 0 selects a free port at the first start, and
     /// keeps it.
     pub api_listen: SocketAddr,
-    /// The UDP address that the neighbours send to.
+    /// The UDP address that the neighbors send to.
     pub udp_listen: Option<SocketAddr>,
     /// Whether the node finds the others on its networks by multicast. On loopback it never does.
     pub discovery: bool,
@@ -260,7 +260,7 @@ mod tests {
         let udp = "udp_listen = '127.0.0.1:7000'\n";
         for (text, expected) in [
             ("version = 2".to_owned(), "version = 2"),
-            ("\nneighbours = []".to_owned(), "line 2"),
+            ("\nneighbor_list = []".to_owned(), "line 2"),
             ("api_listen = '0.0.0.0:80'".to_owned(), "loopback"),
             ("max_hop_count = 0".to_owned(), "max_hop_count = 0"),
             ("funding.max_funder_percent = 101".to_owned(), "funding.max_funder_percent"),

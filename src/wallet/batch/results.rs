@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use meshpay_daemon::model::format_amount;
 use meshpay_protocol::PaymentId;
+use meshpay_runtime::model::format_amount;
 use serde::Serialize;
 use serde_json::json;
 use tempfile::NamedTempFile;

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::str::FromStr;
 
-use meshpay_daemon::model::{
-    Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
-    derive_payment_id, may_miss_voucher,
-};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
+use meshpay_runtime::model::{
+    Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
+    derive_payment_id, may_miss_voucher,
+};
 
 use super::recipients::Recipient;
 use crate::wallet::history::visit_entries;

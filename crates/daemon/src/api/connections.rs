@@ -11,13 +11,13 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use meshpay_runtime::model::{ErrorBody, ErrorCode};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 use super::{ErrorResponse, IO_TIMEOUT};
-use crate::model::{ErrorBody, ErrorCode};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Connections past the limit that are told so. Further ones are closed at once.

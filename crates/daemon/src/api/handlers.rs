@@ -6,10 +6,11 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
 use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
+use meshpay_runtime::Wallet;
+use meshpay_runtime::model::*;
 
 use super::ErrorResponse;
-use crate::model::*;
-use crate::{Wallet, qr};
+use crate::qr;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -5,9 +5,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use meshpay_runtime::Home;
 use tokio::net::TcpListener;
-
-use crate::Home;
 
 /// Below the ports of outgoing connections, which could take one while the node is down.
 const PORTS: Range<u16> = 20_000..32_768;

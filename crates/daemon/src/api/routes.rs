@@ -2,13 +2,13 @@
 
 use axum::Router;
 use axum::routing::{delete, get, post};
+use meshpay_runtime::Wallet;
+use meshpay_runtime::model::ErrorBody;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::handlers::*;
-use crate::Wallet;
-use crate::model::ErrorBody;
 
 /// The routes of [`Document`]. They are listed twice because a router that collects the document
 /// builds it at every start.

@@ -109,7 +109,7 @@ impl Adjacencies {
         self.entries.last_mut()
     }
 
-    /// Derives the adjacencies from the neighbours and their offers. A bridge counts only if
+    /// Derives the adjacencies from the neighbors and their offers. A bridge counts only if
     /// `is_bridge_useful`. Returns whether an adjacency came, went or changed its cost.
     pub fn update(
         &mut self,

@@ -23,7 +23,7 @@ use crate::wire::control::{Advertisement, Offer};
 
 /// How many kiosks hold each phone's binding.
 pub(crate) const RESOLVER_COUNT: usize = 2;
-/// After its first adjacency or neighbour, a kiosk waits this long for the map before it asks phones
+/// After its first adjacency or neighbor, a kiosk waits this long for the map before it asks phones
 /// for bridges or publishes bindings.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// The component that every settling kiosk advertises.
@@ -102,7 +102,7 @@ impl Backbone {
         self.flush_at.into_iter().chain(self.review_at).min()
     }
 
-    /// Follows a change of the neighbours or their offers. Returns whether the adjacencies changed.
+    /// Follows a change of the neighbors or their offers. Returns whether the adjacencies changed.
     pub fn update_adjacencies(&mut self, now: Instant, links: &mut LinkTable) -> bool {
         if self.settled_at.is_none() && links.iter_radio_neighbors().next().is_some() {
             self.settled_at = Some(now + SETTLING_TIME);

@@ -36,7 +36,7 @@ impl Backbone {
         self.tree_stale_since.get_or_insert(now);
         self.schedule_review(now);
         if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
-            // The originator and the sender have sent the record to their own neighbours.
+            // The originator and the sender have sent the record to their own neighbors.
             let sender_edges = self.map.get_record(sender).map_or_else(Vec::new, |r| r.edges);
             let sender_links = sender_edges.iter().filter(|edge| edge.1 == LINK_COST);
             let covered = record.edges.iter().chain(sender_links);

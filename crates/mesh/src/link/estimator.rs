@@ -20,7 +20,7 @@ pub(crate) struct RttEstimator {
 
 impl RttEstimator {
     pub fn add_sample(&mut self, sample: Duration) {
-        // One answer from a neighbour that was paused must not dominate the estimate.
+        // One answer from a neighbor that was paused must not dominate the estimate.
         let sample_us = sample.min(2 * self.get_timeout()).min(MAX_RTT_SAMPLE).as_micros() as u32;
         if self.mean_us == 0 {
             self.mean_us = sample_us + 1;

@@ -52,7 +52,7 @@ struct QueuedFrame {
 /// Why a link must start again from the hello.
 #[derive(Debug)]
 enum SessionError {
-    /// The neighbour began a new session on a link that this node still had open.
+    /// The neighbor began a new session on a link that this node still had open.
     Restarted,
     /// The two ends disagree on sequence numbers, because a frame of an earlier session arrived.
     Diverged,
@@ -265,7 +265,7 @@ impl Link {
         bulk_time.into_iter().chain(self.sender.get_next_deadline()).min()
     }
 
-    /// Moves every packet that the neighbour may not have read to `output`.
+    /// Moves every packet that the neighbor may not have read to `output`.
     fn take_packets(&mut self, output: &mut Vec<Packet>) {
         self.sender.take_packets(output);
         self.scheduler.take_packets(output);

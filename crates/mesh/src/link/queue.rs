@@ -47,7 +47,7 @@ const DIRECT_FLOW_WEIGHT: usize = 16;
 /// Where a packet came from. Flows share a link by their weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flow {
-    /// This node's messages for the link's neighbour. Those without a topic are a flow apart: they
+    /// This node's messages for the link's neighbor. Those without a topic are a flow apart: they
     /// do not supersede each other, so answers to replayed messages can pile up.
     Direct {
         has_topic: bool,

@@ -11,7 +11,7 @@ use crate::wire::{self, WireError, check_length};
 /// The bytes of incomplete messages that one link holds, over all streams.
 const MAX_REASSEMBLY_BYTES: usize = MAX_PACKET_BYTES + 32 * 1024;
 
-/// A complete message from a neighbour.
+/// A complete message from a neighbor.
 #[derive(Debug)]
 pub(crate) enum Received {
     Link(LinkMessage),
@@ -19,7 +19,7 @@ pub(crate) enum Received {
     Invalid(WireError),
 }
 
-/// An acknowledgement that the neighbour is waiting for.
+/// An acknowledgement that the neighbor is waiting for.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PendingAck {
     pub is_rtt_sample: bool,

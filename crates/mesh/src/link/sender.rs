@@ -12,7 +12,7 @@ use crate::wire::frame::Acknowledgement;
 use crate::wire::packet::Packet;
 
 pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
-/// Transmissions of one frame after which a link is stalled even though the neighbour is heard.
+/// Transmissions of one frame after which a link is stalled even though the neighbor is heard.
 const MAX_TRANSMISSION_COUNT: u8 = 8;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A timer that is this late shows that the node itself was paused.
@@ -26,7 +26,7 @@ enum State {
     Queued,
     /// Left the driver's queue at this time.
     InFlight(Instant),
-    /// The first frame, which is assumed to have arrived because the neighbour has not asked again.
+    /// The first frame, which is assumed to have arrived because the neighbor has not asked again.
     Suspended,
     /// Received, but not yet read because an earlier frame is missing.
     Acknowledged,
@@ -46,11 +46,11 @@ pub(crate) struct Sender {
     window: VecDeque<SentFrame>,
     /// The sequence number of the first frame in `window`.
     base_sequence: u8,
-    /// Whether the neighbour has acknowledged the first frame.
+    /// Whether the neighbor has acknowledged the first frame.
     pub is_established: bool,
-    /// The neighbour has stopped acknowledging. Only the oldest frame is sent, as a probe.
+    /// The neighbor has stopped acknowledging. Only the oldest frame is sent, as a probe.
     pub is_stalled: bool,
-    /// Timeouts of the oldest frame since the neighbour was last heard.
+    /// Timeouts of the oldest frame since the neighbor was last heard.
     timeout_count: u8,
     rtt: RttEstimator,
 }
@@ -173,7 +173,7 @@ impl Sender {
             self.base_sequence = acknowledgement.next_sequence;
             (self.is_established, self.is_stalled) = (true, false);
         }
-        // The neighbour reads every frame that is next in order, so it cannot hold this one.
+        // The neighbor reads every frame that is next in order, so it cannot hold this one.
         if let Some(oldest) = self.window.front_mut().filter(|f| f.state == State::Acknowledged) {
             oldest.state = State::InFlight(now);
         }
@@ -210,7 +210,7 @@ impl Sender {
         }
     }
 
-    /// Moves the packets that the neighbour may not have read to `output`.
+    /// Moves the packets that the neighbor may not have read to `output`.
     pub fn take_packets(&mut self, output: &mut Vec<Packet>) {
         output.extend(self.window.iter_mut().flat_map(|frame| frame.body.packets.drain(..)));
     }
@@ -245,8 +245,8 @@ impl Sender {
 mod tests {
     use super::*;
 
-    /// Returns the timeout after a neighbour acknowledges `frame_count` frames, one by one, at the
-    /// end of a pause of 30 s: the sender's if `is_own_pause`, and otherwise the neighbour's.
+    /// Returns the timeout after a neighbor acknowledges `frame_count` frames, one by one, at the
+    /// end of a pause of 30 s: the sender's if `is_own_pause`, and otherwise the neighbor's.
     fn measure_timeout_after_pause(
         rtt: RttEstimator,
         frame_count: u8,

@@ -1,4 +1,4 @@
-//! All links of a node, and what is known about the neighbour on each.
+//! All links of a node, and what is known about the neighbor on each.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::wire::encode;
 use crate::wire::packet::Packet;
 use crate::{Frame, Priority};
 
-/// The registrations, queries and replies that one neighbour may send: 100 a second.
+/// The registrations, queries and replies that one neighbor may send: 100 a second.
 const REQUEST_RATE: Rate =
     Rate { token_interval: Duration::from_millis(10), burst_token_count: 400 };
 
@@ -24,12 +24,12 @@ const CONTENTION_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct Neighbor {
     pub link: LinkId,
     pub address: Address,
-    /// Present if the neighbour is a kiosk.
+    /// Present if the neighbor is a kiosk.
     pub kiosk: Option<KioskId>,
     pub is_radio: bool,
-    /// The neighbour's latest advertisement.
+    /// The neighbor's latest advertisement.
     pub advertisement: Advertisement,
-    /// Whether a registration came from this neighbour since this node's path last changed.
+    /// Whether a registration came from this neighbor since this node's path last changed.
     pub is_child: bool,
 }
 
@@ -45,7 +45,7 @@ pub(crate) enum LinkChange {
 struct Slot {
     id: LinkId,
     kind: LinkKind,
-    /// Absent until the neighbour's hello arrives.
+    /// Absent until the neighbor's hello arrives.
     neighbor: Option<Neighbor>,
     /// A copy of the sender's flag, as of the last [`LinkTable::update_slot`].
     is_stalled: bool,
@@ -70,7 +70,7 @@ pub(crate) struct LinkTable {
     pub orphans: Vec<Packet>,
     /// The links that became usable or unusable, in order.
     pub changes: VecDeque<LinkChange>,
-    /// Whether the usable neighbours or their advertisements changed. The owner resets it.
+    /// Whether the usable neighbors or their advertisements changed. The owner resets it.
     pub has_changed: bool,
     /// When a frame last waited long in the driver, as on a radio that its links saturate.
     slow_at: Option<Instant>,
@@ -124,7 +124,7 @@ impl LinkTable {
         }
     }
 
-    /// Removes the link, and returns the address of its neighbour.
+    /// Removes the link, and returns the address of its neighbor.
     pub fn close(&mut self, id: LinkId) -> Option<Address> {
         let index = self.find_index(id)?;
         self.ids.swap_remove(index);
@@ -155,7 +155,7 @@ impl LinkTable {
         let session = slot.link.session;
         match slot.link.handle_frame(now, bytes, radio, output) {
             Ok(()) => self.update_slot(index),
-            // The session number stays, so that the neighbour does not restart again.
+            // The session number stays, so that the neighbor does not restart again.
             Err(SessionError::Restarted) => {
                 self.restart_session(index, session);
                 self.handle_frame(now, id, bytes, output);
@@ -239,7 +239,7 @@ impl LinkTable {
         None
     }
 
-    /// Names the neighbour on link `id`. A second hello on one link is ignored.
+    /// Names the neighbor on link `id`. A second hello on one link is ignored.
     pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind) {
         let Some(slot) = self.find_slot(id).filter(|slot| slot.neighbor.is_none()) else { return };
         let neighbor = *slot.neighbor.insert(Neighbor {
@@ -254,12 +254,12 @@ impl LinkTable {
         self.has_changed = true;
     }
 
-    /// The neighbour on link `id`, even if the link is stalled.
+    /// The neighbor on link `id`, even if the link is stalled.
     pub fn get_neighbor_mut(&mut self, id: LinkId) -> Option<&mut Neighbor> {
         self.find_slot(id)?.neighbor.as_mut()
     }
 
-    /// The neighbours whose links are usable.
+    /// The neighbors whose links are usable.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
         self.slots.iter().filter(|slot| !slot.is_stalled).filter_map(|slot| slot.neighbor.as_ref())
     }
@@ -272,7 +272,7 @@ impl LinkTable {
         self.iter_radio_neighbors().find(|neighbor| neighbor.address == address).map(|n| n.link)
     }
 
-    /// Whether the neighbour on link `id` is within [`REQUEST_RATE`].
+    /// Whether the neighbor on link `id` is within [`REQUEST_RATE`].
     pub fn admit_request(&mut self, now: Instant, id: LinkId) -> bool {
         self.find_slot(id).is_some_and(|slot| slot.request_bucket.try_consume(now, REQUEST_RATE, 1))
     }
@@ -308,7 +308,7 @@ impl LinkTable {
         self.slots.iter_mut().for_each(|slot| slot.link.scheduler.remove_superseded(newer));
     }
 
-    /// Sends each usable radio link the result of `build`, unless the neighbour already has it.
+    /// Sends each usable radio link the result of `build`, unless the neighbor already has it.
     /// Returns whether an advertisement was replaced.
     pub fn update_advertisements(&mut self, build: impl Fn(LinkId) -> Advertisement) -> bool {
         let mut has_sent = false;
@@ -331,14 +331,14 @@ impl LinkTable {
         has_sent
     }
 
-    /// Drops the received offers that are of no use to a kiosk of `component`. The neighbours drop
+    /// Drops the received offers that are of no use to a kiosk of `component`. The neighbors drop
     /// the same offers from their record of what they sent.
     pub fn remove_offers(&mut self, component: ShortId) {
         let neighbors = self.slots.iter_mut().filter_map(|slot| slot.neighbor.as_mut());
         neighbors.for_each(|neighbor| neighbor.advertisement.remove_component(component));
     }
 
-    /// Tells the neighbours that registered through this node to register again.
+    /// Tells the neighbors that registered through this node to register again.
     pub fn notify_children(&mut self) {
         for slot in &mut self.slots {
             if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))

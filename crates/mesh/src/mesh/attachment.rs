@@ -11,7 +11,7 @@ use crate::id::{Edge, KioskId};
 use crate::timer::is_due;
 use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecord};
 
-/// Rounds of advertisements: 10 a second. A neighbour that flaps cannot cause more.
+/// Rounds of advertisements: 10 a second. A neighbor that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
     Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
 impl Mesh {

@@ -45,9 +45,9 @@ impl Mesh {
             Some(true) => return self.estimate_hops(1),
             None => {}
         }
-        let whereabouts = self.peers.get(now, destination);
+        let location = self.peers.get(now, destination);
         if !self.config.options.relay
-            || whereabouts.is_unreachable(now)
+            || location.is_unreachable(now)
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;
@@ -60,7 +60,7 @@ impl Mesh {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
-        let observed_hop_count = whereabouts.hop_count.map(u32::from);
+        let observed_hop_count = location.hop_count.map(u32::from);
         let hop_count = match &self.role {
             Role::Kiosk(kiosk) => {
                 let get_hop_count = |id| {
@@ -91,7 +91,7 @@ impl Mesh {
                 .map(|_| observed_hop_count.unwrap_or(HOST_ROUTE_HOP_COUNT))
         };
         let by_packet = observed_hop_count
-            .filter(|_| matches!(self.role, Role::Phone(_)) && whereabouts.is_recently_live(now));
+            .filter(|_| matches!(self.role, Role::Phone(_)) && location.is_recently_live(now));
         if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_news) {
             return self.estimate_hops(hop_count);
         }
@@ -138,7 +138,7 @@ impl Mesh {
         self.role.count_reachable_kiosks()
     }
 
-    /// The neighbours on usable radio links.
+    /// The neighbors on usable radio links.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = (Address, NodeKind)> {
         self.links.iter_radio_neighbors().map(|neighbor| {
             (

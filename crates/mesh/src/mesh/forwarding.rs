@@ -112,7 +112,7 @@ impl Mesh {
             }
             None => Flow::Own,
         };
-        // A lock for the neighbour must not wait for the resolutions of others.
+        // A lock for the neighbor must not wait for the resolutions of others.
         if matches!(flow, Flow::Direct { .. }) && packet.priority == Priority::Lock {
             packet.priority = Priority::Resolve;
         }

@@ -367,15 +367,15 @@ impl Mesh {
         let kiosk = if self.peers.is_kiosk(destination) {
             Some(destination.into())
         } else {
-            let whereabouts = self.peers.get(now, destination);
+            let location = self.peers.get(now, destination);
             // A sighting is only near the phone's home kiosk, so a recent live packet knows better.
             let sighting = self.replicator.find_sighting(now, destination).filter(|(_, age)| {
                 locator.is_none()
-                    && whereabouts.get_age(now).is_none_or(|other| *age + SIGHTING_MARGIN < other)
+                    && location.get_age(now).is_none_or(|other| *age + SIGHTING_MARGIN < other)
             });
             sighting
                 .map(|sighting| sighting.0)
-                .or_else(|| whereabouts.select_kiosk(now, locator.map(|locator| locator.kiosk)))
+                .or_else(|| location.select_kiosk(now, locator.map(|locator| locator.kiosk)))
         };
         Endpoint::new(destination, kiosk)
     }

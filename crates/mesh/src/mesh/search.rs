@@ -20,7 +20,7 @@ const SEARCHED_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 const KIOSK_HOP_LIMITS: [u8; 2] = [1, 3];
 const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
 const MAX_HOP_LIMIT: u8 = 16;
-/// A kiosk has many neighbours, so crossing one uses this much of a query's hop limit.
+/// A kiosk has many neighbors, so crossing one uses this much of a query's hop limit.
 const KIOSK_HOP_COST: u8 = 3;
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between two searches for one node.
@@ -41,7 +41,7 @@ const MAX_SEEN_QUERY_COUNT: usize = 512;
 pub(super) struct Search {
     /// The next hop toward each node, and when it was learned.
     host_routes: ExpiringMap<Address, (Address, Instant), MAX_HOST_ROUTE_COUNT>,
-    /// The neighbour that each recent query came from; none for this node's own.
+    /// The neighbor that each recent query came from; none for this node's own.
     seen_queries: ExpiringMap<QueryId, Option<Address>, MAX_SEEN_QUERY_COUNT>,
     recent_targets: ExpiringMap<Address, (), 64>,
     /// Searches whose first query has no reply yet, and when their second query is due.
@@ -194,7 +194,7 @@ impl Mesh {
         id: QueryId,
         target: Address,
     ) {
-        // Taking the neighbour lets one reply pass per query, so replies cannot loop.
+        // Taking the neighbor lets one reply pass per query, so replies cannot loop.
         let Some(previous) = self.search.seen_queries.get_mut(now, &id).map(Option::take) else {
             return;
         };

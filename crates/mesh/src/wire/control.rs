@@ -16,7 +16,7 @@ pub(crate) const MAX_EDGE_COUNT: usize = 14;
 /// The most channel peers in one registration.
 pub(crate) const MAX_REGISTERED_PEER_COUNT: usize = 8;
 
-/// A message for a neighbour.
+/// A message for a neighbor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LinkMessage {
     /// The first message on a link.
@@ -121,7 +121,7 @@ pub(crate) struct Query {
     pub id: QueryId,
     pub origin: Address,
     pub target: Address,
-    /// How often the query may still be repeated to all neighbours.
+    /// How often the query may still be repeated to all neighbors.
     pub hop_limit: u8,
 }
 

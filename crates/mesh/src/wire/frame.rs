@@ -97,7 +97,7 @@ impl FrameHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stream {
     Packets(Priority),
-    /// Messages for the neighbour itself.
+    /// Messages for the neighbor itself.
     Link,
 }
 

@@ -11,7 +11,7 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Why bytes from a neighbour were refused.
+/// Why bytes from a neighbor were refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
     /// The frame has a format version that this node does not implement.

@@ -1,4 +1,4 @@
-//! A neighbour that sends garbage.
+//! A neighbor that sends garbage.
 
 use meshpay_base::{LinkId, LinkKind};
 use meshpay_mesh::WireError;

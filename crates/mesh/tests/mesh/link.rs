@@ -111,7 +111,7 @@ fn a_backlog_in_one_direction_does_not_starve_the_other() {
 
 #[test]
 fn a_sender_that_floods_under_changing_addresses_gets_only_its_share() {
-    // Phones 3 to 7 stand for one neighbour's invented addresses: all enter kiosk 0 by one link.
+    // Phones 3 to 7 stand for one neighbor's invented addresses: all enter kiosk 0 by one link.
     let mut network = Network::new("KKPPPPPPP");
     network.connect_path(&[8, 0, 1]);
     network.connect(2, 0);

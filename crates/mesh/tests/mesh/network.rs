@@ -136,7 +136,7 @@ impl Network {
         }
     }
 
-    /// Restarts `node` with no state, and gives it new links to the same neighbours.
+    /// Restarts `node` with no state, and gives it new links to the same neighbors.
     pub fn reboot(&mut self, node: usize) {
         let links = (0..self.links.len())
             .filter(|i| self.links[*i].is_open && self.links[*i].ends.contains(&node));

@@ -264,7 +264,7 @@ impl Search {
                 responders.push(address);
             }
         }
-        let mut neighbors = radio.get_neighbours();
+        let mut neighbors = radio.get_neighbors();
         neighbors.retain(|(address, _)| !responders.contains(address));
         neighbors.shuffle(&mut shared.random);
         responders.extend(neighbors.into_iter().map(|(address, _)| address));

@@ -245,7 +245,7 @@ impl Search {
         }
         self.check_own_channels(shared, now)?;
         let mut peers = shared.table.get_own_channels().keys();
-        let has_link = !radio.get_neighbours().is_empty()
+        let has_link = !radio.get_neighbors().is_empty()
             || peers.any(|&peer| radio.estimate_path(peer).may_be_live());
         self.has_had_link |= has_link;
         self.is_in_burst |= shared.is_crowded && self.is_deferrable();

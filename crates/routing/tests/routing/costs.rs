@@ -16,10 +16,10 @@ fn create_diamond() -> Network {
 }
 
 #[test]
-fn delays_from_a_neighbour_change_the_route() {
+fn delays_from_a_neighbor_change_the_route() {
     for (slow_relay, expected_relay) in [(1, 2), (2, 1)] {
         let mut network = create_diamond();
-        network.mesh.neighbours.insert(5, vec![0]);
+        network.mesh.neighbors.insert(5, vec![0]);
         network.mesh.delays.insert([0, slow_relay], Duration::from_millis(600));
         network.run_for(Duration::from_secs(60));
         assert_eq!(
@@ -61,9 +61,9 @@ fn settled_phone_becomes_a_relay() {
         let mut network = create_network(3, &pairs, RouterOptions::default());
         network.run_before_storm();
         network.mesh.delays.extend([[0, 1], [1, 2]].map(|pair| (pair, Duration::from_millis(200))));
-        network.mesh.neighbours.extend([(3, vec![2]), (2, vec![0])]);
+        network.mesh.neighbors.extend([(3, vec![2]), (2, vec![0])]);
         if has_settled {
-            network.mesh.neighbours.insert(4, vec![0]);
+            network.mesh.neighbors.insert(4, vec![0]);
             network.mesh.delays.insert([2, 4], Duration::from_millis(40));
         }
         network.run_for(Duration::from_secs(150));

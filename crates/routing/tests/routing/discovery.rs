@@ -200,7 +200,7 @@ fn payer_without_a_table_or_a_live_relay_gets_its_route_from_a_passing_phone() {
     assert!(payers.len() >= 10);
     for payer in payers {
         network.reboot_node(payer);
-        network.mesh.neighbours.insert(payer, vec![payer + 100]);
+        network.mesh.neighbors.insert(payer, vec![payer + 100]);
         let payment = network.pay_address(payer, payer - 300, 3600);
         assert!(matches!(payment.result, Some(Ok(_))), "{payment:?}");
         assert!(payment.duration < Duration::from_secs(10), "{payment:?}");

@@ -38,15 +38,15 @@ pub struct Mesh {
     pub flat_nodes: BTreeSet<usize>,
     /// These nodes swallow what they get.
     pub silent_nodes: BTreeSet<usize>,
-    pub neighbours: BTreeMap<usize, Vec<usize>>,
+    pub neighbors: BTreeMap<usize, Vec<usize>>,
     /// The delay between two nodes, the lower first, if it is not `MESSAGE_DELAY`.
     pub delays: BTreeMap<[usize; 2], Duration>,
 }
 
 impl Mesh {
-    fn are_neighbours(&self, first: usize, second: usize) -> bool {
+    fn are_neighbors(&self, first: usize, second: usize) -> bool {
         let hears =
-            |node, other| self.neighbours.get(&node).is_some_and(|nodes| nodes.contains(&other));
+            |node, other| self.neighbors.get(&node).is_some_and(|nodes| nodes.contains(&other));
         hears(first, second) || hears(second, first)
     }
 }
@@ -62,7 +62,7 @@ impl Radio for NodeRadio<'_> {
             _ if mesh.carry_delay.is_some() => {
                 PathEstimate::Carried { delay: latency.copied().or(mesh.carry_delay).unwrap() }
             }
-            false if mesh.are_neighbours(source, target) => {
+            false if mesh.are_neighbors(source, target) => {
                 PathEstimate::Live { latency: LINK_DELAY, hop_count: 1 }
             }
             false if latency.is_none() && mesh.kinds[target] == NodeKind::Phone => {
@@ -75,9 +75,9 @@ impl Radio for NodeRadio<'_> {
         }
     }
 
-    fn get_neighbours(&self) -> Vec<(Address, NodeKind)> {
-        let neighbours = self.0.neighbours.get(&self.1).into_iter().flatten();
-        neighbours.map(|&node| (get_address(node), self.0.kinds[node])).collect()
+    fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
+        let neighbors = self.0.neighbors.get(&self.1).into_iter().flatten();
+        neighbors.map(|&node| (get_address(node), self.0.kinds[node])).collect()
     }
 }
 
@@ -101,7 +101,7 @@ pub struct Payment {
     pub parts: Vec<(Vec<usize>, u64)>,
     /// What the newest attempt offered the relays.
     pub fee_cents: u64,
-    /// The messages before the first lock, without those between radio neighbours.
+    /// The messages before the first lock, without those between radio neighbors.
     pub discovery_message_count: usize,
 }
 
@@ -218,7 +218,7 @@ impl Network {
         self.mesh.carry_delay = Some(carry_delay);
         let node_count = self.routers.len();
         for node in 0..node_count {
-            self.mesh.neighbours.entry(node).or_insert_with(|| vec![(node + 1) % node_count]);
+            self.mesh.neighbors.entry(node).or_insert_with(|| vec![(node + 1) % node_count]);
         }
     }
 
@@ -380,7 +380,7 @@ impl Network {
                 Output::Send { destination, is_upkeep, payload, .. } => {
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
                     let target = get_node(destination);
-                    let is_adjacent = self.mesh.are_neighbours(node, target);
+                    let is_adjacent = self.mesh.are_neighbors(node, target);
                     self.payment.discovery_message_count +=
                         usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
                     let has_path = self.mesh.carry_delay.is_none()

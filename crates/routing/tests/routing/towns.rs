@@ -64,8 +64,8 @@ fn connect_town(kiosk_count: usize, node_count: usize, pairs: BTreeSet<[usize; 2
     let mut network = create_network(kiosk_count, &Vec::from_iter(pairs), RouterOptions::default());
     for node in (0..node_count).filter(|_| kiosk_count > 0) {
         let steps = if node < kiosk_count { vec![1, kiosk_count - 1] } else { vec![0] };
-        let neighbours = steps.into_iter().map(|step| (node + step) % kiosk_count).collect();
-        network.mesh.neighbours.insert(node, neighbours);
+        let neighbors = steps.into_iter().map(|step| (node + step) % kiosk_count).collect();
+        network.mesh.neighbors.insert(node, neighbors);
     }
     network
 }

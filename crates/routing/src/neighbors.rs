@@ -1,0 +1,195 @@
+//! Upkeep with the nodes nearby. A message to one of them crosses a tenth of the radio links that
+//! a message to a channel peer does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+use rand::seq::IndexedRandom;
+
+use crate::bridges::Anchor;
+use crate::context::Shared;
+use crate::graph::Graph;
+use crate::reach::is_mostly_live;
+use crate::units::Tick;
+use crate::wire::{Message, Scope};
+use crate::{Output, Radio};
+
+const FIRST_ROUND_DELAY: Duration = Duration::from_secs(4);
+/// The interval at which a kiosk measures its channels and pulls from the kiosks around it.
+const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
+/// The interval at which a phone checks whether it has settled.
+const PHONE_ROUND_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval at which a phone pulls the backbone while most hubs are live, and while they are
+/// not, so that it carries the reports to other kiosks.
+const PHONE_PULL_INTERVALS: [Duration; 2] = [Duration::from_secs(900), Duration::from_secs(400)];
+/// The interval at which a cut-off kiosk pulls the backbone from a phone.
+const CARRIED_PULL_INTERVAL: Duration = Duration::from_secs(60);
+/// Covers the time that a change needs to spread from the last kiosk to the current one.
+const SPREAD_SECONDS: u32 = 20;
+const KIOSKS_PER_ROUND: usize = 4;
+const MAX_CURSOR_COUNT: usize = 24;
+
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    requested_at: Tick,
+    is_awaited: bool,
+    /// When the last answered request was sent.
+    pulled_at: Option<Tick>,
+}
+
+pub struct Neighbors {
+    cursors: BTreeMap<Address, Cursor>,
+    /// When the last request that any neighbor answered was sent.
+    pulled_at: Option<Tick>,
+    phone_asked_at: Option<Tick>,
+    anchor: Anchor,
+    round_at: Instant,
+}
+
+impl Neighbors {
+    pub fn new(shared: &mut Shared, now: Instant) -> Self {
+        Self {
+            cursors: BTreeMap::new(),
+            pulled_at: None,
+            phone_asked_at: None,
+            anchor: Anchor::default(),
+            round_at: now + shared.add_jitter(FIRST_ROUND_DELAY),
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Instant {
+        self.round_at
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.cursors.len() * size_of::<(Address, Cursor)>()
+    }
+
+    pub fn handle_timeout(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
+        if now < self.round_at {
+            return;
+        }
+        let is_kiosk = shared.config.kind == NodeKind::Kiosk;
+        self.round_at = now
+            + shared.add_jitter(if is_kiosk { KIOSK_ROUND_INTERVAL } else { PHONE_ROUND_INTERVAL });
+        shared.table.publish_own_channels(shared.get_tick(now), radio);
+        if !shared.config.options.refresh_from_neighbors {
+            return;
+        }
+        let kiosks = shared.list_nearby_kiosks(radio);
+        if is_kiosk {
+            self.run_kiosk_round(shared, shared.get_tick(now), kiosks, radio);
+        } else {
+            self.run_phone_round(shared, now, &kiosks, radio);
+        }
+    }
+
+    fn run_kiosk_round(
+        &mut self,
+        shared: &mut Shared,
+        now: Tick,
+        mut kiosks: Vec<Address>,
+        radio: &dyn Radio,
+    ) {
+        if kiosks.is_empty() || !is_mostly_live(shared.table.get_graph(), radio) {
+            self.pull_from_phone(shared, now, radio);
+        }
+        kiosks.sort_by_key(|kiosk| self.cursors.get(kiosk).map(|cursor| cursor.requested_at));
+        for kiosk in kiosks.into_iter().take(KIOSKS_PER_ROUND) {
+            let since = self.cursors.get(&kiosk).and_then(|cursor| cursor.pulled_at);
+            self.request_table(shared, kiosk, Scope::Neighborhood, since, now);
+        }
+    }
+
+    fn run_phone_round(
+        &mut self,
+        shared: &mut Shared,
+        now: Instant,
+        kiosks: &[Address],
+        radio: &dyn Radio,
+    ) {
+        let tick = shared.get_tick(now);
+        let report = shared.table.create_report(tick, radio).unwrap_or_default();
+        if let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report) {
+            shared.outputs.push_back(Output::AnnounceLocation);
+            if report.get_edge_count() > 0 {
+                shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
+            }
+        }
+        let is_live = is_mostly_live(shared.table.get_graph(), radio);
+        let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];
+        // A table that was pulled before the backbone had formed is pulled again soon.
+        let interval = interval.min(Tick::default().get_age(tick) / 2);
+        let is_due = self.pulled_at.is_none_or(|pulled_at| pulled_at.get_age(tick) >= interval);
+        match kiosks.first() {
+            Some(&kiosk) if is_due => {
+                let since = self.pulled_at.filter(|_| is_live);
+                let since = since.map(|since| since.subtract_seconds(SPREAD_SECONDS));
+                self.request_table(shared, kiosk, Scope::Backbone, since, tick);
+            }
+            None if is_due && !shared.table.is_sufficient() => {
+                self.pull_from_phone(shared, tick, radio)
+            }
+            _ => {}
+        }
+    }
+
+    fn pull_from_phone(&mut self, shared: &mut Shared, now: Tick, radio: &dyn Radio) {
+        if self.phone_asked_at.is_some_and(|asked_at| asked_at.get_age(now) < CARRIED_PULL_INTERVAL)
+        {
+            return;
+        }
+        let mut phones = radio.get_neighbors();
+        phones.retain(|&(_, kind)| kind == NodeKind::Phone);
+        if let Some(&(phone, _)) = phones.choose(&mut shared.random) {
+            self.phone_asked_at = Some(now);
+            self.request_table(shared, phone, Scope::Backbone, None, now);
+        }
+    }
+
+    fn request_table(
+        &mut self,
+        shared: &mut Shared,
+        source: Address,
+        scope: Scope,
+        since: Option<Tick>,
+        now: Tick,
+    ) {
+        let cursor = self.cursors.entry(source).or_default();
+        (cursor.requested_at, cursor.is_awaited) = (now, true);
+        let max_count = if shared.config.kind == NodeKind::Kiosk { MAX_CURSOR_COUNT } else { 1 };
+        let others = self.cursors.iter().filter(|&(&address, _)| address != source);
+        let oldest =
+            others.min_by_key(|(_, cursor)| cursor.requested_at).map(|(&address, _)| address);
+        if let Some(oldest) = oldest.filter(|_| self.cursors.len() > max_count) {
+            self.cursors.remove(&oldest);
+        }
+        let max_age_seconds = since.map(|since| since.get_age_seconds(now));
+        shared.send_message(source, &Message::TableRequest { scope, max_age_seconds });
+    }
+
+    /// Imports `graph` if it answers a request to `source`, and returns whether it does.
+    pub fn handle_reply(
+        &mut self,
+        shared: &mut Shared,
+        now: Tick,
+        source: Address,
+        graph: &Graph,
+        radio: &dyn Radio,
+    ) -> bool {
+        let Some(cursor) = self.cursors.get_mut(&source).filter(|cursor| cursor.is_awaited) else {
+            return false;
+        };
+        (cursor.is_awaited, cursor.pulled_at) = (false, Some(cursor.requested_at));
+        self.pulled_at = cursor.pulled_at;
+        let backbone = graph.filter_edges(|_, edge| graph.is_backbone(edge));
+        if backbone.get_edge_count() > 0 {
+            shared.table.import_edges(source, &backbone, now);
+        }
+        if backbone.get_edge_count() < graph.get_edge_count() {
+            shared.table.import_bridges(graph, now, radio);
+        }
+        true
+    }
+}
