@@ -1,6 +1,6 @@
-//! What commit e099bb6 stored opens whole, and carries on to the right balances.
+//! What earlier releases stored opens whole, and carries on to the right balances.
 //!
-//! `version-1/generate.py` describes the town. Every channel began with 100.00 at each end, and
+//! `releases/generate.py` describes the towns. Every channel began with 100.00 at each end, and
 //! each relay keeps 2 cents.
 
 use std::fs;
@@ -13,14 +13,15 @@ use serde_json::Value;
 use crate::network::{Network, Node, draw_loopback_address, get_text};
 use crate::process::{assert_contains, wait_until};
 
-const ARCHIVE: &[u8] = include_bytes!("version-1/town.tar.gz");
+const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
+const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
 
 /// Unpacks the town, with its clocks at the time of the power loss, and returns its manifest too.
-fn unpack_town() -> (Network, Value) {
+fn unpack_town(archive: &[u8]) -> (Network, Value) {
     let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address().to_string());
-    tar::Archive::new(GzDecoder::new(ARCHIVE)).unpack(directory.path()).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(directory.path()).unwrap();
     let manifest = fs::read(directory.path().join("manifest.json")).unwrap();
     let manifest: Value = serde_json::from_slice(&manifest).unwrap();
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
@@ -43,21 +44,47 @@ fn select_fields(entry: &Value) -> [&Value; 8] {
         .map(|field| &entry[field])
 }
 
+fn assert_history_starts_with(node: &Node, expected: &Value) {
+    let history = node.run_json(&["history", "--limit=100"]);
+    let entries = history["entries"].as_array().unwrap().iter().rev();
+    let expected = expected.as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(entries.take(expected.len()).map(select_fields)),
+        Vec::from_iter(expected.iter().rev().map(select_fields)),
+    );
+    for receipt in expected.iter().filter_map(|entry| entry["receipt"].as_str()) {
+        node.run_json(&["receipt", "verify", receipt]);
+    }
+}
+
+fn wait_for_status(node: &Node, id: &Value, expected: &[&str]) {
+    wait_until(&format!("{id} is one of {expected:?}"), || {
+        expected.iter().any(|status| get_status(node, id)["status"] == *status)
+    });
+}
+
+/// Returns the balance of each node's account afterwards.
+fn close_all_channels(network: &Network) -> Vec<Value> {
+    for node in &network.nodes {
+        for channel in node.run_json(&["channel", "sync"]).as_array().unwrap() {
+            node.run_json(&["channel", "close", &get_text(&channel["id"])]);
+        }
+    }
+    wait_until("every channel is closed", || {
+        let lists = network.nodes.iter().map(|node| node.run_json(&["channel", "sync"]));
+        lists.flat_map(|it| it.as_array().unwrap().clone()).all(|it| it["phase"] == "closed")
+    });
+    let accounts =
+        network.nodes.iter().map(|it| it.run_json(&["balance"])["account_cents"].clone());
+    accounts.collect()
+}
+
 #[test]
 fn homes_of_version_1_open_whole() {
-    let (mut network, manifest) = unpack_town();
+    let (mut network, manifest) = unpack_town(VERSION_1);
     for (index, node) in network.nodes.iter_mut().enumerate() {
         node.start();
-        let history = node.run_json(&["history", "--limit=100"]);
-        let entries = history["entries"].as_array().unwrap().iter().rev();
-        let expected = manifest["histories"][index].as_array().unwrap();
-        assert_eq!(
-            Vec::from_iter(entries.take(expected.len()).map(select_fields)),
-            Vec::from_iter(expected.iter().rev().map(select_fields)),
-        );
-        for receipt in expected.iter().filter_map(|entry| entry["receipt"].as_str()) {
-            node.run_json(&["receipt", "verify", receipt]);
-        }
+        assert_history_starts_with(node, &manifest["histories"][index]);
         // Each node runs alone, so that it shows what it stored.
         let balance = node.run_json(&["balance"]);
         let funds = [&balance["balance_cents"], &balance["locked_cents"]];
@@ -80,15 +107,10 @@ fn homes_of_version_1_open_whole() {
 
 #[test]
 fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
-    let (mut network, manifest) = unpack_town();
+    let (mut network, manifest) = unpack_town(VERSION_1);
     network.start_ledger();
     network.nodes.iter_mut().for_each(Node::start);
     let nodes = &network.nodes;
-    let wait_for_status = |node: &Node, id: &Value, expected: &[&str]| {
-        wait_until(&format!("{id} is one of {expected:?}"), || {
-            expected.iter().any(|status| get_status(node, id)["status"] == *status)
-        });
-    };
     let payments = &manifest["payments"];
     wait_for_status(&nodes[0], &payments["settling"]["id"], &["saved"]);
     wait_for_status(&nodes[0], &payments["accepted"]["id"], &["failed"]);
@@ -111,17 +133,6 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
     // The database now holds records of both versions.
     network.kill_ledger();
     network.start_ledger();
-    for node in &network.nodes {
-        for channel in node.run_json(&["channel", "sync"]).as_array().unwrap() {
-            node.run_json(&["channel", "close", &get_text(&channel["id"])]);
-        }
-    }
-    wait_until("every channel is closed", || {
-        let lists = network.nodes.iter().map(|node| node.run_json(&["channel", "sync"]));
-        lists.flat_map(|it| it.as_array().unwrap().clone()).all(|it| it["phase"] == "closed")
-    });
-    let accounts =
-        network.nodes.iter().map(|it| it.run_json(&["balance"])["account_cents"].clone());
     let (sent, returned, fees) = (1200 + 2000 + 100, 300 + 50, 5 * 2);
     let expected = [
         30_000 - 700 - (sent + 3 * 4) + returned,
@@ -130,9 +141,62 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
         20_000 + sent - (returned + 2 * 4),
         10_000 + 400,
     ];
-    assert_eq!(Vec::from_iter(accounts), expected);
+    assert_eq!(close_all_channels(&network), expected);
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_accounts"], 120_000);
     let statement = network.run_ledger_command(&["statement", &addresses[0]]).stdout;
     assert_contains(&statement, "earlier_balance");
+    network.nodes.iter().for_each(|node| drop(node.export_history()));
+}
+
+#[test]
+fn homes_of_version_2_open_whole() {
+    let (mut network, manifest) = unpack_town(VERSION_2);
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        node.start();
+        assert_history_starts_with(node, &manifest["histories"][index]);
+        let reservations = node.run_json(&["reservation", "list"]);
+        let unredeemed = reservations.as_array().unwrap().iter().map(|it| &it["unredeemed_cents"]);
+        let expected: [&[u64]; NODE_COUNT] = [&[500], &[], &[], &[500, 500], &[500]];
+        assert_eq!(Vec::from_iter(unredeemed), expected[index], "node {index}");
+        node.kill();
+    }
+}
+
+#[test]
+fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
+    let (mut network, manifest) = unpack_town(VERSION_2);
+    network.start_ledger();
+    network.nodes.iter_mut().for_each(Node::start);
+    let (nodes, payments) = (&network.nodes, &manifest["payments"]);
+    wait_for_status(&nodes[1], &payments["committed"]["id"], &["saved"]);
+    for (name, payer) in [("saved", 0), ("redeemed", 0), ("unredeemed", 0), ("disputed", 4)] {
+        wait_for_status(&nodes[payer], &payments[name]["id"], &["saved"]);
+        wait_for_status(&nodes[3], &payments[name]["invoice"]["id"], &["paid"]);
+    }
+    wait_until("the channels have redeemed the claim", || {
+        nodes[0].run_json(&["reservation", "list"])[0]["unredeemed_cents"] == 0
+    });
+    assert_eq!(network.pay_invoice(0, 3, "5.00")["reservation_id"], manifest["reservations"][0]);
+
+    let list_path = network.directory.path().join("list.csv");
+    for (index, name) in manifest["batches"].as_array().unwrap().iter().enumerate() {
+        let row = format!("{},{}", get_text(&manifest["addresses"][2]), index + 1);
+        fs::write(&list_path, format!("address,amount\n{row}\n")).unwrap();
+        nodes[1].run_json(&["pay-all", list_path.to_str().unwrap(), "--batch", &get_text(name)]);
+    }
+
+    nodes[4].run_json(&["channel", "sync"]);
+    for (payer, id) in [0, 4].into_iter().zip(manifest["reservations"].as_array().unwrap()) {
+        nodes[payer].run(&["reservation", "close", &get_text(id)]);
+    }
+    let (batches, committed, relay_fees) = (600, 400, 2 * 2);
+    let expected = [
+        10_000 - 4 - 1503,
+        30_000 - batches - committed + relay_fees + 3,
+        20_000 + batches + committed + relay_fees + 2,
+        10_000 - 4 + 2000,
+        10_000 - 502,
+    ];
+    assert_eq!(close_all_channels(&network), expected);
     network.nodes.iter().for_each(|node| drop(node.export_history()));
 }

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""Writes town.tar.gz: five homes and a ledger that lose power in mid-payment.
+"""Writes version-N.tar.gz: five homes and a ledger that lose power in mid-payment.
 
-Usage: generate.py MESHPAY, where MESHPAY is a build of commit e099bb6. Needs libfaketime.
-The archive is never regenerated; this script records how it was made.
-
-Links:     4 - 1,  0 - 1 - 2 - 3
-Channels:  0-1, 1-2 and 2-3 open, 0-2 closed, 1-4 disputed, 0-3 proposed
+Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, or
+of cdf1f41 for version 2. Needs libfaketime. An archive is never regenerated; this script records
+how each was made.
 """
 
 import glob
@@ -21,7 +19,9 @@ import tempfile
 import threading
 import time
 
-LINKS = [(0, 1), (1, 2), (2, 3), (1, 4)]
+VERSION = int(sys.argv[1])
+CHANNELS = [(0, 1), (1, 2), (2, 3), (1, 4)]
+LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION == 2)
 IP = "127.77.77.77"
 LEDGER = f"{IP}:7400"
 # A ledger's time never decreases, so the stored dispute runs whenever a test opens it.
@@ -30,8 +30,10 @@ ENVIRONMENT = os.environ | {
     "FAKETIME": "+36500d",
     "FAKETIME_DONT_FAKE_MONOTONIC": "1",
 }
-binary, root = os.path.abspath(sys.argv[1]), tempfile.mkdtemp()
+binary, root = os.path.abspath(sys.argv[2]), tempfile.mkdtemp()
 processes, link_delay_s, is_link_up = {}, 0.0, True
+addresses = []
+manifest = {"addresses": addresses, "payments": {}}
 
 
 def spawn(*arguments, stdout=subprocess.DEVNULL):
@@ -124,7 +126,15 @@ def start_payment(name, payer, payee, amount):
     return lambda: get_state(payer, payment_id)
 
 
-try:
+def read_addresses():
+    addresses[:] = [run_wallet(node, "address")["address"] for node in range(5)]
+
+
+def record_histories():
+    manifest["histories"] = [run_wallet(node, "history", "--limit=100")["entries"] for node in range(5)]
+
+
+def start_town():
     processes["ledger"] = spawn("ledger", "serve", "--data-dir=ledger", f"--listen={LEDGER}")
     for link in LINKS:
         start_proxy(link)
@@ -135,18 +145,22 @@ try:
         edit_config(node, "base_cents = 0", "base_cents = 2")
         processes[node] = spawn("node", f"--home={node}")
     wait_until_idle(range(5))
-    addresses = [run_wallet(node, "address")["address"] for node in range(5)]
+    read_addresses()
 
+
+def run_version_1():
+    """Channels 0-1, 1-2 and 2-3 end open, 0-2 closed, 1-4 disputed and 0-3 proposed."""
+    global link_delay_s, is_link_up
     closed = open_channel(0, 2)
     wait_until_idle(range(5))
     assert run_wallet(0, "pay", addresses[2], "7.00")["status"] == "saved"
     run_wallet(0, "channel", "close", closed)
     wait_until(lambda: get_phase(0, closed) == get_phase(2, closed) == "closed")
-    disputed = [open_channel(*link) for link in LINKS][-1]
+    disputed = [open_channel(*link) for link in CHANNELS][-1]
     propose_channel(0, 3)
     wait_until_idle(range(5))
-    addresses = [run_wallet(node, "address")["address"] for node in range(5)]
-    manifest = {"addresses": addresses, "disputed_channel": disputed, "payments": {}}
+    read_addresses()
+    manifest["disputed_channel"] = disputed
     run_wallet(0, "payee", "add", "Água Vendor", addresses[3])
     start_payment("saved", 0, 3, "12.00")
     assert processes["saved"].wait() == 0
@@ -154,7 +168,7 @@ try:
     assert run_wallet(0, "pay", addresses[3], "900.00", "--timeout=2")["status"] == "failed"
     manifest["unpaid_invoice"] = run_wallet(3, "invoice", "9.00", "--memo=unpaid")
     wait_until_idle(range(5))
-    manifest["histories"] = [run_wallet(node, "history", "--limit=100")["entries"] for node in range(5)]
+    record_histories()
 
     link_delay_s = 0.4
     get_status = start_payment("disputed", 1, 4, "4.00")
@@ -174,6 +188,55 @@ try:
     is_link_up = False
     assert (get_status(), get_accepted_status()) == ("committed", "pending")
     assert [len(it["locks"]) for it in run_wallet(3, "channel", "list")] == [3]
+
+
+def finish_payment(name, payer, payee, amount):
+    start_payment(name, payer, payee, amount)
+    assert processes[name].wait() == 0
+
+
+def run_version_2():
+    """Nodes 0 and 4 have reservations at 3 with unredeemed claims, and channel 1-4 is disputed."""
+    global link_delay_s, is_link_up
+    disputed = manifest["disputed_channel"] = [open_channel(*link) for link in CHANNELS][-1]
+    wait_until_idle(range(5))
+    read_addresses()
+    manifest["batches"] = ["January water", "Lucia\u2019s aid \u2013 week 1", "Cafe\u0301 aid"]
+    for index, name in enumerate(manifest["batches"]):
+        with open(f"{root}/list.csv", "w") as file:
+            file.write(f"address,amount\n{addresses[2]},{index + 1}\n")
+        assert spawn("pay-all", "list.csv", f"--batch={name}", "--out=result.csv", "--home=1").wait() == 0
+    for name in ("list.csv", "result.csv"):
+        os.remove(f"{root}/{name}")
+    finish_payment("saved", 0, 3, "12.00")
+    assert run_wallet(3, "refund", manifest["payments"]["saved"]["id"])["status"] == "saved"
+    reservations = [(0, "20.00"), (4, "10.00")]
+    manifest["reservations"] = [
+        run_wallet(node, "reservation", "open", addresses[3], amount)["id"] for node, amount in reservations
+    ]
+    finish_payment("redeemed", 0, 3, "5.00")
+    wait_until(lambda: run_wallet(0, "reservation", "list")[0]["unredeemed_cents"] == 0)
+    manifest["unpaid_invoice"] = run_wallet(3, "invoice", "9.00", "--memo=unpaid")
+    time.sleep(2)
+    record_histories()
+
+    # Node 2 stops with a lock toward it, so that the next vouchers stay unredeemed.
+    link_delay_s = 0.4
+    get_status = start_payment("committed", 1, 2, "4.00")
+    wait_until(lambda: get_status() == "committed")
+    processes[2].kill()
+    link_delay_s = 0.0
+    finish_payment("unredeemed", 0, 3, "5.00")
+    finish_payment("disputed", 4, 3, "5.00")
+    is_link_up = False
+    run_wallet(1, "channel", "close", disputed, "--force")
+    wait_until(lambda: get_phase(1, disputed) == "disputed")
+    assert run_wallet(3, "balance")["unredeemed_cents"] == 1000
+
+
+try:
+    start_town()
+    {1: run_version_1, 2: run_version_2}[VERSION]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:
     for process in processes.values():
@@ -185,7 +248,7 @@ for node in range(5):
         edit_config(node, f":{get_proxy_port(node, neighbor)}", f":{7500 + neighbor}")
 with open(f"{root}/manifest.json", "w") as file:
     json.dump(manifest, file, indent=1)
-with tarfile.open(f"{os.path.dirname(os.path.abspath(__file__))}/town.tar.gz", "w:gz") as archive:
+with tarfile.open(f"{os.path.dirname(os.path.abspath(__file__))}/version-{VERSION}.tar.gz", "w:gz") as archive:
     archive.add(root, ".")
 shutil.rmtree(root)
 os._exit(0)
