@@ -1,5 +1,7 @@
 //! Opens the channels of a whole town, for simulations, clusters and tests.
 
+use std::collections::BTreeMap;
+
 use meshpay_base::{NodeKind, Timestamp};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{Agreement, ChannelList, LedgerStatus, ListedChannel};
@@ -101,7 +103,11 @@ impl Town {
             ledger_time: results.last().map(|result| result.time).unwrap_or_default(),
             ..ChannelList::default()
         };
-        let mut lists = vec![empty; self.nodes.len()];
+        let credentials = BTreeMap::from_iter(results.iter().flat_map(|it| it.credentials.clone()));
+        let mut lists = Vec::from_iter(self.nodes.iter().map(|(identity, _)| ChannelList {
+            credential: credentials.get(&identity.key()).copied(),
+            ..empty.clone()
+        }));
         let certificates = results.into_iter().flat_map(|result| result.certificates);
         for (plan, certificate) in self.channels.iter().zip(certificates) {
             let channel = ListedChannel { certificate, status: LedgerStatus::Open };

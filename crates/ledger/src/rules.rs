@@ -2,6 +2,7 @@
 
 mod accounts;
 mod close;
+mod credentials;
 mod dispute;
 mod funding;
 mod open;
@@ -42,6 +43,8 @@ pub struct Ledger {
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     deposits: BTreeMap<DepositId, Deposit>,
     adjustments: BTreeMap<DepositId, Adjustment>,
+    /// The keys that get a credential.
+    enrolled_keys: BTreeSet<NodeKey>,
     /// The statements, by account and index.
     entries: BTreeMap<(NodeKey, u64), Entry>,
     /// Index: the sum of the corrections that credit an account.
@@ -114,6 +117,7 @@ impl Ledger {
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
+            enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
             credited: Amount::ZERO,
             addresses: BTreeSet::new(),
@@ -199,6 +203,7 @@ impl Ledger {
             nonce: visit.body.nonce,
             time: self.time,
             balance: self.accounts.get(&visit.signer).map(|account| account.balance),
+            credential: self.issue_credential(visit.signer),
             channels,
             proposals: self.list_proposals(&visit.signer),
             filed,

@@ -3,14 +3,14 @@
 
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::ledger::{AccountView, Agreement, Certificate, Signable, Signed, Visit};
-use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, Credential, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
 use crate::rules::Audit;
 
 /// The first byte of every request and response.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 define_bytes! {
     /// Names a deposit or an adjustment, so that a repeated one is applied once.
@@ -133,6 +133,8 @@ pub struct Provisioned {
     pub time: Timestamp,
     /// One per agreement, in the same order.
     pub certificates: Vec<Certificate>,
+    /// One per party of the agreements.
+    pub credentials: Vec<(NodeKey, Credential)>,
 }
 
 /// The answer to a request that succeeded.

@@ -90,12 +90,23 @@ impl Identity {
     /// The cipher that this identity and `other` derive for `context`, or `None` if `other` is
     /// not a valid key. The caller must never use one nonce twice in one context.
     pub(crate) fn derive_cipher(&self, other: &NodeKey, context: &Digest) -> Option<Cipher> {
+        let key = self.derive_pair_secret(other, context)?;
+        Some(Cipher(ChaCha20Poly1305::new(&(*key).into())))
+    }
+
+    /// The secret that only this identity and `other` derive for `context`, or `None` if `other` is
+    /// not a valid key.
+    pub fn derive_pair_secret(
+        &self,
+        other: &NodeKey,
+        context: &Digest,
+    ) -> Option<Zeroizing<[u8; 32]>> {
         let mut key = Zeroizing::new([0; 32]);
         Hkdf::<Sha256>::from_prk(&*self.derive_pair_key(other)?)
             .ok()?
             .expand(&context.0, &mut *key)
             .ok()?;
-        Some(Cipher(ChaCha20Poly1305::new(&(*key).into())))
+        Some(key)
     }
 
     fn derive_pair_key(&self, other: &NodeKey) -> Option<Zeroizing<[u8; 32]>> {

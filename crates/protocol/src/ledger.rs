@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
+use crate::credential::Credential;
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
@@ -16,7 +17,7 @@ use crate::migration::{self, Upgrade};
 use crate::state::{Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
-const CHANNEL_LIST_VERSION: u8 = 2;
+const CHANNEL_LIST_VERSION: u8 = 3;
 
 define_bytes! {
     /// The random value that ties an [`AccountView`] to its [`Visit`].
@@ -194,6 +195,8 @@ pub struct AccountView {
     pub time: Timestamp,
     /// Absent if the ledger has no account for the key.
     pub balance: Option<Amount>,
+    /// Absent unless the operator has funded the account.
+    pub credential: Option<Credential>,
     /// Every channel that the account ever had.
     pub channels: Vec<ListedChannel>,
     /// The proposals by and to the account holder.
@@ -292,6 +295,7 @@ pub struct ChannelList {
     pub consents: BTreeMap<ChannelId, Consent>,
     /// Whether the list was rebuilt or copied, and the ledger has not confirmed it since (S9).
     pub is_restored: bool,
+    pub credential: Option<Credential>,
 }
 
 impl ChannelList {
@@ -300,7 +304,7 @@ impl ChannelList {
         encode_versioned(CHANNEL_LIST_VERSION, &(self, hash("channel-list", self)))
     }
 
-    /// The inverse of [`encode`](Self::encode). It also reads format version 1.
+    /// The inverse of [`encode`](Self::encode). It also reads format versions 1 and 2.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if bytes.first() == Some(&migration::v1::VERSION) {
             return Self::decode_with_checksum::<migration::v1::ChannelList>(
@@ -308,6 +312,27 @@ impl ChannelList {
                 bytes,
             )
             .map(Upgrade::upgrade);
+        }
+        if bytes.first() == Some(&2) {
+            let (
+                ledger_key,
+                ledger_time,
+                account_balance,
+                channels,
+                proposals,
+                consents,
+                is_restored,
+            ) = Self::decode_with_checksum(2, bytes)?;
+            return Ok(Self {
+                ledger_key,
+                ledger_time,
+                account_balance,
+                channels,
+                proposals,
+                consents,
+                is_restored,
+                credential: None,
+            });
         }
         Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes)
     }

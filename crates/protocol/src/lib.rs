@@ -5,6 +5,7 @@ mod amount;
 mod channel;
 pub mod clock;
 pub mod codec;
+mod credential;
 mod engine;
 pub mod envelope;
 mod failure;
@@ -25,6 +26,7 @@ mod view;
 
 pub use amount::{Amount, FeePolicy};
 pub use channel::UpdateError;
+pub use credential::Credential;
 pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingLimits,
     LockOffer, Outgoing, RequestError, Topic, ViewError,

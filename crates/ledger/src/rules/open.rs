@@ -1,5 +1,7 @@
 //! Proposals and openings.
 
+use std::collections::BTreeSet;
+
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{self as protocol, Agreement, Certificate, ProposalRefusal, Signed};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
@@ -36,6 +38,7 @@ impl Ledger {
                 self.increase_supply(opening.sum_deposits())?;
                 for party in &opening.parties {
                     let id = opening.to_channel_id();
+                    self.enroll_key(party.key);
                     self.credit_account(party.key, party.deposit, Cause::Provision(id));
                     self.debit_account(party.key, party.deposit, Cause::Opening(id));
                 }
@@ -43,7 +46,11 @@ impl Ledger {
             }
             certificates.push(certificate);
         }
-        Ok(Provisioned { time: self.time, certificates })
+        let parties = agreements.iter().flat_map(|agreement| agreement.opening.parties);
+        let credentials = (BTreeSet::from_iter(parties.map(|party| party.key)).into_par_iter())
+            .filter_map(|key| Some((key, self.issue_credential(key)?)))
+            .collect();
+        Ok(Provisioned { time: self.time, certificates, credentials })
     }
 
     fn certify(&self, agreement: &Agreement) -> Result<Certificate, ActionError> {

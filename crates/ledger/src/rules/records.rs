@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::dispute::Dispute;
-use crate::wire::{Adjustment, AdjustmentKind, Deposit, DepositId, Entry};
+use crate::wire::{Adjustment, AdjustmentKind, Cause, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 2;
 
@@ -105,6 +105,7 @@ pub enum RecordKey {
     Claim(FundingCondition),
     Adjustment(DepositId),
     Entry(NodeKey, u64),
+    Enrollment(NodeKey),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -118,6 +119,7 @@ pub enum Record {
     Claim(FundingCondition, Arc<FundingClaim>),
     Adjustment(Adjustment),
     Entry(NodeKey, u64, Entry),
+    Enrollment(NodeKey),
 }
 
 impl Record {
@@ -158,10 +160,18 @@ impl Ledger {
                     ledger.index_channel(id);
                 }
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
-                Record::Deposit(deposit) => drop(ledger.deposits.insert(deposit.id, deposit)),
+                Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
+                // Formats 1 and 2 have no enrollments, so deposits and statements imply them.
+                Record::Deposit(deposit) => {
+                    ledger.enrolled_keys.insert(deposit.account);
+                    ledger.deposits.insert(deposit.id, deposit);
+                }
                 Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
                 Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
                 Record::Entry(key, index, entry) => {
+                    if matches!(entry.cause, Cause::Provision(_)) {
+                        ledger.enrolled_keys.insert(key);
+                    }
                     drop(ledger.entries.insert((key, index), entry))
                 }
             }
@@ -185,6 +195,7 @@ impl Ledger {
             RecordKey::Account(key) => Record::Account(key, self.accounts[&key].clone()),
             RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
+            RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
             RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),

@@ -8,7 +8,7 @@ use meshpay_ledger::{ActionError, Ledger, RequestError};
 use meshpay_protocol::ledger::{Action, LedgerStatus, Proposal};
 use meshpay_protocol::state::Operation::Close;
 use meshpay_protocol::state::Side::{A, B};
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, Credential, NodeKey};
 
 use crate::fixture::*;
 
@@ -225,4 +225,33 @@ fn two_keys_with_one_address_do_not_both_get_an_account() {
         fixture.ledger.deposit(build_deposit(9, &second, 1)),
         Err(RequestError::InvalidAccount)
     );
+}
+
+#[test]
+fn only_keys_that_the_operator_funded_get_a_credential() {
+    let mut fixture = Fixture::fund();
+    let (funded, invented) = (fixture.parties[A].clone(), create_identity(9));
+    let opening = build_opening([&funded, &invented], [DEPOSIT, 0], 0);
+    let credential = fixture.visit_as(&funded, vec![sign_opening(&funded, &opening)]).credential;
+    let digest = Credential::hash_subject(funded.key(), NodeKind::Phone);
+    assert!(fixture.ledger.key().verify(&digest, &credential.unwrap().signature));
+    let view = fixture.visit_as(&invented, vec![sign_opening(&invented, &opening)]);
+    assert_eq!((view.channels.len(), view.credential), (1, None));
+}
+
+#[test]
+fn provisioned_credentials_survive_a_restart_of_the_ledger() {
+    let kinds = [NodeKind::Kiosk, NodeKind::Phone];
+    let town = Town {
+        nodes: derive_identities(1, 2).into_iter().zip(kinds).collect(),
+        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(5), Amount::ZERO] }],
+    };
+    let mut ledger = Ledger::restore(create_identity(0), []);
+    let lists = town.provision(&mut ledger, START).unwrap();
+    let records = ledger.take_changes().into_iter().map(|(_, record)| record);
+    let restored = Ledger::restore(create_identity(0), records);
+    for ((identity, kind), list) in town.nodes.iter().zip(lists) {
+        assert_eq!(list.credential.map(|credential| credential.kind), Some(*kind));
+        assert_eq!(restored.issue_credential(identity.key()), list.credential);
+    }
 }

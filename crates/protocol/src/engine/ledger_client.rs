@@ -11,6 +11,7 @@ use super::reservation_table::prune_reservations;
 use super::roles::Roles;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
+use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
     AccountView, Action, Certificate, ChannelList, LedgerStatus, ListedChannel, Outcome, Proposal,
@@ -39,6 +40,7 @@ pub enum ViewError {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LedgerClient {
     key: Option<NodeKey>,
+    credential: Option<Credential>,
     account_balance: Amount,
     proposals: Vec<Proposal>,
     /// See [`ChannelList::is_restored`].
@@ -52,7 +54,14 @@ impl LedgerClient {
         scope: &mut Scope<'_>,
         list: ChannelList,
     ) -> Result<(Self, Vec<ChannelId>), StoreError> {
-        let ChannelList { ledger_key: key, account_balance, proposals, is_restored, .. } = list;
+        let ChannelList {
+            ledger_key: key,
+            credential,
+            account_balance,
+            proposals,
+            is_restored,
+            ..
+        } = list;
         let mut ids = Vec::new();
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
@@ -62,11 +71,15 @@ impl LedgerClient {
             ids.push(id);
         }
         let visits = VisitProgress::default();
-        Ok((Self { key, account_balance, proposals, is_restored, visits }, ids))
+        Ok((Self { key, credential, account_balance, proposals, is_restored, visits }, ids))
     }
 
     pub fn is_restored(&self) -> bool {
         self.is_restored
+    }
+
+    pub fn get_certification(&self) -> (Option<NodeKey>, Option<Credential>) {
+        (self.key, self.credential)
     }
 
     pub fn account_balance(&self) -> Amount {
@@ -107,6 +120,7 @@ impl LedgerClient {
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
+        self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
         let mut changed = Vec::new();
         for listing in listings {
@@ -134,6 +148,7 @@ impl LedgerClient {
                 .filter_map(|channel| Some((channel.id, channel.consent?)))
                 .collect(),
             is_restored: self.is_restored,
+            credential: self.credential,
         });
     }
 

@@ -82,6 +82,11 @@ impl Engine {
         Some(PeerSession { sender: channel.peer().key, boot_nonce, echo })
     }
 
+    /// The key of this node's ledger, and the credential that it issued to this node.
+    pub fn get_certification(&self) -> (Option<NodeKey>, Option<crate::Credential>) {
+        self.ledger_client.get_certification()
+    }
+
     /// The last time that the ledger signed, and the account's balance then.
     pub fn get_account(&self) -> (Timestamp, Amount) {
         (self.services.clock.get_signed_time(), self.ledger_client.account_balance())

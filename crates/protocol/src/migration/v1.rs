@@ -120,7 +120,7 @@ freeze! {
         ledger_time: Timestamp,
         account_balance: Amount,
         channels: Vec<ListedChannel>,
-    } with |_| { proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false }
+    } with |_| { proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false, credential: None }
 }
 
 impl Upgrade for LedgerStatus {
