@@ -23,7 +23,7 @@ impl Ledger {
             None if !self.adjustments.contains_key(&deposit.id) => {
                 self.increase_supply(deposit.amount)?;
                 self.credit_account(deposit.account, deposit.amount, Cause::Deposit(deposit.id));
-                self.enroll_key(deposit.account);
+                self.enrolled_keys.insert(deposit.account);
                 self.deposits.insert(deposit.id, deposit);
                 self.mark_changed(RecordKey::Deposit(deposit.id));
             }

@@ -17,6 +17,7 @@ impl Ledger {
         self.enrolled_keys.contains(&key).then(|| Credential::issue(&self.identity, key, kind))
     }
 
+    /// Enrolls a key of which no deposit is recorded.
     pub(super) fn enroll_key(&mut self, key: NodeKey) {
         if self.enrolled_keys.insert(key) {
             self.mark_changed(RecordKey::Enrollment(key));

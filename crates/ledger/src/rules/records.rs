@@ -161,7 +161,6 @@ impl Ledger {
                 }
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
-                // Formats 1 and 2 have no enrollments, so deposits and statements imply them.
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
                     ledger.deposits.insert(deposit.id, deposit);
@@ -169,6 +168,7 @@ impl Ledger {
                 Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
                 Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
                 Record::Entry(key, index, entry) => {
+                    // Format version 2 has no enrollments.
                     if matches!(entry.cause, Cause::Provision(_)) {
                         ledger.enrolled_keys.insert(key);
                     }
