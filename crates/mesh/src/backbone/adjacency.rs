@@ -7,13 +7,12 @@ use meshpay_base::{Instant, LinkId};
 
 use super::map::MIN_BRIDGE_COST;
 use crate::gradient::iter_candidates;
-use crate::id::{KioskId, ShortId, hash_bytes};
+use crate::id::{KioskId, ShortId};
 use crate::link::LinkTable;
 use crate::wire::control::MAX_EDGE_COUNT;
 
 /// The cost of one link between kiosks.
 pub(crate) const LINK_COST: u8 = 2;
-const MAX_ADJACENCY_COUNT: usize = 64;
 /// An adjacency that is down stays in the kiosk's record for this long. Packets route around a
 /// short outage by themselves, which is cheaper than flooding it.
 const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
@@ -63,23 +62,11 @@ impl Adjacencies {
         self.iter_live().map(|adjacency| (adjacency.kiosk, adjacency.cost))
     }
 
-    /// The edges for a record of `owner`, sorted by id: the cheapest adjacencies that are up or
-    /// `is_retained`. Ties go by a hash of both ends, so that among many kiosks in range of each
-    /// other each one is the target of some edges.
-    pub fn select_edges(
-        &self,
-        owner: KioskId,
-        is_retained: impl Fn(&Adjacency) -> bool,
-    ) -> Vec<(KioskId, u8)> {
+    /// The edges for a record, sorted by id: the adjacencies that are up or `is_retained`.
+    pub fn select_edges(&self, is_retained: impl Fn(&Adjacency) -> bool) -> Vec<(KioskId, u8)> {
         let entries =
             self.entries.iter().filter(|entry| entry.link.is_some() || is_retained(entry));
         let mut edges: Vec<_> = entries.map(|entry| (entry.kiosk, entry.cost)).collect();
-        if edges.len() > MAX_EDGE_COUNT {
-            edges.select_nth_unstable_by_key(MAX_EDGE_COUNT, |&(kiosk, cost)| {
-                (cost, hash_bytes(0, &(kiosk.0 ^ owner.0).to_le_bytes()))
-            });
-            edges.truncate(MAX_EDGE_COUNT);
-        }
         edges.sort_unstable();
         edges
     }
@@ -93,7 +80,7 @@ impl Adjacencies {
         if let Some(index) = self.entries.iter().position(|adjacency| adjacency.kiosk == kiosk) {
             return self.entries.get_mut(index);
         }
-        if self.entries.len() >= MAX_ADJACENCY_COUNT {
+        if self.entries.len() >= MAX_EDGE_COUNT {
             // Entries that are down must not keep a working link out.
             let index = self.entries.iter().position(|adjacency| adjacency.link.is_none())?;
             self.entries.swap_remove(index);
@@ -131,7 +118,7 @@ impl Adjacencies {
 
         let mut has_changed = false;
         for adjacency in &mut self.entries {
-            if live.iter().all(|candidate| candidate.0 != adjacency.kiosk)
+            if live.binary_search_by_key(&adjacency.kiosk, |candidate| candidate.0).is_err()
                 && adjacency.link.take().is_some()
             {
                 adjacency.down_since = now;

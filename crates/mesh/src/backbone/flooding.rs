@@ -164,10 +164,9 @@ impl Backbone {
         let advertised: Vec<_> = self.map.iter_own_edges().collect();
         let get_withdrawal_time = |adjacency: &Adjacency| {
             let at = adjacency.get_withdrawal_time(self.get_distance(adjacency.kiosk).is_none());
-            at.filter(|at| *at > now && advertised.iter().any(|edge| edge.0 == adjacency.kiosk))
+            at.filter(|at| *at > now && has_edge(&advertised, adjacency.kiosk))
         };
-        let edges =
-            self.adjacencies.select_edges(self.kiosk, |entry| get_withdrawal_time(entry).is_some());
+        let edges = self.adjacencies.select_edges(|entry| get_withdrawal_time(entry).is_some());
         if let Some(at) = self.adjacencies.entries.iter().filter_map(get_withdrawal_time).min() {
             self.schedule_review(at);
         }
@@ -201,25 +200,29 @@ impl Backbone {
 
     /// Whether `edges` lacks one of `advertised` whose kiosk no other path reaches.
     fn removes_connectivity(&self, advertised: &[(KioskId, u8)], edges: &[(KioskId, u8)]) -> bool {
-        let mut removed = advertised.iter().filter(|old| edges.iter().all(|new| new.0 != old.0));
+        let mut removed = advertised.iter().filter(|old| !has_edge(edges, old.0));
         removed.any(|old| self.get_distance(old.0).is_none())
     }
 
     /// Whether one of `edges` leads to a kiosk that is unreachable or far away in the maps of
     /// distant kiosks, which hold `advertised`.
     fn adds_connectivity(&self, advertised: &[(KioskId, u8)], edges: &[(KioskId, u8)]) -> bool {
-        let mut added =
-            edges.iter().filter(|new| advertised.iter().all(|old| old.0 != new.0)).peekable();
+        let mut added = edges.iter().filter(|new| !has_edge(advertised, new.0)).peekable();
         if added.peek().is_none() {
             return false;
         }
-        let tree = self.map.compute_town_tree(
-            advertised.iter().copied().filter(|old| edges.iter().any(|new| new.0 == old.0)),
-        );
+        let tree = self
+            .map
+            .compute_town_tree(advertised.iter().copied().filter(|old| has_edge(edges, old.0)));
         added.any(|&(kiosk, cost)| {
             self.map
                 .get_distance(&tree, kiosk)
                 .is_none_or(|old| old > u16::from(cost) + URGENT_SAVING)
         })
     }
+}
+
+/// Whether one of the sorted `edges` leads to `kiosk`.
+fn has_edge(edges: &[(KioskId, u8)], kiosk: KioskId) -> bool {
+    edges.binary_search_by_key(&kiosk, |edge| edge.0).is_ok()
 }

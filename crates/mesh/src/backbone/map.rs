@@ -19,7 +19,7 @@ const UNREACHABLE: u16 = u16::MAX;
 /// The index of the kiosk that owns the map.
 const ROOT: u16 = 0;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Entry {
     kiosk: KioskId,
     /// Absent if the kiosk is known only from the edges of others.
@@ -31,16 +31,13 @@ struct Entry {
     lost_at_s: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct EdgeList {
-    length: u8,
-    targets: [u16; MAX_EDGE_COUNT],
-    costs: [u8; MAX_EDGE_COUNT],
-}
+/// The index and the cost of each edge's target.
+#[derive(Debug, Default)]
+struct EdgeList(Box<[(u16, u8)]>);
 
 impl EdgeList {
     fn iter(&self) -> impl Iterator<Item = (u16, u8)> {
-        self.targets.into_iter().zip(self.costs).take(self.length.into())
+        self.0.iter().copied()
     }
 }
 
@@ -183,15 +180,12 @@ impl KioskMap {
     }
 
     fn build_edge_list(&mut self, now: Instant, edges: &[(KioskId, u8)]) -> EdgeList {
-        let mut list = EdgeList::default();
-        for &(kiosk, cost) in edges.iter().take(MAX_EDGE_COUNT) {
-            if let Some(target) = self.add_kiosk(now, kiosk) {
-                list.targets[usize::from(list.length)] = target;
-                list.costs[usize::from(list.length)] = cost.max(1);
-                list.length += 1;
-            }
-        }
-        list
+        let edges = edges.iter().take(MAX_EDGE_COUNT);
+        EdgeList(
+            edges
+                .filter_map(|&(kiosk, cost)| Some((self.add_kiosk(now, kiosk)?, cost.max(1))))
+                .collect(),
+        )
     }
 
     /// The index of `kiosk`, which is added if it is new and the map has space.
@@ -363,8 +357,10 @@ impl KioskMap {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.entries.len()
-            * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<(u16, u16)>())
+        let edge_bytes: usize = self.entries.iter().map(|entry| size_of_val(&*entry.edges.0)).sum();
+        edge_bytes
+            + self.entries.len()
+                * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<(u16, u16)>())
             + self.vicinity.len() * size_of::<(u16, VicinityEntry)>()
     }
 

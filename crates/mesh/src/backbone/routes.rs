@@ -52,7 +52,9 @@ impl Backbone {
             }
         };
         let next = self.avoid_congestion(links, target, next, packet).unwrap_or(next);
-        let adjacency = self.adjacencies.find_live(next)?;
+        // Among many adjacent kiosks, two may share a short id.
+        let candidates = self.adjacencies.iter_live().filter(|it| ShortId::from(it.kiosk) == next);
+        let adjacency = candidates.min_by_key(|adjacency| adjacency.kiosk != target)?;
         packet.detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, next));
         adjacency.link
     }

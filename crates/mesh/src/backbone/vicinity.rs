@@ -57,7 +57,7 @@ impl Backbone {
                     .get_distance(adjacency.kiosk)
                     .is_some_and(|cost| cost <= MAX_UNREPORTED_DETOUR_COST)
         };
-        let edges = self.adjacencies.select_edges(self.kiosk, |adjacency| {
+        let edges = self.adjacencies.select_edges(|adjacency| {
             advertised.contains(&adjacency.kiosk) && has_short_detour(adjacency)
         });
         if edges.iter().map(|edge| edge.0).eq(advertised) || !self.is_settled(now) {
@@ -89,7 +89,7 @@ impl Backbone {
         has_record: impl Fn(KioskId) -> bool,
         output: &mut Vec<Outgoing>,
     ) {
-        for (kiosk, _) in self.adjacencies.select_edges(self.kiosk, |_| false) {
+        for (kiosk, _) in self.adjacencies.select_edges(|_| false) {
             if kiosk != record.kiosk && !has_record(kiosk) {
                 output.push((kiosk, Priority::Discovery, Control::Vicinity(record.clone())));
             }

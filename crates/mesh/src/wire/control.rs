@@ -10,8 +10,8 @@ use crate::id::{Boot, KioskId, ShortId, is_sequence_newer};
 
 /// The most kiosks that one advertisement offers.
 pub(crate) const MAX_OFFER_COUNT: usize = 3;
-/// The most edges in one kiosk's record.
-pub(crate) const MAX_EDGE_COUNT: usize = 14;
+/// The most adjacencies of a kiosk. Its record lists all of them.
+pub(crate) const MAX_EDGE_COUNT: usize = 1024;
 
 /// The most channel peers in one registration.
 pub(crate) const MAX_REGISTERED_PEER_COUNT: usize = 8;

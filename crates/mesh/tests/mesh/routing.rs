@@ -196,3 +196,18 @@ fn phones_that_lose_their_kiosk_do_not_count_to_infinity() {
     // 40 links, each with a few advertisements and acknowledgements in both directions.
     assert!(network.count_frames() - frame_count < 40 * 10);
 }
+
+#[test]
+fn kiosks_that_hear_only_a_central_one_reach_each_others_phones() {
+    for outer_count in [20, 51, 100] {
+        let kinds = "K".repeat(1 + outer_count) + &"P".repeat(outer_count);
+        let mut network = Network::new(&kinds);
+        for kiosk in 1..=outer_count {
+            network.connect_path(&[0, kiosk, outer_count + kiosk]);
+        }
+        network.run_for_ms(30_000);
+        for destination in 2..kinds.len() {
+            assert!(network.is_delivered(1, destination, 500), "{destination} of {outer_count}");
+        }
+    }
+}
