@@ -65,14 +65,18 @@ struct OperatorArgs {
     /// Directory that holds ledger.key
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
-    /// Address of the running ledger
-    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_ADDRESS)]
-    ledger: String,
+    /// Address of the running ledger [default: port 7400 of this machine]
+    #[arg(long, value_name = "HOST:PORT")]
+    ledger: Option<String>,
 }
 
 impl OperatorArgs {
+    fn get_address(&self) -> &str {
+        self.ledger.as_deref().unwrap_or(DEFAULT_ADDRESS)
+    }
+
     fn load_client(&self) -> anyhow::Result<(Client, Identity)> {
-        Ok((Client::new(&self.ledger), key_file::load(&self.data_directory)?))
+        Ok((Client::new(self.get_address()), key_file::load(&self.data_directory)?))
     }
 }
 

@@ -1,11 +1,14 @@
 //! The `meshpay` command.
 
+mod amount;
 mod check;
 mod cluster;
 mod console;
 mod demo;
 mod emulator;
 mod ledger;
+mod money_table;
+mod names;
 mod node;
 mod scenario;
 mod sim;

@@ -1,7 +1,6 @@
 //! The wallet commands. All but `init`, `restore`, `phrase`, `payee` and `receipt` call a running
 //! node.
 
-mod amount;
 mod batch;
 mod channel;
 mod history;
@@ -28,8 +27,8 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_runtime::Home;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
 
-pub use self::amount::{parse_amount, parse_spreadsheet_amount};
 use self::output::Printer;
+use crate::amount::parse_amount;
 
 /// How long a node may take to answer a request that waits for nothing. It exceeds the timeout of
 /// a ledger visit.

@@ -1,31 +1,38 @@
-//! `ledger setup`: wallets, funds and channels in bulk. Every step is idempotent, so a run that was
-//! interrupted is repeated as it is.
+//! `ledger setup`: wallets, funds and channels in bulk. Every check precedes the first change, and
+//! every change is idempotent, so a run that was interrupted is repeated as it is.
 
+mod grants;
+mod register;
 mod table;
+mod wallets;
 
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshpay_base::NodeKind;
+use meshpay_ledger::Client;
 use meshpay_ledger::provision::{ChannelPlan, Town};
-use meshpay_ledger::wire::{Deposit, DepositId};
-use meshpay_protocol::codec::hash;
+use meshpay_ledger::wire::Deposit;
 use meshpay_protocol::ledger::ChannelList;
-use meshpay_protocol::text::Contact;
-use meshpay_protocol::{Amount, Identity, NodeKey};
-use meshpay_runtime::{Config, Home, Seed, read_channel_list};
+use meshpay_protocol::{Amount, Identity};
+use meshpay_runtime::{Config, Home, read_channel_list};
 use rayon::prelude::*;
 
-use self::table::{Member, Roster, read_roster};
-use super::OperatorArgs;
-use crate::console::print_line;
-use crate::wallet::output::escape_cell;
+use self::grants::{Grants, derive_deposit_id};
+use self::register::Register;
+use self::table::{Roster, read_roster};
+use self::wallets::{Wallet, find_wallets};
+use super::{DEFAULT_ADDRESS, OperatorArgs};
+use crate::console::{print_diagnostic, print_line};
 
-/// The deposits in flight. The ledger commits those that wait together.
-const DEPOSIT_CONCURRENCY: usize = 128;
-const ADDRESS_FILE: &str = "addresses.csv";
+/// The requests in flight. The ledger commits those that wait together.
+const REQUEST_CONCURRENCY: usize = 128;
+/// How long the ledger may take to answer on an address of its own machine.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct SetupArgs {
@@ -33,141 +40,152 @@ pub struct SetupArgs {
     operator: OperatorArgs,
     /// A CSV file with the column name, and any of kind, address, funds, peer, deposit and peer_deposit
     roster: PathBuf,
-    /// The directory that gets one home per name, and addresses.csv. Existing homes are kept
+    /// The directory that gets one home per name, and addresses.csv. Keep that file: it tells a
+    /// later run who has a wallet
     #[arg(long, value_name = "DIR")]
     homes: PathBuf,
-    /// Check the roster and print its totals
+    /// Confirm that the new names are not those of an earlier roster that this one omits
+    #[arg(long)]
+    additional: bool,
+    /// Make every check, and print the totals
     #[arg(long)]
     dry_run: bool,
 }
 
-/// A member's wallet. It has a home unless the roster gives its address.
-struct Wallet {
-    contact: Contact,
-    local: Option<(Home, Identity)>,
-}
-
 pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
-    let roster = read_roster(&args.roster)?;
-    print_line(describe_roster(&roster, &args.homes))?;
+    let (roster, mut register) = (read_roster(&args.roster)?, Register::load(&args.homes)?);
+    let wallets = find_wallets(&roster.members, &args.homes, &register)?;
+    let new_count = wallets.iter().filter(|wallet| wallet.new_seed.is_some()).count();
+    print_line(describe_roster(&roster, new_count))?;
+    let connect = async {
+        let (client, operator) = args.operator.load_client()?;
+        anyhow::Ok((Grants::fetch(&client, &operator).await?, client, operator))
+    };
+    let (grants, client, operator) = match connect.await {
+        Err(error) if args.dry_run => {
+            print_diagnostic(format!("warning: not compared with earlier rosters: {error:#}"));
+            return Ok(ExitCode::SUCCESS);
+        }
+        result => result?,
+    };
+    let unlisted_count = grants.count_unlisted_accounts(&wallets);
+    ensure!(
+        new_count == 0 || unlisted_count == 0 || args.additional,
+        "nothing was changed: earlier rosters gave money to {unlisted_count} wallets that this run \
+         cannot match to a name, so the {new_count} new ones may be the same people. List them under \
+         their earlier names, and put the earlier {} back; if these are other people, add --additional",
+        register.path.display()
+    );
+    let new_money = grants.sum_new_money(&roster, &wallets).context("nothing was changed")?;
+    let ledger = match &args.operator.ledger {
+        None if new_count > 0 => find_ledger_address(&operator).await?.to_string(),
+        _ => args.operator.get_address().to_owned(),
+    };
+    let ledger = Some(ledger.parse().context("--ledger goes into each config.toml")?);
+    print_line(format!("It creates {new_money} of new money."))?;
     if args.dry_run {
         return Ok(ExitCode::SUCCESS);
     }
-    let (client, operator) = args.operator.load_client()?;
-    let ledger = args.operator.ledger.parse().context("--ledger goes into each config.toml")?;
-    client.audit(&operator).await?;
-    let udp_listen = Some((std::net::Ipv4Addr::UNSPECIFIED, 0).into());
-    let config = Config { ledger: Some(ledger), udp_listen, ..Config::default() };
+
+    let udp_listen = Some((Ipv4Addr::UNSPECIFIED, 0).into());
+    let config = Config { ledger, udp_listen, ..Config::default() };
     meshpay_ledger::directory::create_private_directory(&args.homes)
         .with_context(|| format!("cannot create {}", args.homes.display()))?;
-    let load = |member: &Member| load_wallet(member, &args.homes, &config, operator.key());
-    let wallets: Vec<Wallet> =
-        roster.members.par_iter().map(load).collect::<anyhow::Result<_>>()?;
-
-    let funded =
-        roster.members.iter().zip(&wallets).filter(|(member, _)| member.funds > Amount::ZERO);
+    wallets.par_iter().try_for_each(|wallet| create_home(wallet, &config, &operator))?;
+    let funded = roster.members.iter().zip(&wallets).filter(|(it, _)| it.funds > Amount::ZERO);
     let deposits = stream::iter(funded).map(async |(member, wallet)| {
-        let account = wallet.contact.key;
-        let id = DepositId(hash("roster-deposit", &account).truncate());
-        let result = client.deposit(&operator, Deposit { id, account, amount: member.funds }).await;
-        result.with_context(|| {
-            format!("cannot fund {:?}; a roster funds each wallet once", member.name)
-        })
+        let (account, amount) = (wallet.contact.key, member.funds);
+        let deposit = Deposit { id: derive_deposit_id(account), account, amount };
+        let balance = client.deposit(&operator, deposit).await;
+        anyhow::Ok((account, balance.with_context(|| format!("cannot fund {:?}", member.name))?))
     });
-    let balances: Vec<_> = deposits.buffer_unordered(DEPOSIT_CONCURRENCY).try_collect().await?;
+    let balances: HashMap<_, _> =
+        deposits.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
 
     let (town, homes) = build_town(&roster, &wallets);
     let lists =
         town.provision_remotely(&client, &operator).await.context("cannot open the channels")?;
-    homes.into_par_iter().zip(lists).try_for_each(|(home, list)| store_first_list(home, &list))?;
-    let path = args.homes.join(ADDRESS_FILE);
-    write_addresses(&path, &roster, &wallets)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    let (funded_count, channel_count) = (balances.len(), town.channels.len());
+    (&town.nodes, homes, lists).into_par_iter().try_for_each(|((identity, _), home, list)| {
+        let account_balance = balances.get(&identity.key()).copied().unwrap_or_default();
+        extend_first_list(home, ChannelList { account_balance, ..list })
+    })?;
+    for (member, wallet) in roster.members.iter().zip(wallets) {
+        register.add_contact(&member.name, wallet.contact);
+    }
+    register.store()?;
     print_line(format!(
-        "{funded_count} accounts are funded and {channel_count} channels are open. The addresses are in {}.",
-        path.display()
+        "{} accounts are funded and {} channels are opened. The addresses are in {}.",
+        balances.len(),
+        roster.channels.len(),
+        register.path.display()
     ))?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_roster(Roster { members, channels }: &Roster, homes: &Path) -> String {
-    let is_new =
-        |it: &&Member| it.key.is_none() && !Home::new(homes.join(&it.name)).is_initialized();
+fn describe_roster(Roster { members, channels }: &Roster, new_count: usize) -> String {
     let in_accounts: Amount = members.iter().map(|member| member.funds).sum();
     let in_channels: Amount = channels.iter().flat_map(|channel| channel.deposits).sum();
     format!(
-        "The roster has {} wallets, {} of them new, with {in_accounts} in accounts and {in_channels} in {} channels.",
+        "The roster has {} wallets, {new_count} of them new, with {in_accounts} in accounts and {in_channels} in {} channels.",
         members.len(),
-        members.iter().filter(is_new).count(),
         channels.len()
     )
 }
 
-/// Creates the member's home if it needs one and has none.
-fn load_wallet(
-    member: &Member,
-    homes: &Path,
-    config: &Config,
-    ledger_key: NodeKey,
-) -> anyhow::Result<Wallet> {
-    let make_contact = |key, kind| Contact { key, kind, locator: Vec::new(), hints: Vec::new() };
-    let kind = member.kind.unwrap_or(NodeKind::Phone);
-    if let Some(key) = member.key {
-        return Ok(Wallet { contact: make_contact(key, kind), local: None });
-    }
-    let home = Home::new(homes.join(&member.name));
-    if !home.is_initialized() {
-        let list = ChannelList { ledger_key: Some(ledger_key), ..ChannelList::default() };
-        home.restore(&Seed::new(rand::random()), &Config { kind, ..config.clone() }, &list)?;
-    }
-    let (identity, kind) = (Identity::from_seed(&*home.read_seed()?), home.read_config()?.kind);
-    ensure!(
-        member.kind.is_none_or(|it| it == kind),
-        "{:?} is a {kind:?} in its config.toml",
-        member.name
-    );
-    Ok(Wallet { contact: make_contact(identity.key(), kind), local: Some((home, identity)) })
-}
-
-/// The wallets that have a home, and their channels.
-fn build_town<'a>(roster: &Roster, wallets: &'a [Wallet]) -> (Town, Vec<&'a Home>) {
-    let (mut town, mut homes, mut indices) = (Town::default(), Vec::new(), Vec::new());
-    for wallet in wallets {
-        indices.push(homes.len());
-        if let Some((home, identity)) = &wallet.local {
-            town.nodes.push((identity.clone(), wallet.contact.kind));
-            homes.push(home);
+/// Returns the address at which other devices reach the ledger on this machine's default port.
+async fn find_ledger_address(operator: &Identity) -> anyhow::Result<SocketAddr> {
+    let (default, mut addresses): (SocketAddr, _) = (DEFAULT_ADDRESS.parse()?, Vec::new());
+    for interface in if_addrs::get_if_addrs().context("cannot list the network interfaces")? {
+        let address = SocketAddr::new(interface.ip(), default.port());
+        let client = Client::new(address).with_timeout(PROBE_TIMEOUT);
+        if address.is_ipv4() && !interface.is_loopback() && client.audit(operator).await.is_ok() {
+            addresses.push(address);
         }
     }
-    let plans = roster
-        .channels
-        .iter()
-        .map(|it| ChannelPlan { nodes: it.nodes.map(|it| indices[it]), ..*it });
-    town.channels.extend(plans);
-    (town, homes)
+    match addresses[..] {
+        [address] => Ok(address),
+        [] => {
+            print_diagnostic(format!(
+                "warning: the ledger answers only at {default}, so the homes reach it only on this machine"
+            ));
+            Ok(default)
+        }
+        _ => bail!("the ledger answers at {addresses:?}; pass the one for the devices as --ledger"),
+    }
 }
 
-/// Gives `list` to a wallet whose node has never run, so that it needs no ledger. Any other learns of
-/// its channels at its next visit.
-fn store_first_list(home: &Home, list: &ChannelList) -> anyhow::Result<()> {
-    if !home.get_data_directory().exists()
-        && read_channel_list(&home.get_channel_list_path())?.channels.len() < list.channels.len()
-    {
-        home.write_channel_list(list)?;
+fn create_home(wallet: &Wallet, config: &Config, operator: &Identity) -> anyhow::Result<()> {
+    if let (Some((home, _)), Some(seed)) = (&wallet.local, &wallet.new_seed) {
+        let list = ChannelList { ledger_key: Some(operator.key()), ..ChannelList::default() };
+        home.restore(seed, &Config { kind: wallet.contact.kind, ..config.clone() }, &list)?;
     }
     Ok(())
 }
 
-fn write_addresses(path: &Path, roster: &Roster, wallets: &[Wallet]) -> anyhow::Result<()> {
-    let mut writer = csv::Writer::from_path(path)?;
-    writer.write_record(["name", "address", "key"])?;
-    for (member, Wallet { contact, .. }) in roster.members.iter().zip(wallets) {
-        writer.write_record([
-            escape_cell(&member.name),
-            contact.to_string(),
-            contact.key.to_string(),
-        ])?;
+/// The wallets that have a home, and the channels between them.
+fn build_town<'a>(roster: &Roster, wallets: &'a [Wallet]) -> (Town, Vec<&'a Home>) {
+    let (mut town, mut homes, mut indices) = (Town::default(), Vec::new(), Vec::new());
+    for wallet in wallets {
+        indices.push(wallet.local.as_ref().map(|(home, identity)| {
+            town.nodes.push((identity.clone(), wallet.contact.kind));
+            homes.push(home);
+            homes.len() - 1
+        }));
     }
-    Ok(writer.flush()?)
+    town.channels.extend(roster.channels.iter().filter_map(|it| {
+        Some(ChannelPlan { nodes: [indices[it.nodes[0]]?, indices[it.nodes[1]]?], ..*it })
+    }));
+    (town, homes)
+}
+
+/// Adds `list` to a wallet whose node has never run, so that it needs no ledger. Any other learns of
+/// its channels and funds at its next visit.
+fn extend_first_list(home: &Home, mut list: ChannelList) -> anyhow::Result<()> {
+    if !home.get_data_directory().exists() {
+        let mut earlier = read_channel_list(&home.get_channel_list_path())?.channels;
+        earlier.retain(|channel| !list.channels.contains(channel));
+        list.channels.extend(earlier);
+        home.write_channel_list(&list)?;
+    }
+    Ok(())
 }

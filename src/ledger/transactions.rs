@@ -9,8 +9,8 @@ use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, NodeKey};
 
 use super::OperatorArgs;
+use crate::amount::parse_amount;
 use crate::console::print_line;
-use crate::wallet::parse_amount;
 
 /// An account as the operator typed it.
 #[derive(Clone, Copy)]

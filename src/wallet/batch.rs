@@ -3,6 +3,7 @@
 //! The command keeps no state. Each payment's id follows from the batch's name, the recipient's
 //! key and the number of failures before it, so the node's history says who has been paid.
 
+mod name;
 mod recipients;
 mod results;
 mod status;
@@ -15,9 +16,10 @@ use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, format_amount};
 
+use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
-use self::status::{BatchName, Status, find_statuses};
+use self::status::{Status, find_statuses};
 use super::history::wait_for_verification;
 use super::payment::PaymentLimits;
 use super::{Context, Outcome};

@@ -123,6 +123,9 @@ fn invalid_list_names_the_cause_and_pays_nobody() {
         ("address,amount\n{0},1\n{2},1,50\n", "line 3: 3 cells"),
         ("address,amount\n{0},1\n{0},2\n", "line 3: the address is the wallet of recipient 1"),
         ("{2},1\naddress,amount\n{0},1\n", "move the header to the top"),
+        ("address,amount,name\n{0},12,50\n", "line 2: amount could be 12 or 12,50"),
+        ("address,amount,name\n{0},1,250.00\n", "line 2: amount could be 1 or 1,250.00"),
+        ("address,amount\n{0},25¢\n", "line 2: amount is \"25¢\""),
         ("address,sum\n{0},1\n", "has no column amount"),
         ("address,amount\n", "no row below the header"),
         (

@@ -10,6 +10,7 @@ use flate2::read::GzDecoder;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 use serde_json::Value;
 
+use crate::clocks::set_clock_offset;
 use crate::network::{Network, Node, draw_loopback_address, get_text};
 use crate::process::{assert_contains, wait_until};
 
@@ -179,10 +180,15 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
     assert_eq!(network.pay_invoice(0, 3, "5.00")["reservation_id"], manifest["reservations"][0]);
 
     let list_path = network.directory.path().join("list.csv");
-    for (index, name) in manifest["batches"].as_array().unwrap().iter().enumerate() {
+    // The batches are older than the day in which equal payments make the command ask.
+    set_clock_offset(&nodes[1], nodes[1].home.read_clock_offset().unwrap() + 25 * 3600);
+    let retyped_names = ["January\u{2013}water", "Lucia's aid - week 1", "Caf\u{e9} aid"];
+    for (index, retyped_name) in retyped_names.into_iter().enumerate() {
         let row = format!("{},{}", get_text(&manifest["addresses"][2]), index + 1);
         fs::write(&list_path, format!("address,amount\n{row}\n")).unwrap();
-        nodes[1].run_json(&["pay-all", list_path.to_str().unwrap(), "--batch", &get_text(name)]);
+        for name in [&get_text(&manifest["batches"][index]), retyped_name] {
+            nodes[1].run_json(&["pay-all", list_path.to_str().unwrap(), "--batch", name]);
+        }
     }
 
     nodes[4].run_json(&["channel", "sync"]);

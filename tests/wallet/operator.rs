@@ -55,6 +55,7 @@ fn operator_sets_up_a_town_and_settles_it() {
         node.start();
     }
     network.wait_until_idle();
+    assert_eq!(network.nodes[0].run_json(&["balance"])["account_cents"], 1000);
     network.pay_invoice(0, 2, "20.00");
 
     network.start_ledger();
@@ -105,9 +106,50 @@ fn invalid_roster_creates_nothing() {
         ("ana,1,ben,5", "no row has that name"),
         ("ana,1,ana,5", "its own peer"),
         ("ana,1,ben,5\nben,,ana,5", "listed twice"),
+        ("ana,1,,\nGrand Total:,1,,", "looks like a sum"),
+        ("ana,1,,\nben,2,,\n合計,3,,", "looks like a sum"),
+        ("ana,12,50,", "funds could be 12 or 12,50"),
     ] {
         run_setup(&network, &format!("name,funds,peer,deposit\n{rows}\n"), &[])
             .expect_error(1, expected);
     }
+    run_setup(&network, "Name,Type,Funds (USD),Kiosk deposit\nmarket,kiosk,10,50\n", &[])
+        .expect_error(1, "the column \"type\" is unknown, and the header lacks kind");
     assert_eq!(fs::read_dir(network.directory.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn repeated_setup_creates_money_only_for_new_people() {
+    let ledger_address = format!("{}:7400", draw_loopback_address());
+    let mut network = Network::load(tempfile::tempdir().unwrap(), ledger_address, 0);
+    network.start_ledger();
+    let get_supply = || network.run_ledger_command(&["audit"]).parse_json()["supply"].take();
+    let directory = network.directory.path();
+    let roster = "name,kind,funds,peer,deposit\nmarket,kiosk,,,\nJosé,,10,market,50\n";
+    run_setup(&network, roster, &[]).expect_code(0);
+    let addresses = fs::read_to_string(directory.join("addresses.csv")).unwrap();
+    run_setup(&network, &roster.replace("José", "JOSE\u{301}"), &[]).expect_code(0);
+    assert_eq!(get_supply(), 6000);
+
+    for name in ["market", "José"] {
+        fs::remove_dir_all(directory.join(name)).unwrap();
+    }
+    let roster = format!("{roster}ben,,10,,\n");
+    assert_contains(&run_setup(&network, &roster, &[]).expect_code(0).stdout, "creates 10.00");
+    assert!(fs::read_to_string(directory.join("addresses.csv")).unwrap().starts_with(&addresses));
+    for (roster, expected) in [
+        (roster.replace("José", "Josef"), "may be the same people"),
+        (roster.replace("market,50", "market,60"), "other deposits"),
+        (roster.replace("ben,,10", "carla,,5,,\nben,,20"), "funds each wallet once"),
+        (format!("{roster}carla,,5,market,5\n"), "needs the keys in both homes"),
+    ] {
+        for options in [&["--dry-run"][..], &[]] {
+            run_setup(&network, &roster, options).expect_error(1, expected);
+        }
+    }
+    fs::remove_file(directory.join("addresses.csv")).unwrap();
+    run_setup(&network, &roster, &[]).expect_error(1, "gave money to 2 wallets");
+    assert_eq!(get_supply(), 7000);
+    run_setup(&network, "name,funds\ncarla,5\n", &["--additional"]).expect_code(0);
+    assert_eq!(get_supply(), 7500);
 }

@@ -77,7 +77,7 @@ pub(crate) fn read_optional_value<T: FromStr<Err: ToString>>(
 }
 
 /// Replaces `path` atomically with a file of mode 600, and syncs it and its directory.
-pub(crate) fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
+pub fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
     replace_file(path, content, true)
 }
 

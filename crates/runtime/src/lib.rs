@@ -23,6 +23,7 @@ mod wallet;
 
 pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
 pub use embedded::EmbeddedNode;
+pub use files::write_durably;
 pub use history_log::HistoryLine;
 pub use home::{Home, HomeError, Seed, read_channel_list};
 pub use payees::{AddressBook, PayeeError};

@@ -14,12 +14,12 @@ mod workload;
 use std::path::Path;
 
 use clap::{Args, ValueEnum};
+use meshpay_table::read_text;
 
 pub use self::sampling::Presence;
 use self::trace::Trace;
 pub use self::workload::WorkloadOptions;
 use crate::generator::check_range;
-use crate::text::read_text;
 use crate::{Error, MAX_TIME_US, SECOND_US, Scenario};
 
 const MAX_RANGE_M: f64 = 1e6;

@@ -4,10 +4,8 @@
 //! `docs/scenarios.md` describes the files.
 
 mod bound;
-mod cell;
 mod contacts;
 mod economy;
-mod error;
 mod faults;
 mod generator;
 mod graph;
@@ -15,12 +13,9 @@ mod import;
 mod keys;
 mod load;
 mod model;
-mod notation;
 mod output;
 mod settings;
 mod statistics;
-mod table;
-mod text;
 mod time;
 mod write;
 
@@ -29,11 +24,11 @@ pub use bound::{
     compute_exact_bound, compute_partial_bound, compute_roofline, compute_voucher_roofline_us,
 };
 pub use contacts::{Contact, Contacts, merge_contacts};
-pub use error::Error;
 pub use faults::{Fault, FaultKind, FaultTimeline, SkewChange};
 pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};
 pub use import::{Import, ImportOptions, Presence, TraceFormat, WorkloadOptions, import_trace};
 pub use meshpay_base::NodeKind;
+pub use meshpay_table::Error;
 pub use model::{
     Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, Payment, Position, Scenario,
     Waypoint,
@@ -41,5 +36,4 @@ pub use model::{
 pub use output::StagedOutput;
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};
 pub use statistics::{ContactStatistics, PaymentStatistics};
-pub use table::{Row, read_table};
 pub use time::{Interval, MAX_TIME_US, SECOND_US, convert_seconds, format_seconds};

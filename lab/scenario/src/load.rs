@@ -3,14 +3,13 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
+use meshpay_table::{Cell, Row, read_table, read_text};
 use serde::de::DeserializeOwned;
 
-use crate::cell::Cell;
 use crate::generator::GENERATOR_VERSION;
 use crate::keys::check_keys;
 use crate::settings::GeneratorSection;
-use crate::table::{Row, read_table};
-use crate::text::read_text;
+use crate::time::parse_seconds;
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
     MAX_TIME_US, Method, Node, NodeId, NodeKind, Payment, Position, SECOND_US, Scenario, Settings,
@@ -162,7 +161,7 @@ fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
     ];
     let value = row.get_cell("value");
     Ok(match row.get_cell("kind").parse_choice(&kinds.map(|kind| (kind.get_name(), kind)))? {
-        FaultKind::StaleDisk { .. } => FaultKind::StaleDisk { age_us: value.parse_seconds()? },
+        FaultKind::StaleDisk { .. } => FaultKind::StaleDisk { age_us: parse_seconds(value)? },
         FaultKind::ClockSkew { .. } => {
             let seconds = value.parse_magnitude((MAX_TIME_US / SECOND_US) as f64)?;
             FaultKind::ClockSkew { offset_us: (seconds * SECOND_US as f64).round() as i64 }
@@ -214,8 +213,8 @@ impl Loader {
         let mut contacts = Vec::new();
         read_table(path, &CONTACT_COLUMNS, &[], |row| {
             let (node_a, node_b) = self.parse_pair(row, ["node_a", "node_b"])?;
-            let start_us = row.get_cell("start_s").parse_seconds()?;
-            let end_us = row.get_cell("end_s").parse_seconds()?;
+            let start_us = parse_seconds(row.get_cell("start_s"))?;
+            let end_us = parse_seconds(row.get_cell("end_s"))?;
             if end_us < start_us {
                 let expected = format!("at least start_s ({})", format_seconds(start_us));
                 return Err(row.get_cell("end_s").describe_error(expected));
@@ -236,11 +235,11 @@ impl Loader {
         read_table(path, &PAYMENT_COLUMNS, &[], |row| {
             let (payer, payee) = self.parse_pair(row, ["payer", "payee"])?;
             let payment = Payment {
-                time_us: row.get_cell("time_s").parse_seconds()?,
+                time_us: parse_seconds(row.get_cell("time_s"))?,
                 payer,
                 payee,
                 amount_cents: row.get_cell("amount").parse_integer(MAX_AMOUNT_CENTS)?,
-                timeout_us: row.get_cell("timeout_s").parse_seconds()?,
+                timeout_us: parse_seconds(row.get_cell("timeout_s"))?,
                 method: row.get_cell("method").parse_choice(&Method::NAMES)?,
             };
             if payment.amount_cents == 0 {
@@ -263,10 +262,10 @@ impl Loader {
         let (required, optional) = FAULT_COLUMNS.split_at(4);
         read_table(path, required, optional, |row| {
             faults.push(Fault {
-                time_us: row.get_cell("time_s").parse_seconds()?,
+                time_us: parse_seconds(row.get_cell("time_s"))?,
                 node: self.parse_node(row.get_cell("node"))?,
                 kind: parse_fault_kind(row)?,
-                duration_us: row.get_cell("duration_s").parse_seconds()?,
+                duration_us: parse_seconds(row.get_cell("duration_s"))?,
             });
             Ok(())
         })?;
@@ -276,7 +275,7 @@ impl Loader {
 
     fn load_waypoints(&self, path: &Path, nodes: &mut [Node]) -> Result<(), Error> {
         read_table(path, &WAYPOINT_COLUMNS, &[], |row| {
-            let time_us = row.get_cell("time_s").parse_seconds()?;
+            let time_us = parse_seconds(row.get_cell("time_s"))?;
             let node = &mut nodes[self.parse_node(row.get_cell("node"))? as usize];
             node.waypoints.push(Waypoint { time_us, position: parse_position(row)? });
             Ok(())

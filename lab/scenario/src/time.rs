@@ -1,5 +1,7 @@
 //! Scenario time: microseconds in memory, decimal seconds in files.
 
+use meshpay_table::Cell;
+
 /// One second in microseconds.
 pub const SECOND_US: u64 = 1_000_000;
 
@@ -20,6 +22,12 @@ pub struct Interval {
 pub fn convert_seconds(seconds: f64) -> Option<u64> {
     let time_us = (seconds * SECOND_US as f64).round();
     (0.0..=MAX_TIME_US as f64).contains(&time_us).then_some(time_us as u64)
+}
+
+/// Parses seconds as microseconds.
+pub(crate) fn parse_seconds(cell: Cell) -> Result<u64, String> {
+    convert_seconds(cell.parse_number()?)
+        .ok_or_else(|| cell.describe_error(format!("0 to {} s", MAX_TIME_US / SECOND_US)))
 }
 
 /// Formats `time_us` as exact decimal seconds without trailing zeros.

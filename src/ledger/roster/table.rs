@@ -3,15 +3,37 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey};
 
-use crate::wallet::parse_spreadsheet_amount;
+use crate::money_table::{Columns, read_money_table};
+use crate::names::fold_name;
 
 const MAX_NAME_BYTES: usize = 100;
+const COLUMNS: Columns<3> = Columns {
+    required: &["name"],
+    optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
+    labels: &[],
+    amounts: ["funds", "deposit", "peer_deposit"],
+};
+/// The words with which spreadsheets label a computed row.
+const SUMMARY_WORDS: [&str; 12] = [
+    "average",
+    "ergebnis",
+    "gesamt",
+    "gesamtergebnis",
+    "somme",
+    "subtotal",
+    "sum",
+    "summe",
+    "totaal",
+    "total",
+    "totale",
+    "totals",
+];
 
 /// One wallet of the roster.
 pub struct Member {
@@ -34,17 +56,10 @@ pub struct Roster {
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let (mut roster, mut indices) = (Roster::default(), HashMap::new());
     let (mut keys, mut channels) = (HashSet::new(), Vec::new());
-    let optional = ["kind", "address", "funds", "peer", "deposit", "peer_deposit"];
-    meshpay_scenario::read_table(path, &["name"], &optional, |row| {
+    read_money_table(path, &COLUMNS, |row, [funds, deposits @ ..]| {
         let name = row.get_text("name");
         check_name(name)?;
-        let parse_amount = |column| match row.get_text(column) {
-            "" => Ok(Amount::ZERO),
-            text => parse_spreadsheet_amount(text)
-                .map(Amount)
-                .map_err(|cause| format!("{column} is {text:.20?}: {cause}")),
-        };
-        let index = *indices.entry(name.to_lowercase()).or_insert_with(|| {
+        let index = *indices.entry(fold_name(name)).or_insert_with(|| {
             roster.members.push(Member {
                 name: name.into(),
                 kind: None,
@@ -54,13 +69,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
             roster.members.len() - 1
         });
         let member = &mut roster.members[index];
-        member.add_row(
-            row.get_text("kind"),
-            row.get_text("address"),
-            parse_amount("funds")?,
-            &mut keys,
-        )?;
-        let deposits = [parse_amount("deposit")?, parse_amount("peer_deposit")?];
+        member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
             ("", _) => return Err("the row has a deposit and no peer".into()),
@@ -79,7 +88,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
             roster.members[index].name
         );
         let peer_index = *indices
-            .get(&peer.to_lowercase())
+            .get(&fold_name(&peer))
             .with_context(|| format!("{subject}: no row has that name"))?;
         ensure!(peer_index != index, "{subject}: a wallet cannot be its own peer");
         ensure!(
@@ -93,15 +102,38 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
         );
         roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits });
     }
-    ensure!(!roster.members.is_empty(), "{} has no row below the header", path.display());
+    if let Some(Member { name, funds, .. }) = roster.find_summary_row() {
+        bail!(
+            "{}: {name:?} with funds of {funds} looks like a sum of other rows; remove that row, \
+             or give it a kind if it is a wallet",
+            path.display()
+        );
+    }
     Ok(roster)
+}
+
+impl Roster {
+    /// Finds a member with only a name and funds, whose name or amount is that of a sum.
+    fn find_summary_row(&self) -> Option<&Member> {
+        let ends: HashSet<usize> = self.channels.iter().flat_map(|it| it.nodes).collect();
+        let funds = self.members.iter().map(|it| u128::from(it.funds.0)).filter(|it| *it > 0);
+        let (funded_count, sum) = (funds.clone().count(), funds.sum::<u128>());
+        let is_summary = |(index, member): &(usize, &Member)| {
+            let name = fold_name(&member.name);
+            let mut words = name.split(|it: char| !it.is_alphabetic());
+            let is_sum = funded_count > 2 && 2 * u128::from(member.funds.0) == sum;
+            (member.kind.is_none() && member.key.is_none() && !ends.contains(index))
+                && (is_sum || words.any(|word| SUMMARY_WORDS.contains(&word)))
+        };
+        self.members.iter().enumerate().find(is_summary).map(|(_, member)| member)
+    }
 }
 
 /// The name becomes that of a directory.
 fn check_name(name: &str) -> Result<(), String> {
     let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
         && !name.starts_with('.')
-        && name != super::ADDRESS_FILE
+        && name != super::register::FILE_NAME
         && !name.contains(|it: char| it.is_control() || it == '/' || it == '\\');
     is_valid.then_some(()).ok_or_else(|| {
         format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot")

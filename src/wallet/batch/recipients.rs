@@ -7,7 +7,14 @@ use anyhow::ensure;
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::text::Contact;
 
-use crate::wallet::amount::parse_spreadsheet_amount;
+use crate::money_table::{Columns, read_money_table};
+
+const COLUMNS: Columns<1> = Columns {
+    required: &["address", "amount"],
+    optional: &[],
+    labels: &["name"],
+    amounts: ["amount"],
+};
 
 pub struct Recipient {
     /// For display only; may be empty.
@@ -20,15 +27,14 @@ pub struct Recipient {
 /// Returns the rows of `path`. Any invalid row is an error, so that nobody is skipped unnoticed.
 pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
     let (mut recipients, mut indices) = (Vec::<Recipient>::new(), HashMap::new());
-    meshpay_scenario::read_table(path, &["address", "amount"], &["name"], |row| {
-        let [name, address, amount] = ["name", "address", "amount"].map(|it| row.get_text(it));
+    read_money_table(path, &COLUMNS, |row, [amount]| {
+        let [name, address] = ["name", "address"].map(|it| row.get_text(it));
         let contact: Contact =
             address.parse().map_err(|cause| format!("address is {address:.20?}: {cause}"))?;
-        let amount_cents = parse_spreadsheet_amount(amount)
-            .and_then(
-                |cents| if cents > 0 { Ok(cents) } else { Err("expected more than 0".into()) },
-            )
-            .map_err(|cause| format!("amount is {amount:.20?}: {cause}"))?;
+        let amount_cents = amount.0;
+        if amount_cents == 0 {
+            return Err(format!("amount is {:.20?}: expected more than 0", row.get_text("amount")));
+        }
         if let Some(index) = indices.insert(contact.key, recipients.len()) {
             return Err(format!(
                 "the address is the wallet of recipient {} ({:?}) again; merge the two rows",
@@ -40,7 +46,7 @@ pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
         recipients.push(Recipient { name, address, key: contact.key, amount_cents });
         Ok(())
     })?;
-    // A sort can move rows above the header, where they would pass for a title.
+    // An address in a title or in an ignored column is a recipient that would be skipped.
     let content = std::fs::read(path)?.to_ascii_lowercase();
     let address_count = content.windows(5).filter(|window| window == b"mpa1q").count();
     ensure!(
@@ -50,6 +56,5 @@ pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
         path.display(),
         recipients.len()
     );
-    ensure!(!recipients.is_empty(), "{} has no row below the header", path.display());
     Ok(recipients)
 }

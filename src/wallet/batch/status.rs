@@ -1,57 +1,20 @@
-//! The ids of a batch's payments, and what the node's records say of each recipient.
+//! What the node's records say of each recipient of a batch.
 
 use std::collections::HashMap;
-use std::str::FromStr;
 
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::model::{
     Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
-    derive_payment_id, may_miss_voucher,
+    may_miss_voucher,
 };
 
+use super::name::BatchName;
 use super::recipients::Recipient;
 use crate::wallet::history::visit_entries;
 
 /// How long an equal payment outside the batch suggests that the batch's name is mistyped.
 const RECENT_PAYMENT_S: u64 = 86_400;
-
-/// Letter case, spacing and punctuation do not distinguish two names.
-#[derive(Clone)]
-pub struct BatchName(String);
-
-impl FromStr for BatchName {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let name = Self(text.trim().to_owned());
-        let is_valid = !name.to_slug().is_empty() && name.0.len() <= MAX_MEMO_BYTES;
-        is_valid
-            .then_some(name)
-            .ok_or("expected a letter or a digit, and no more than a memo holds".into())
-    }
-}
-
-impl std::fmt::Display for BatchName {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
-impl BatchName {
-    /// Returns the words of the name in lower case, joined by hyphens.
-    pub fn to_slug(&self) -> String {
-        let words = self
-            .0
-            .split(|it: char| it.is_whitespace() || it.is_ascii_punctuation() || it.is_control());
-        words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-").to_lowercase()
-    }
-
-    fn derive_id(&self, payee: NodeKey, failure_count: u64) -> PaymentId {
-        derive_payment_id("batch", payee, failure_count, &self.to_slug())
-    }
-}
 
 /// Where one recipient of a batch stands.
 pub enum Status {
@@ -150,10 +113,19 @@ pub async fn find_statuses(
     let payments = client.list_active_payments().await?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
     let entries = collect_entries(client, recipients).await?;
-    let statuses: Vec<Status> = recipients
-        .iter()
-        .map(|it| find_status(batch, it.key, &entries[&it.key], &active_payments))
-        .collect();
+    let memos = entries.values().flatten().map(|entry| &entry.memo);
+    let spellings = batch.list_spellings(memos.chain(payments.iter().map(|it| &it.memo)));
+    let find_furthest_status = |Recipient { key, .. }: &Recipient| {
+        let statuses =
+            spellings.iter().map(|name| find_status(name, *key, &entries[key], &active_payments));
+        let furthest = statuses.min_by_key(|status| match status {
+            Status::Paid { .. } => 0,
+            Status::Running { .. } => 1,
+            Status::Due { .. } => 2,
+        });
+        furthest.expect("a name has its canonical spelling")
+    };
+    let statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
     let is_recent = |entry: &&HistoryEntry| {
         entry.kind == HistoryKind::Sent && info.time.abs_diff(entry.time) < RECENT_PAYMENT_S
     };
@@ -187,17 +159,4 @@ pub async fn find_statuses(
             .to_owned()
     });
     Ok((statuses, lost_history.or(doubt).or(missed_voucher)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn payment_ids_are_those_of_the_first_release() {
-        for name in ["January water", " january-WATER! "] {
-            let id = name.parse::<BatchName>().unwrap().derive_id(NodeKey([7; 32]), 1);
-            assert_eq!(id.to_string(), "0f83bd86f3217068a6276913b9cb1d67");
-        }
-    }
 }

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
+use meshpay_table::{Cell, Header, Table};
+
 use super::ImportOptions;
 use super::proximity::Point;
 use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
 use crate::Error;
-use crate::cell::Cell;
-use crate::table::{Header, Table};
 
 pub(super) const DAY_S: f64 = 86_400.0;
 const SAMPLE_STEP_S: f64 = 300.0;

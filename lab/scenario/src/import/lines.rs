@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use meshpay_table::Cell;
+
 use super::proximity::Point;
 use super::trace::{Trace, parse_coordinate_m, parse_time_us};
 use crate::Error;
-use crate::cell::Cell;
 
 /// Calls `handle_line` with the fields of each line that is neither blank nor a `#` comment.
 /// Whitespace and `separators` separate fields.

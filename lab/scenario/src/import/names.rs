@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
+use meshpay_table::Cell;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::cell::Cell;
 use crate::{MAX_NODE_COUNT, NodeId};
 
 /// The largest id that is recognized when it has a decimal mark or thousands separators.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use meshpay_table::Cell;
+
 use super::lines::{parse_row, read_lines};
 use super::proximity::{Point, find_leg, multiply_vectors, subtract_vectors};
 use super::trace::{MAX_TIME_S, Trace, parse_coordinate_m, parse_time_us, round_time_us};
 use crate::Error;
-use crate::cell::Cell;
 
 enum Command {
     /// Sets the coordinate on one axis, and stops the node.

@@ -1,6 +1,6 @@
 //! Counts the rows of a trace that are skipped.
 
-use crate::cell::Cell;
+use meshpay_table::Cell;
 
 /// A trace may have one malformed row in this many. More suggest a wrong `--format`.
 const ROWS_PER_MALFORMED_ROW: usize = 10;

@@ -2,15 +2,13 @@
 
 use std::path::Path;
 
+use meshpay_table::{Cell, Notation, Records, is_data_row, normalize_name, quote_text};
+
 use super::ImportOptions;
 use super::csv::{FIRST_NODE_NAMES, SECOND_NODE_NAMES, TIME_NAMES};
 use super::lines::read_lines;
 use super::trace::{Trace, parse_time_us, round_time_us};
 use crate::Error;
-use crate::cell::Cell;
-use crate::notation::Notation;
-use crate::table::{Records, is_data_row, normalize_name};
-use crate::text::quote_text;
 
 const DEFAULT_STEP_S: f64 = 20.0;
 const FIELD_NAMES: [&str; 3] = ["t", "i", "j"];

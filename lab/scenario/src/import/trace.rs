@@ -1,11 +1,12 @@
 //! What the parsers collect, in the trace's own node names and times.
 
+use meshpay_table::Cell;
+
 use super::names::NodeNames;
 use super::odd_rows::RowCounts;
 use super::proximity::{self, Point};
 use super::sampling::{Presence, infer_scan_interval_us, is_sampled, list_recorded_periods_us};
 use super::{ImportOptions, TraceFormat};
-use crate::cell::Cell;
 use crate::{
     Contact, Contacts, MAX_TIME_US, Node, NodeId, NodeKind, Position, SECOND_US, Scenario,
     Settings, Waypoint, format_seconds, merge_contacts,

@@ -2,11 +2,10 @@
 
 use crate::notation::{Notation, Reading};
 use crate::text::quote_text;
-use crate::{MAX_TIME_US, SECOND_US, convert_seconds};
 
 /// The text of one field, with the field's name for error messages.
 #[derive(Clone, Copy)]
-pub(crate) struct Cell<'a> {
+pub struct Cell<'a> {
     pub name: &'a str,
     pub text: &'a str,
     pub notation: Notation,
@@ -75,12 +74,6 @@ impl<'a> Cell<'a> {
         let number = number.filter(|it| it.fract() == 0.0 && (0.0..=max as f64).contains(it));
         let expected = || self.describe_error(format!("an integer from 0 to {max}"));
         number.map(|number| number as u64).ok_or_else(expected)
-    }
-
-    /// Parses seconds as microseconds.
-    pub fn parse_seconds(self) -> Result<u64, String> {
-        convert_seconds(self.parse_number()?)
-            .ok_or_else(|| self.describe_error(format!("0 to {} s", MAX_TIME_US / SECOND_US)))
     }
 
     /// Returns the value whose name matches, ignoring case.

@@ -20,7 +20,7 @@ const MAX_QUOTED_CHARACTER_COUNT: usize = 60;
 
 /// Reads the UTF-8 file at `path` without its byte order mark; decompresses it if the name ends
 /// in `.gz`.
-pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
+pub fn read_text(path: &Path) -> Result<String, Error> {
     let file = File::open(path).map_err(|cause| Error::from_io(path, cause))?;
     let is_compressed = path.extension().is_some_and(|end| end.eq_ignore_ascii_case("gz"));
     let metadata = file.metadata().map_err(|cause| Error::from_io(path, cause))?;
@@ -61,13 +61,13 @@ pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
 }
 
 /// Returns the number of lines that start in or right after `bytes`. LF, CRLF and CR end a line.
-pub(crate) fn count_lines(bytes: &[u8]) -> u64 {
+pub fn count_lines(bytes: &[u8]) -> u64 {
     let end_count = bytes.iter().filter(|byte| b"\r\n".contains(byte)).count();
     (1 + end_count - bytes.windows(2).filter(|pair| pair == b"\r\n").count()) as u64
 }
 
 /// Returns the start of `text` in quotes, with control characters escaped.
-pub(crate) fn quote_text(text: &str) -> String {
+pub fn quote_text(text: &str) -> String {
     match text.char_indices().nth(MAX_QUOTED_CHARACTER_COUNT) {
         Some((end, _)) => format!("{:?}...", &text[..end]),
         None => format!("{text:?}"),

@@ -9,7 +9,7 @@ const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
 
 /// What is known of a file's decimal mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Notation {
+pub enum Notation {
     /// Other numbers of the file show that it is the point.
     DecimalPoint,
     /// Other numbers of the file show that it is the comma.
@@ -22,7 +22,7 @@ pub(crate) enum Notation {
 
 /// The result of parsing a number.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Reading {
+pub enum Reading {
     Invalid,
     Unique(f64),
     /// The values if the mark is a decimal mark, and if it is a thousands separator.

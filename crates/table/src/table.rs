@@ -26,21 +26,18 @@ pub fn read_table(
     optional: &[&str],
     mut handle_row: impl FnMut(&Row) -> Result<(), String>,
 ) -> Result<(), Error> {
-    let count_matches = |header: &Header| {
-        required.iter().filter(|name| header.find_column(&[name]).is_some()).count()
-    };
-    Table::new(path, &read_text(path)?, count_matches)?
+    Table::from_columns(path, &read_text(path)?, required)?
         .read_rows(required, optional, |row| handle_row(row?))
 }
 
 /// Returns whether `cells` hold at least two numbers, which a title or a header does not.
-pub(crate) fn is_data_row<'a>(cells: impl IntoIterator<Item = &'a str>) -> bool {
+pub fn is_data_row<'a>(cells: impl IntoIterator<Item = &'a str>) -> bool {
     let is_number = |cell: &&str| Notation::Plain.parse_number(cell.trim()) != Reading::Invalid;
     cells.into_iter().filter(is_number).nth(1).is_some()
 }
 
 /// The non-blank records of a CSV text.
-pub(crate) struct Records<'a> {
+pub struct Records<'a> {
     path: &'a Path,
     text: &'a str,
     reader: csv::Reader<Take<&'a [u8]>>,
@@ -82,18 +79,21 @@ impl<'a> Records<'a> {
         }
     }
 
-    /// The reported position of `record` lies before any line ends that the reader skipped, such
-    /// as the second half of a CRLF.
     fn create_error(&self, record: &StringRecord, message: impl Into<String>) -> Error {
-        let bytes = self.text.as_bytes();
-        let start = record.position().map_or(0, |position| position.byte() as usize);
-        let skipped_count = bytes[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
-        Error::from_line(self.path, count_lines(&bytes[..start + skipped_count]), message)
+        let preceding_bytes = &self.text.as_bytes()[..find_start(self.text, record)];
+        Error::from_line(self.path, count_lines(preceding_bytes), message)
     }
 }
 
+/// Returns the offset of `record` in `text`. Its reported position lies before any line ends that
+/// the reader skipped, such as the second half of a CRLF.
+fn find_start(text: &str, record: &StringRecord) -> usize {
+    let start = record.position().map_or(0, |position| position.byte() as usize);
+    start + text.as_bytes()[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count()
+}
+
 /// A row that may name the columns.
-pub(crate) struct Header {
+pub struct Header {
     delimiter: u8,
     /// The number of non-blank rows above it.
     row_index: usize,
@@ -102,6 +102,10 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn list_names(&self) -> &[String] {
+        &self.names
+    }
+
     /// Returns the first of `names` that the header has.
     pub fn find_column<'n>(&self, names: &[&'n str]) -> Option<&'n str> {
         names.iter().copied().find(|name| self.names.iter().any(|column| column == name))
@@ -109,19 +113,26 @@ impl Header {
 }
 
 /// Turns `Start (s)` and `start s` into `start_s`.
-pub(crate) fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     let words = name.split(|it: char| it.is_whitespace() || "-()[]#".contains(it));
     words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_").to_lowercase()
 }
 
 /// A CSV text whose header has been found.
-pub(crate) struct Table<'a> {
+pub struct Table<'a> {
     path: &'a Path,
     text: &'a str,
     pub header: Header,
 }
 
 impl<'a> Table<'a> {
+    /// Takes as the header the row that has most of `columns`.
+    pub fn from_columns(path: &'a Path, text: &'a str, columns: &[&str]) -> Result<Self, Error> {
+        Self::new(path, text, |header| {
+            columns.iter().filter(|name| header.find_column(&[name]).is_some()).count()
+        })
+    }
+
     /// Takes as the header the row and the delimiter for which `count_matches` is highest, and the
     /// first such row. Rows above it are titles.
     pub fn new(
@@ -166,8 +177,26 @@ impl<'a> Table<'a> {
                     record.len()
                 )));
             }
-            handle_row(Ok(&Row { record, columns, notation }))
+            handle_row(Ok(&Row { record, file_text: self.text, columns, notation }))
         })
+    }
+
+    /// Calls `handle_title` for each non-blank row above the header.
+    pub fn read_titles(
+        &self,
+        mut handle_title: impl FnMut(&StringRecord) -> Result<(), String>,
+    ) -> Result<(), Error> {
+        let mut records = Records::new(self.path, self.text, self.header.delimiter);
+        let mut record = StringRecord::new();
+        for _ in 0..self.header.row_index {
+            records.read_record(&mut record)?;
+            handle_title(&record).map_err(|message| records.create_error(&record, message))?;
+        }
+        Ok(())
+    }
+
+    pub fn get_delimiter(&self) -> char {
+        self.header.delimiter.into()
     }
 
     /// Returns the records below the header.
@@ -239,17 +268,35 @@ fn is_blank(text: &str) -> bool {
 /// One data row of a CSV file.
 pub struct Row<'a> {
     record: &'a StringRecord,
+    file_text: &'a str,
     columns: &'a [(&'a str, usize)],
     notation: Notation,
 }
 
 impl Row<'_> {
+    /// Returns each cell as the file has it, with its quotes. Fails for a quote that is not closed
+    /// at the end of its cell, which the parser repairs silently.
+    pub fn list_raw_cells(&self) -> Result<Vec<&str>, String> {
+        let mut start = find_start(self.file_text, self.record);
+        let find_raw_cell = |cell: &str| {
+            let rest = self.file_text.get(start..).unwrap_or_default();
+            let quoted =
+                rest.starts_with('"').then(|| format!("\"{}\"", cell.replace('"', "\"\"")));
+            let expected = quoted.as_deref().unwrap_or(cell);
+            start += expected.len() + 1;
+            rest.get(..expected.len()).filter(|raw| *raw == expected).ok_or_else(|| {
+                format!("the cell {} has an unmatched quotation mark", quote_text(cell))
+            })
+        };
+        self.record.iter().map(find_raw_cell).collect()
+    }
+
     /// Returns the trimmed text of the column `name`.
     pub fn get_text<'a>(&'a self, name: &'a str) -> &'a str {
         self.get_cell(name).text
     }
 
-    pub(crate) fn get_cell<'a>(&'a self, name: &'a str) -> Cell<'a> {
+    pub fn get_cell<'a>(&'a self, name: &'a str) -> Cell<'a> {
         let column = self.columns.iter().find(|(column_name, _)| *column_name == name);
         let text = column.and_then(|(_, index)| self.record.get(*index)).unwrap_or("");
         Cell { name, text: text.trim(), notation: self.notation }

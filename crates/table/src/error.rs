@@ -1,9 +1,9 @@
-//! The error of every fallible operation in this crate.
+//! Errors that name a file and a line.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-/// Why a scenario could not be read, written, generated or imported.
+/// Why a file could not be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The operating system or the gzip decoder reported an error.
@@ -32,21 +32,21 @@ pub enum Error {
         /// The cause, with the offending value.
         message: String,
     },
-    /// An option of the generator or an importer is out of range.
+    /// An option for reading or generating a file is out of range.
     #[error("{0}")]
     InvalidOption(String),
 }
 
 impl Error {
-    pub(crate) fn from_io(path: &Path, cause: impl Into<io::Error>) -> Self {
+    pub fn from_io(path: &Path, cause: impl Into<io::Error>) -> Self {
         Self::Io { path: path.to_owned(), cause: cause.into() }
     }
 
-    pub(crate) fn from_file(path: &Path, message: impl Into<String>) -> Self {
+    pub fn from_file(path: &Path, message: impl Into<String>) -> Self {
         Self::InvalidFile { path: path.to_owned(), message: message.into() }
     }
 
-    pub(crate) fn from_line(path: &Path, line_number: u64, message: impl Into<String>) -> Self {
+    pub fn from_line(path: &Path, line_number: u64, message: impl Into<String>) -> Self {
         Self::InvalidLine { path: path.to_owned(), line_number, message: message.into() }
     }
 }

@@ -18,12 +18,23 @@ pub fn parse_amount(text: &str) -> Result<u64, String> {
 }
 
 /// Parses a spreadsheet's cell into cents. A bare number is in whole units, because spreadsheets
-/// drop the decimals of `25.00`, and a currency symbol is ignored.
+/// drop the decimals of `25.00`. The symbol of a currency is ignored, and that of a subunit refused.
 pub fn parse_spreadsheet_amount(text: &str) -> Result<u64, String> {
-    let text =
-        text.trim_matches(|it: char| it.general_category() == GeneralCategory::CurrencySymbol);
-    let digits = convert_units_to_cents(&normalize_number(text));
-    parse_cents(digits, "expected a number with at most two decimals, such as 1250 or 12.50")
+    let digits = convert_units_to_cents(&normalize_number(text.trim_matches(is_currency_symbol)));
+    parse_cents(digits, "expected whole units with at most two decimals, such as 1250 or 12.50")
+}
+
+/// Whether `character` names a currency's main unit, unlike the signs of cent, mill and penny.
+pub fn is_currency_symbol(character: char) -> bool {
+    character.general_category() == GeneralCategory::CurrencySymbol && !"¢￠₥₰".contains(character)
+}
+
+/// Whether `left,right` reads as one number, in which the comma marks decimals or thousands.
+pub fn is_split_number(left: &str, right: &str) -> bool {
+    let joined = format!("{left},{right}");
+    let joined = joined.trim().trim_matches(is_currency_symbol).trim();
+    right.starts_with(char::is_numeric)
+        && [joined, &format!("{joined}.")].iter().any(|it| parse_spreadsheet_amount(it).is_ok())
 }
 
 fn parse_cents(digits: Option<String>, expectation: &str) -> Result<u64, String> {

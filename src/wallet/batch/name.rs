@@ -1,0 +1,96 @@
+//! The name of a batch, and the payment ids that follow from it.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use meshpay_protocol::limits::MAX_MEMO_BYTES;
+use meshpay_protocol::{NodeKey, PaymentId};
+use meshpay_runtime::model::derive_payment_id;
+use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
+
+use crate::names::fold_name;
+
+/// One spelling of a name. Letter case, spacing, punctuation and the encoding of accents do not
+/// distinguish two names.
+#[derive(Clone)]
+pub struct BatchName(String);
+
+impl FromStr for BatchName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let name = Self(text.trim().to_owned());
+        let is_valid = !name.to_canonical().to_slug().is_empty() && name.0.len() <= MAX_MEMO_BYTES;
+        is_valid
+            .then_some(name)
+            .ok_or(format!("expected a letter or a digit, and at most {MAX_MEMO_BYTES} bytes"))
+    }
+}
+
+impl std::fmt::Display for BatchName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl BatchName {
+    /// Returns the words of this spelling in lower case, joined by hyphens. Stored payment ids
+    /// depend on it, so it must not change.
+    pub fn to_slug(&self) -> String {
+        let words = self
+            .0
+            .split(|it: char| it.is_whitespace() || it.is_ascii_punctuation() || it.is_control());
+        words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-").to_lowercase()
+    }
+
+    fn to_canonical(&self) -> Self {
+        let is_punctuation =
+            |it: char| it.general_category_group() == GeneralCategoryGroup::Punctuation;
+        Self(fold_name(&self.0).replace(is_punctuation, " "))
+    }
+
+    /// Returns the canonical spelling, from which new ids follow, and then the others among `memos`.
+    /// Release 0.2 derived the ids from the name as typed, which is also the payments' memo.
+    pub fn list_spellings<'a>(&self, memos: impl Iterator<Item = &'a String>) -> Vec<Self> {
+        let canonical = self.to_canonical();
+        let slug = canonical.to_slug();
+        let memos = BTreeSet::from_iter(memos).into_iter().map(|memo| Self(memo.clone()));
+        let others = memos
+            .chain([self.clone()])
+            .filter(|name| name.to_slug() != slug && name.to_canonical().to_slug() == slug);
+        [canonical].into_iter().chain(others).collect()
+    }
+
+    pub fn derive_id(&self, payee: NodeKey, failure_count: u64) -> PaymentId {
+        derive_payment_id("batch", payee, failure_count, &self.to_slug())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn derive_new_id(name: &str) -> String {
+        let name = name.parse::<BatchName>().unwrap();
+        name.list_spellings([].iter())[0].derive_id(NodeKey([7; 32]), 1).to_string()
+    }
+
+    #[test]
+    fn payment_ids_are_those_of_the_first_release() {
+        for name in ["January water", " january-WATER! ", "January\u{a0}– wa\u{ad}ter…"] {
+            assert_eq!(derive_new_id(name), "0f83bd86f3217068a6276913b9cb1d67");
+        }
+    }
+
+    #[test]
+    fn only_letters_digits_and_symbols_distinguish_names() {
+        for name in ["Lucia’s cafe\u{301} １", "LUCIA´S CAFÉ\u{2212}1", "«Luciaʼs café» 1"]
+        {
+            assert_eq!(derive_new_id(name), derive_new_id("Lucia's café 1"), "{name}");
+        }
+        for [first, second] in [["week 1", "week 2"], ["💧 1", "🍞 1"], ["काम", "कम"]]
+        {
+            assert_ne!(derive_new_id(first), derive_new_id(second));
+        }
+    }
+}
