@@ -94,6 +94,7 @@ pub fn build_scenario() -> Scenario {
         duration_us: (OUTAGE_S.end - OUTAGE_S.start) * SECOND_US,
     });
     Scenario {
+        past_purchases: Vec::new(),
         faults: faults.collect(),
         channels: channels.into(),
         contacts: Contacts::Stored(build_contacts()),

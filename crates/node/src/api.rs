@@ -19,6 +19,8 @@ use crate::ReservationOptions;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
+/// The most purchases in one [`Request::Prepare`].
+pub const MAX_PAST_PURCHASE_COUNT: usize = 10_000;
 /// The shortest timeout of a payment and lifetime of an invoice.
 pub const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -66,7 +68,8 @@ pub enum Request {
     /// need no relay. `max_fee` bounds the fees for the whole amount, with the default of a payment.
     /// Routes are tried for `timeout`. [`Response::Reservation`], at once.
     OpenReservation { target: String, amount: Amount, max_fee: Option<Amount>, timeout: Duration },
-    /// Gives the unspent part of a reservation back to its funder; either end may ask.
+    /// Gives the unspent part of a reservation back to its funder; either end may ask. A funder that
+    /// asks gets no automatic reservation at that payee until it opens one there itself.
     /// [`Response::Reservation`], at once.
     CloseReservation { id: ReservationId },
     /// [`Response::Reservations`]: those of both roles that still hold money or look for a route, and
@@ -82,8 +85,66 @@ pub enum Request {
     /// Replaces the settings of the reservation policy until the next boot.
     /// [`Response::Reservations`].
     SetReservationOptions(ReservationOptions),
+    /// Sets whether the wallet opens reservations by itself. The choice is stored, and overrides the
+    /// configuration. [`Response::Info`].
+    SetAutomaticReservations { is_enabled: bool },
+    /// Plans where to reserve for an outage: at the payees of the wallet's own purchases and of
+    /// `purchases`, and at the vendors that channel peers know of. Unless `is_dry_run`, it starts to
+    /// open those reservations. A repeat adds only what is missing. [`Response::Preparation`], at once.
+    Prepare { purchases: Vec<PastPurchase>, is_dry_run: bool },
     /// Visits the ledger now. [`Response::Info`].
     VisitLedger,
+}
+
+/// A purchase that was not paid with this wallet.
+#[derive(Clone, Debug)]
+pub struct PastPurchase {
+    /// The payee's address, or one of its invoices.
+    pub payee: String,
+    pub amount: Amount,
+}
+
+/// How a wallet is prepared for an outage.
+#[derive(Clone, Debug)]
+pub struct Preparation {
+    /// The most important payee first.
+    pub reservations: Vec<PlannedReservation>,
+    /// The most that the wallet reserves in all.
+    pub budget: Amount,
+    /// The most that it adds in the next 15 minutes, at vendors that channel peers name meanwhile.
+    pub vendor_budget: Amount,
+    pub room: ReceivingRoom,
+}
+
+/// What a preparation reserves at one payee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlannedReservation {
+    pub payee: NodeKey,
+    /// The known purchases there, up to 32. Zero for a vendor that only channel peers know of.
+    pub purchase_count: u32,
+    /// What the reservations there hold already.
+    pub existing: Amount,
+    /// What the preparation adds. Zero if `existing` is enough.
+    pub amount: Amount,
+    /// The reservation that it has started to open.
+    pub id: Option<ReservationId>,
+}
+
+/// What a node's channels can take of its customers' reservations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReceivingRoom {
+    /// Whether the node has at least ten recent sales or reservations.
+    pub is_vendor: bool,
+    /// Whether one more reservation fits, and one for each recent sale beyond `reservation_count`.
+    pub has_room: bool,
+    pub reservation_count: usize,
+    /// What funding locks hold of the peers' sides of its channels.
+    pub reserved: Amount,
+    /// What further funding locks may hold there.
+    pub free: Amount,
+    pub typical_reservation: Amount,
+    /// How many typical reservations fit into `free`.
+    pub free_reservation_count: u64,
 }
 
 /// How a channel is closed.
@@ -144,6 +205,7 @@ pub enum Response {
     Channel(Box<ChannelView>),
     Reservation(Box<ReservationView>),
     Reservations(Vec<ReservationView>),
+    Preparation(Box<Preparation>),
     /// The ledger waits for the peer's agreement to the channel with this id.
     Proposed(ChannelId),
     Proposals(Vec<ProposalView>),
@@ -173,6 +235,8 @@ pub struct NodeInfo {
     pub reserved: ReservedFunds,
     /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
     pub releasable: Amount,
+    /// Whether the wallet opens reservations by itself.
+    pub has_automatic_reservations: bool,
     /// The most that one payment can deliver over all usable channels, after their peers' fees.
     pub max_sendable: Amount,
     /// The most that one payment can bring over all usable channels.

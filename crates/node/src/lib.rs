@@ -25,6 +25,6 @@ pub use config::NodeConfig;
 pub use io::{Input, Output, RequestId};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
-pub use reservation_policy::ReservationOptions;
+pub use reservation_policy::{ReservationOptions, is_automatic_reservation};
 pub use retransmit::{Path as DeliveryPath, select_spread};
 pub use transport::{MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME};

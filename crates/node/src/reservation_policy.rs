@@ -1,12 +1,18 @@
 //! Decides where the wallet reserves money, how much, and when it takes the money back.
 //!
-//! The policy opens a reservation after a purchase that was slow, and ahead of time at a vendor
-//! that advertises itself. It changes only the reservations that it has opened.
-//! `journal/reservation-policy.md` compares the alternatives.
+//! The policy opens a reservation in preparation for an outage, after a purchase that was slow, and
+//! ahead of time at a vendor that advertises itself. It changes only the reservations that it has
+//! opened, and a purchase that fails changes none. `journal/reservation-policy.md` compares the
+//! alternatives.
 
 mod advert;
+mod directory;
 mod driver;
-mod habits;
+mod funds;
+mod history;
+mod preparation;
+mod record;
+mod release;
 #[cfg(test)]
 mod tests;
 
@@ -15,49 +21,55 @@ use std::time::Duration;
 use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, ReservationId,
+    Amount, FailureReason, NodeKey, Payment, PaymentId, PaymentStatus, ReleaseCause, ReservationId,
     ReservationPhase, ReservationView,
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::advert::Advert;
+use self::directory::VendorDirectory;
+pub(crate) use self::directory::{Listing, MAX_LISTING_COUNT};
 pub(crate) use self::driver::PolicyDriver;
-pub(crate) use self::habits::Habits;
+pub use self::funds::is_automatic_reservation;
+use self::funds::{Funds, Origin, get_remainder, get_unspent, take_percent};
+use self::history::PurchaseHistory;
+use self::preparation::FollowUp;
+use self::record::PolicyRecord;
 
-/// A purchase that is still unfinished after this time is slow.
+/// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
-/// With live routes to this many kiosks, one slow purchase is taken as an exception, and the policy
-/// waits up to `OUTCOME_TIMEOUT` to learn whether it only lacked liquidity.
+/// With live routes to this many kiosks, one slow purchase is taken as an exception.
 const MIN_CONNECTED_KIOSK_COUNT: usize = 4;
-const OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_WATCHED_PURCHASE_COUNT: usize = 64;
-/// A reservation that has paid nothing for this long is closed.
+/// A reservation that has paid nothing for this long is closed, unless it is kept for an outage.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4 * 86_400);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(3600);
-/// A payee gets another reservation when its largest holds less than this share of the target.
+/// A payee gets another reservation when its reservations hold less than this share of the target.
 const REFILL_PERCENT: u64 = 60;
-/// A remainder below this share of the target is closed when the next reservation opens.
+/// No reservation is opened for less than this share of the target.
+const MIN_CAPACITY_PERCENT: u64 = 60;
+/// A remainder below this share of another open reservation at the same payee is closed.
 const REMAINDER_PERCENT: u64 = 15;
 /// The share of the budget for payees that the user has never paid.
 const SPECULATIVE_BUDGET_PERCENT: u64 = 50;
+/// The share of the budget for one payee.
+const PAYEE_BUDGET_PERCENT: u64 = 50;
 /// No advert is followed while this many reservations are opening.
 const MAX_OPENING_COUNT: usize = 4;
-/// Starts the id of each reservation of the policy, which so outlasts a lost disk.
-const ID_PREFIX: [u8; 3] = [0xa0, 0x70, 0x00];
 
 /// The settings of the wallet's reservation policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReservationOptions {
-    /// Whether the wallet opens reservations by itself. If not, it still closes those that it
-    /// opened earlier, when they are idle or their money is needed.
+    /// Whether the wallet opens reservations by itself, until the user sets the switch. If not, it
+    /// still closes those that it opened earlier, when they are idle or their money is needed.
     pub enabled: bool,
     /// The most that the wallet reserves, as a share of its money in channels. The user's own
     /// reservations count toward it.
     pub budget_percent: u8,
     /// Whether the wallet reserves at advertising vendors that the user has never paid.
     pub reserve_ahead: bool,
-    /// Whether a busy vendor tells its radio neighbors its address and its typical amount.
+    /// Whether a busy vendor tells other nodes its address and its typical amount.
     pub advertise: bool,
 }
 
@@ -67,98 +79,92 @@ impl Default for ReservationOptions {
     }
 }
 
-/// The wallet's money at one time.
-pub(crate) struct Funds {
-    pub time: Timestamp,
-    /// What the wallet's channels can send.
-    pub balance: Amount,
-    /// The reservations that this node funds, from the search for a route to the lock's end.
-    pub reservations: Vec<ReservationView>,
-}
-
-impl Funds {
-    /// The policy's reservations that are opening or open.
-    fn iter_managed(&self) -> impl Iterator<Item = &ReservationView> {
-        self.reservations.iter().filter(|view| {
-            view.id.0.starts_with(&ID_PREFIX)
-                && matches!(view.phase, ReservationPhase::Opening | ReservationPhase::Open)
-        })
-    }
-}
-
 /// What the policy asks of the node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
-    Open { payee: Contact, capacity: Amount },
+    Open { payee: Contact, capacity: Amount, origin: Origin },
     Close(ReservationId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
-    /// Unfinished after [`SLOW_PURCHASE_TIME`], unless that changes.
-    Slow,
-    Fast,
+    PaidByRoute,
     PaidByVoucher,
-    /// A channel lacked funds for it, and a reservation would only take more of them.
-    NoLiquidity,
     Failed,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Purchase {
     id: PaymentId,
     payee: Contact,
-    amount: Amount,
-    due_at: Instant,
-    outcome: Outcome,
-    /// Whether it was slow, and is watched until it ends.
-    awaits_outcome: bool,
+    started_at: Instant,
+    /// Whether a channel lacked funds for it. A reservation would only take more of them.
+    lacked_liquidity: bool,
+    /// How and when it ended.
+    end: Option<(Outcome, Instant)>,
 }
 
-#[derive(Debug)]
+/// The most that the wallet reserves, and what is left of that.
+struct Budget {
+    total: Amount,
+    room: Amount,
+    /// What is left for payees that the user has never paid.
+    speculative_room: Amount,
+}
+
+impl Budget {
+    fn get_room(&self, has_paid: bool) -> Amount {
+        if has_paid { self.room } else { self.room.min(self.speculative_room) }
+    }
+}
+
+#[derive(Clone, Debug)]
 pub(crate) struct ReservationPolicy {
     pub options: ReservationOptions,
-    pub habits: Habits,
-    /// The purchases that are not judged yet.
+    record: PolicyRecord,
+    /// The purchases that are not evaluated yet.
     purchases: Vec<Purchase>,
+    follow_up: Option<FollowUp>,
     upkeep_at: Option<Instant>,
 }
 
-/// Marks the random `id` as one of the policy.
-fn tag_id(mut id: ReservationId) -> ReservationId {
-    id.0[..ID_PREFIX.len()].copy_from_slice(&ID_PREFIX);
-    id
-}
-
-fn take_percent(amount: Amount, percent: u64) -> Amount {
-    Amount(amount.0.saturating_mul(percent) / 100)
-}
-
-/// What `view` can pay now or once it is open.
-fn get_remainder(view: &ReservationView) -> Amount {
-    match view.phase {
-        ReservationPhase::Opening => view.capacity,
-        _ => view.get_available(),
-    }
-}
-
-/// What the wallet gets back when `view` is closed.
-fn get_unspent(view: &ReservationView) -> Amount {
-    view.capacity.saturating_sub(view.paid)
-}
-
 impl ReservationPolicy {
-    pub fn new(options: ReservationOptions, habits: Habits, now: Instant) -> Self {
+    fn new(options: ReservationOptions, record: PolicyRecord, now: Instant) -> Self {
         let upkeep_at = Some(now + UPKEEP_INTERVAL);
-        Self { options, habits, purchases: Vec::new(), upkeep_at }
+        Self { options, record, purchases: Vec::new(), follow_up: None, upkeep_at }
     }
 
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.purchases.iter().map(|purchase| purchase.due_at).chain(self.upkeep_at).min()
+    /// Whether the wallet opens reservations by itself.
+    pub fn is_enabled(&self) -> bool {
+        self.record.is_enabled.unwrap_or(self.options.enabled)
+    }
+
+    /// Notes that an attempt of the payment `id` was released with `cause`.
+    pub fn handle_failed_attempt(&mut self, id: PaymentId, cause: ReleaseCause) {
+        if let Some(purchase) = self.purchases.iter_mut().find(|purchase| purchase.id == id) {
+            purchase.lacked_liquidity |= cause == ReleaseCause::NoLiquidity;
+        }
+    }
+
+    fn get_next_deadline(&self) -> Option<Instant> {
+        let ends = self.purchases.iter().filter_map(|purchase| purchase.end);
+        ends.map(|(_, ended_at)| ended_at).chain(self.upkeep_at).min()
+    }
+
+    fn get_follow_up_deadline(&self) -> Option<Instant> {
+        self.follow_up.as_ref().filter(|_| self.is_enabled()).map(|follow_up| follow_up.due_at)
+    }
+
+    fn end_preparation(&mut self) {
+        self.follow_up = None;
+    }
+
+    fn schedule_upkeep(&mut self, now: Instant) {
+        self.upkeep_at.get_or_insert(now + UPKEEP_INTERVAL);
     }
 
     /// Notes the start of a payment. Only one of an invoice is a purchase.
-    pub fn handle_payment_start(
+    fn handle_payment_start(
         &mut self,
         (now, time): (Instant, Timestamp),
         id: PaymentId,
@@ -167,221 +173,214 @@ impl ReservationPolicy {
     ) {
         let address = payee.key.to_address();
         let Some(amount) = purchase_amount else {
-            return self.habits.record_use(time, address);
+            return self.record.history.record_use(time, address);
         };
-        self.habits.record_purchase(time, address, amount);
-        if self.options.enabled && self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
-            let (payee, due_at) = (payee.clone(), now + SLOW_PURCHASE_TIME);
-            self.purchases.push(Purchase {
-                id,
-                payee,
-                amount,
-                due_at,
-                outcome: Outcome::Slow,
-                awaits_outcome: false,
-            });
+        self.record.history.record_purchase(time, address, amount);
+        self.record.save_contact(payee);
+        if self.is_enabled() && self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
+            let payee = payee.clone();
+            let purchase =
+                Purchase { id, payee, started_at: now, lacked_liquidity: false, end: None };
+            self.purchases.push(purchase);
         }
     }
 
-    pub fn handle_payment_status(&mut self, payment: &Payment) {
+    fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
         let outcome = match &payment.status {
+            PaymentStatus::Pending | PaymentStatus::Committed { .. } => return,
             PaymentStatus::Saved { path: Some(path), .. } if path.reservation.is_some() => {
                 Outcome::PaidByVoucher
             }
-            PaymentStatus::Saved { .. } => Outcome::Fast,
+            PaymentStatus::Saved { .. } => Outcome::PaidByRoute,
             PaymentStatus::Failed(reason)
                 if reason.as_str() == FailureReason::NoLiquidity.as_str() =>
             {
-                Outcome::NoLiquidity
+                self.handle_failed_attempt(payment.order.id, ReleaseCause::NoLiquidity);
+                Outcome::Failed
             }
-            PaymentStatus::Failed(_) => Outcome::Failed,
-            _ => return,
+            _ => Outcome::Failed,
         };
-        self.record_outcome(payment.order.id, outcome);
+        self.record_outcome(now, payment.order.id, outcome);
     }
 
-    /// Notes that an attempt of the payment `id` was released with `cause`.
-    pub fn handle_failed_attempt(&mut self, id: PaymentId, cause: ReleaseCause) {
-        if cause == ReleaseCause::NoLiquidity {
-            self.record_outcome(id, Outcome::NoLiquidity);
-        }
-    }
-
-    fn record_outcome(&mut self, id: PaymentId, outcome: Outcome) {
+    fn record_outcome(&mut self, now: Instant, id: PaymentId, outcome: Outcome) {
         if let Some(purchase) = self.purchases.iter_mut().find(|purchase| purchase.id == id) {
-            if purchase.outcome == Outcome::Slow
-                && (!purchase.awaits_outcome || outcome == Outcome::NoLiquidity)
-            {
-                purchase.outcome = outcome;
-            }
-            if purchase.awaits_outcome {
-                purchase.due_at = Instant(0);
-            }
+            purchase.end.get_or_insert((outcome, now));
         }
     }
 
     /// Handles one due timer. `get_funds` is called only if a decision depends on it.
-    pub fn handle_timeout(
+    fn handle_timeout(
         &mut self,
         (now, time): (Instant, Timestamp),
         reachable_kiosk_count: usize,
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
-        if let Some(index) = self.purchases.iter().position(|purchase| purchase.due_at <= now) {
-            let is_connected = reachable_kiosk_count >= MIN_CONNECTED_KIOSK_COUNT;
-            let purchase = &mut self.purchases[index];
-            if purchase.outcome == Outcome::Slow && is_connected && !purchase.awaits_outcome {
-                (purchase.awaits_outcome, purchase.due_at) = (true, now + OUTCOME_TIMEOUT);
-                return Vec::new();
-            }
+        if let Some(index) = self.purchases.iter().position(|purchase| purchase.end.is_some()) {
             let purchase = self.purchases.remove(index);
-            if matches!(purchase.outcome, Outcome::Slow | Outcome::Fast | Outcome::NoLiquidity) {
-                self.habits.record_speed(time, purchase.outcome == Outcome::Slow);
-            }
-            let needs_reservation = match purchase.outcome {
-                Outcome::Slow if !purchase.awaits_outcome => true,
-                Outcome::PaidByVoucher => self.habits.has_recent_slow_purchase(time),
-                Outcome::Slow | Outcome::Fast => self.habits.is_often_slow(time),
-                Outcome::NoLiquidity | Outcome::Failed => false,
-            };
-            if needs_reservation && self.options.enabled {
-                let target = self.habits.compute_target(purchase.payee.key.to_address(), None);
-                let funds = get_funds();
-                let budget = self.compute_budget(&funds).0;
-                // A large purchase that is still under way may need all the money, in parts.
-                let needs_funds = purchase.outcome == Outcome::Slow
-                    && purchase.amount > budget.max(funds.balance.saturating_sub(budget));
-                if !needs_funds {
-                    return self.refill(now, &funds, purchase.payee, target);
-                }
+            let is_connected = reachable_kiosk_count >= MIN_CONNECTED_KIOSK_COUNT;
+            if self.evaluate_purchase(time, &purchase, is_connected) && self.is_enabled() {
+                return self.refill(&get_funds(), purchase.payee, None);
             }
         } else if self.upkeep_at.take_if(|upkeep_at| *upkeep_at <= now).is_some() {
-            return self.close_idle(now, &get_funds());
+            return self.close_unused(now, &get_funds());
         }
         Vec::new()
     }
 
-    /// Considers a reservation at a vendor that is a radio neighbor now.
-    pub fn handle_advert(
+    /// Records the speed of the finished `purchase`. Returns whether its payee needs a reservation.
+    fn evaluate_purchase(
         &mut self,
-        (now, time): (Instant, Timestamp),
+        time: Timestamp,
+        purchase: &Purchase,
+        is_connected: bool,
+    ) -> bool {
+        let (history, Some((outcome, ended_at))) = (&mut self.record.history, purchase.end) else {
+            return false;
+        };
+        let is_slow = ended_at - purchase.started_at >= SLOW_PURCHASE_TIME
+            && !(purchase.lacked_liquidity && is_connected);
+        if outcome == Outcome::PaidByRoute || outcome == Outcome::Failed && is_slow {
+            history.record_speed(time, is_slow);
+        }
+        match outcome {
+            Outcome::PaidByRoute if is_connected => {
+                !purchase.lacked_liquidity && history.is_often_slow(time)
+            }
+            Outcome::PaidByRoute => is_slow || history.is_often_slow(time),
+            Outcome::PaidByVoucher => !is_connected || history.has_recent_slow_purchase(time),
+            Outcome::Failed => false,
+        }
+    }
+
+    /// Considers a reservation at a vendor that is a radio neighbor now.
+    fn handle_advert(
+        &mut self,
+        time: Timestamp,
         advert: Advert,
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
-        let address = advert.vendor.key.to_address();
-        if !self.options.enabled
-            || !(self.options.reserve_ahead || self.habits.has_paid(address))
-            || !self.habits.is_ready_for_advert(time, address)
+        let (address, history) = (advert.vendor.key.to_address(), &self.record.history);
+        if !self.is_enabled()
+            || !(self.options.reserve_ahead || history.has_paid(address))
+            || !history.is_ready_for_advert(time, address)
         {
             return Vec::new();
         }
         let funds = get_funds();
-        let opening = funds.iter_managed().filter(|view| view.phase == ReservationPhase::Opening);
+        let opening = funds.iter_automatic().filter(|it| it.phase == ReservationPhase::Opening);
         if opening.count() >= MAX_OPENING_COUNT {
             return Vec::new();
         }
-        let target = self.habits.compute_target(address, Some(advert.typical_amount));
-        self.refill(now, &funds, advert.vendor, target)
+        self.refill(&funds, advert.vendor, advert.typical_amount)
     }
 
-    /// Returns the reservations to close so that the balance reaches `needed`, or none if closing
-    /// them all would not even reach `min_needed`.
-    pub fn plan_release(
+    /// Returns the reservations to close so that the balance reaches `needed`, of those for which
+    /// `is_releasable`. It returns none if closing them all would not even reach `min_needed`.
+    fn plan_release(
         &self,
         funds: &Funds,
-        min_needed: Amount,
-        needed: Amount,
+        (min_needed, needed): (Amount, Amount),
+        is_releasable: impl Fn(&ReservationView) -> bool,
     ) -> Vec<ReservationId> {
-        let closing =
-            funds.reservations.iter().filter(|view| view.phase == ReservationPhase::Closing);
-        let mut expected: Amount = closing.map(get_unspent).chain([funds.balance]).sum();
-        let mut ids = Vec::new();
-        for view in self.sort_by_value(funds.iter_managed()) {
-            if expected >= needed {
-                break;
+        let (mut expected, mut ids) = (funds.sum_expected_balance(), Vec::new());
+        if expected >= needed {
+            return ids;
+        }
+        let mut views = Vec::from_iter(funds.iter_automatic());
+        views.retain(|view| get_unspent(view) > Amount::ZERO && is_releasable(view));
+        views.sort_by_key(|view| self.record.history.get_rank(view.peer.to_address()));
+        for view in views {
+            if expected < needed {
+                expected = [expected, get_unspent(view)].into_iter().sum();
+                ids.push(view.id);
             }
-            expected = [expected, get_unspent(view)].into_iter().sum();
-            ids.push(view.id);
         }
         if expected >= min_needed { ids } else { Vec::new() }
     }
 
-    /// Sorts `views` by how much the user would miss them, least first.
-    fn sort_by_value<'a>(
-        &self,
-        views: impl Iterator<Item = &'a ReservationView>,
-    ) -> Vec<&'a ReservationView> {
-        let mut views = Vec::from_iter(views);
-        views.sort_by_key(|view| self.habits.get_rank(view.peer.to_address()));
-        views
-    }
-
-    /// Opens a reservation of about `target` at `payee`, unless one there holds enough.
-    fn refill(
-        &mut self,
-        now: Instant,
-        funds: &Funds,
-        payee: Contact,
-        target: Amount,
-    ) -> Vec<Action> {
+    /// Opens a reservation at `payee`, unless those there hold enough or the budget has no room.
+    fn refill(&mut self, funds: &Funds, payee: Contact, advertised: Option<Amount>) -> Vec<Action> {
         let address = payee.key.to_address();
-        let existing = funds.reservations.iter().filter(|view| view.peer == payee.key);
-        let largest = existing.max_by_key(|view| get_remainder(view));
-        let remainder = largest.map_or(Amount::ZERO, get_remainder);
-        let (budget, reserved) = self.compute_budget(funds);
-        let target = target.min(budget);
-        if largest.is_some_and(|view| view.phase == ReservationPhase::Opening)
+        let target = self.record.history.compute_target(address, advertised);
+        let capacity = self.allocate(funds, &mut self.compute_budget(funds), payee.key, target);
+        Vec::from_iter(capacity.map(|capacity| {
+            self.record.history.record_attempt(funds.time, address);
+            self.record.save_contact(&payee);
+            Action::Open { payee, capacity, origin: Origin::Learned }
+        }))
+    }
+
+    /// Takes from `budget` the capacity of one more reservation at `payee`, if that needs one.
+    fn allocate(
+        &self,
+        funds: &Funds,
+        budget: &mut Budget,
+        payee: NodeKey,
+        target: Amount,
+    ) -> Option<Amount> {
+        let address = payee.to_address();
+        let has_paid = self.record.history.has_paid(address);
+        let payee_budget = take_percent(budget.total, PAYEE_BUDGET_PERCENT);
+        let target = target.min(payee_budget);
+        let remainder = funds.iter_at(payee).map(get_remainder).sum();
+        let payee_room = payee_budget.saturating_sub(remainder);
+        let capacity = target.min(budget.get_room(has_paid)).min(payee_room);
+        if self.record.is_declined(address)
+            || funds.iter_at(payee).any(|view| view.phase == ReservationPhase::Opening)
             || remainder >= take_percent(target, REFILL_PERCENT)
+            || capacity < take_percent(target, MIN_CAPACITY_PERCENT)
         {
-            return Vec::new();
+            return None;
         }
-        let kept_id = largest
-            .filter(|_| remainder >= take_percent(target, REMAINDER_PERCENT))
-            .map(|view| view.id);
-        let mut closed = Vec::from_iter(
-            funds.iter_managed().filter(|view| view.peer == payee.key && Some(view.id) != kept_id),
-        );
-        let is_speculative =
-            |view: &&ReservationView| !self.habits.has_paid(view.peer.to_address());
-        let mut room = budget.saturating_sub(reserved);
-        if !self.habits.has_paid(address) {
-            let speculative =
-                funds.reservations.iter().filter(is_speculative).map(get_unspent).sum();
-            room = room
-                .min(take_percent(budget, SPECULATIVE_BUDGET_PERCENT).saturating_sub(speculative));
-        } else if room < target {
-            // Its money returns in time for the next chance.
-            closed.extend(self.sort_by_value(funds.iter_managed().filter(is_speculative)).first());
+        budget.room = budget.room.saturating_sub(capacity);
+        if !has_paid {
+            budget.speculative_room = budget.speculative_room.saturating_sub(capacity);
         }
-        let mut actions = Vec::from_iter(closed.iter().map(|view| Action::Close(view.id)));
-        let capacity = target.min(room);
-        if capacity > remainder && capacity >= take_percent(target, REFILL_PERCENT) {
-            self.habits.record_attempt(funds.time, address);
-            self.upkeep_at.get_or_insert(now + UPKEEP_INTERVAL);
-            actions.push(Action::Open { payee, capacity });
-        }
-        actions
+        Some(capacity)
     }
 
-    /// Returns the budget, and the part of it that is in use.
-    fn compute_budget(&self, funds: &Funds) -> (Amount, Amount) {
-        let reserved: Amount = funds.reservations.iter().map(get_unspent).sum();
-        // A reservation without a lock is still part of the balance.
-        let locked = funds.reservations.iter().map(|view| view.locked.min(get_unspent(view)));
-        let total = locked.chain([funds.balance]).sum();
-        (take_percent(total, self.options.budget_percent.min(100).into()), reserved)
+    fn compute_budget(&self, funds: &Funds) -> Budget {
+        let total = take_percent(funds.sum_total(), self.options.budget_percent.min(100).into());
+        let views = funds.reservations.iter();
+        let speculative =
+            views.clone().filter(|view| !self.record.history.has_paid(view.peer.to_address()));
+        Budget {
+            total,
+            room: total.saturating_sub(views.map(get_unspent).sum()),
+            speculative_room: take_percent(total, SPECULATIVE_BUDGET_PERCENT)
+                .saturating_sub(speculative.map(get_unspent).sum()),
+        }
     }
 
-    /// Closes the idle reservations.
-    fn close_idle(&mut self, now: Instant, funds: &Funds) -> Vec<Action> {
+    /// Whether the reservation `id` fits the budget beside those that have a funding lock. The user
+    /// may have spent money since its search began.
+    fn is_within_budget(&self, funds: &Funds, id: ReservationId) -> bool {
+        let Some(own) = funds.reservations.iter().find(|view| view.id == id) else { return true };
+        let total = self.compute_budget(funds).total;
+        let views = funds.reservations.iter().filter(|view| view.id == id || view.path.is_some());
+        let at_payee = views.clone().filter(|view| view.peer == own.peer).map(get_remainder);
+        at_payee.sum::<Amount>() <= take_percent(total, PAYEE_BUDGET_PERCENT)
+            && views.map(get_remainder).sum::<Amount>() <= total
+    }
+
+    /// Closes the idle reservations, and the small remainders that have a successor.
+    fn close_unused(&mut self, now: Instant, funds: &Funds) -> Vec<Action> {
         let mut actions = Vec::new();
-        for view in funds.iter_managed() {
-            let address = view.peer.to_address();
-            if self.habits.get_idle_time(funds.time, address) >= IDLE_TIMEOUT {
-                self.habits.suppress_adverts(funds.time + IDLE_TIMEOUT, address);
+        for view in funds.iter_automatic() {
+            let (address, history) = (view.peer.to_address(), &mut self.record.history);
+            let largest = funds.iter_at(view.peer).map(ReservationView::get_available).max();
+            if Origin::from_id(view.id) == Some(Origin::Learned)
+                && history.get_idle_time(funds.time, address) >= IDLE_TIMEOUT
+            {
+                history.suppress_adverts(funds.time + IDLE_TIMEOUT, address);
+                actions.push(Action::Close(view.id));
+            } else if get_remainder(view)
+                < take_percent(largest.unwrap_or_default(), REMAINDER_PERCENT)
+            {
                 actions.push(Action::Close(view.id));
             } else {
-                self.upkeep_at = Some(now + UPKEEP_INTERVAL);
+                self.schedule_upkeep(now);
             }
         }
         actions

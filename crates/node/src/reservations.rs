@@ -1,5 +1,8 @@
 //! Finds routes for reservations, and pays from a reservation before it looks for a route.
 
+mod message;
+mod tunnel;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -11,6 +14,7 @@ use meshpay_protocol::{
     ReservationOrder, ReservationPhase, ReservationView, Store,
 };
 
+pub(crate) use self::message::ReservationMessage;
 use crate::api::WalletEvent;
 use crate::io::Output;
 use crate::node::Node;
@@ -143,6 +147,9 @@ impl Node {
         let Some(order) = self.reservations.searches.get(&id).map(|it| it.order.clone()) else {
             return;
         };
+        if !self.is_reservation_affordable(now, id) {
+            return self.give_up_reservation(now.monotonic, id, FailureReason::Cancelled);
+        }
         let result = self.call_engine(now, store, |engine, context| {
             engine.start_reservation(context, &order, route)
         });
@@ -203,6 +210,7 @@ impl Node {
 
     /// Tells the clients of the new phase in `view`.
     pub(crate) fn announce_reservation(&mut self, now: Instant, view: Box<ReservationView>) {
+        self.policy_driver.handle_reservation_phase(now, &view);
         if let Some(path) = &view.path {
             let route = (view.phase == ReservationPhase::Open).then_some(&path.nodes[..]);
             self.finish_reservation_search(now, view.id, route);

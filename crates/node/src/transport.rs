@@ -20,14 +20,14 @@ use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
-use crate::reservation_policy::Advert;
+use crate::reservations::ReservationMessage;
 
 /// Routing advice, version 1. It moves no money and is sent in the clear.
 const ROUTING_KIND: u8 = 0x81;
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
 const CHANNEL_QUERY_KIND: u8 = 0x82;
-/// A vendor's advert to a radio neighbor, version 1, in the clear.
-const ADVERT_KIND: u8 = 0x83;
+/// A [`ReservationMessage`], version 3, in the clear.
+const RESERVATION_KIND: u8 = 0x93;
 
 /// How long the mesh may carry a protocol message.
 pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
@@ -52,7 +52,7 @@ pub(crate) enum Received<'a> {
         message: Message,
     },
     Routing(&'a [u8]),
-    Advert(Advert),
+    Reservation(ReservationMessage),
     /// A copy of a protocol message that this boot has handled.
     Duplicate,
 }
@@ -155,8 +155,9 @@ impl Transport {
         if kind == ROUTING_KIND {
             return Some(Received::Routing(body));
         }
-        if kind == ADVERT_KIND {
-            return decode(body).ok().filter(Advert::is_well_formed).map(Received::Advert);
+        if kind == RESERVATION_KIND {
+            let message = decode(body).ok().filter(ReservationMessage::is_well_formed);
+            return message.map(Received::Reservation);
         }
         if kind == COMPACT_KIND {
             let session @ PeerSession { sender, boot_nonce, echo } = session?;
@@ -198,11 +199,20 @@ pub(crate) fn pack_routing(
     }
 }
 
-pub(crate) fn pack_advert(neighbor: Address, advert: &Advert) -> meshpay_mesh::Message {
+pub(crate) fn pack_reservation_message(
+    receiver: Address,
+    message: &ReservationMessage,
+) -> meshpay_mesh::Message {
+    let is_upkeep = matches!(message, ReservationMessage::Advert(_));
     meshpay_mesh::Message {
-        payload: encode(&(ADVERT_KIND, advert)),
-        ..pack_routing(neighbor, true, &[])
+        payload: encode(&(RESERVATION_KIND, message)),
+        ..pack_routing(receiver, is_upkeep, &[])
     }
+}
+
+/// Whether `payload` is a protocol message in an envelope.
+pub(crate) fn is_encrypted(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|kind| *kind < ROUTING_KIND)
 }
 
 pub(crate) fn encode_locator(locator: Option<Locator>) -> Vec<u8> {
@@ -317,7 +327,7 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Routing(_) | Received::Advert(_) | Received::Duplicate => None,
+                Received::Routing(_) | Received::Reservation(_) | Received::Duplicate => None,
             }
         }
     }

@@ -12,8 +12,8 @@ use meshpay_protocol::{
 };
 
 use crate::api::{
-    ApiError, CloseMode, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MIN_TIMEOUT,
-    NodeInfo, PayRequest, Quote, Request, Response, Wait,
+    ApiError, CloseMode, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE,
+    MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Quote, Request, Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -173,20 +173,36 @@ impl Node {
                 self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
             }
             Request::OpenReservation { target, amount, max_fee, timeout } => {
-                let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) =
-                    target.parse()?;
-                self.check_other_node(&payee)?;
-                check_amount(amount)?;
+                let payee = self.parse_payee(&target, amount)?;
                 check_timeout(timeout)?;
                 let amounts = (amount, get_fee_limit(amount, max_fee));
                 let id = self.engine.draw_reservation_id();
-                Response::Reservation(Box::new(
-                    self.open_reservation(now, id, &payee, amounts, timeout)?,
-                ))
+                let view = self.open_reservation(now, id, &payee, amounts, timeout)?;
+                self.set_payee_declined(now, store, payee.key, false);
+                Response::Reservation(Box::new(view))
             }
             Request::CloseReservation { id } => {
                 let view = self.close_reservation(now, store, id);
-                Response::Reservation(Box::new(view.ok_or(ApiError::UnknownReservation(id))?))
+                let view = view.ok_or(ApiError::UnknownReservation(id))?;
+                if view.is_outgoing {
+                    self.set_payee_declined(now, store, view.peer, true);
+                }
+                Response::Reservation(Box::new(view))
+            }
+            Request::SetAutomaticReservations { is_enabled } => {
+                self.set_automatic_reservations(now, store, is_enabled);
+                Response::Info(Box::new(self.get_info(now)))
+            }
+            Request::Prepare { purchases, is_dry_run } => {
+                let limit = MAX_PAST_PURCHASE_COUNT;
+                if purchases.len() > limit {
+                    return Err(Refusal::LimitReached { subject: "past purchases", limit }.into());
+                }
+                let purchases = (purchases.iter())
+                    .map(|it| Ok((self.parse_payee(&it.payee, it.amount)?, it.amount)))
+                    .collect::<Result<Vec<_>, ApiError>>()?;
+                let preparation = self.prepare_for_outage(now, store, &purchases, is_dry_run);
+                Response::Preparation(Box::new(preparation.map_err(Failure::Store)?))
             }
             Request::ListReservations => Response::Reservations(self.list_reservations()),
             Request::SetReservationOptions(options) => {
@@ -202,6 +218,13 @@ impl Node {
 
     pub(crate) fn describe_channel(&self, id: ChannelId) -> Option<Response> {
         self.engine.get_channel(id).map(|channel| Response::Channel(Box::new(channel)))
+    }
+
+    /// The payee of the invoice or address `target`, if that may be paid `amount`.
+    fn parse_payee(&self, target: &str, amount: Amount) -> Result<Contact, ApiError> {
+        let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) = target.parse()?;
+        self.check_other_node(&payee)?;
+        check_amount(amount).map(|()| payee)
     }
 
     fn check_other_node(&self, contact: &Contact) -> Result<(), ApiError> {
@@ -386,6 +409,7 @@ impl Node {
             locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
             reserved: sum_reserved_funds(&self.engine, &channels),
             releasable: self.sum_releasable_funds(now),
+            has_automatic_reservations: self.policy_driver.policy.is_enabled(),
             max_sendable: self.pathfinder.router.estimate_max_sendable(now.monotonic),
             max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
             account_balance,

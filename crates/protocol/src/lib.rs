@@ -28,8 +28,8 @@ pub use amount::{Amount, FeePolicy};
 pub use channel::UpdateError;
 pub use credential::Credential;
 pub use engine::{
-    Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingLimits,
-    LockOffer, Outgoing, RequestError, Topic, ViewError,
+    Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingHop,
+    FundingLimits, LockOffer, Outgoing, RequestError, Topic, ViewError,
 };
 pub use failure::Party;
 pub use keys::{Identity, NodeKey, Signature};

@@ -14,6 +14,7 @@ mod links;
 mod market;
 mod movement;
 mod options;
+mod past_purchases;
 mod payments;
 mod preset;
 mod radio;
@@ -87,10 +88,17 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
     }
     let payments = payments::generate_payments(options, &town, &contacts);
     let faults = faults::generate_faults(options, &town.layout, &payments, settings.duration_us);
-    let contacts =
-        if is_streamed { Contacts::Generated(options.clone()) } else { Contacts::Stored(contacts) };
+    let contacts = if is_streamed {
+        Contacts::Generated(GeneratorOptions { has_past_purchases: false, ..options.clone() })
+    } else {
+        Contacts::Stored(contacts)
+    };
+    let mut past_purchases = Vec::new();
+    if options.has_past_purchases {
+        past_purchases = past_purchases::generate_past_purchases(options, &town);
+    }
     let channels = town.channels;
-    Scenario { settings, nodes, channels, contacts, payments, faults }
+    Scenario { settings, nodes, channels, contacts, payments, faults, past_purchases }
 }
 
 /// Iterates over the contacts of validated `options` until `end_us`, in order of start.

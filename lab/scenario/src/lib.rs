@@ -30,8 +30,8 @@ pub use import::{Import, ImportOptions, Presence, TraceFormat, WorkloadOptions, 
 pub use meshpay_base::NodeKind;
 pub use meshpay_table::Error;
 pub use model::{
-    Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, Payment, Position, Scenario,
-    Waypoint,
+    Channel, MAX_AMOUNT_CENTS, MAX_NODE_COUNT, Method, Node, NodeId, PastPurchase, Payment,
+    Position, Scenario, Waypoint,
 };
 pub use output::StagedOutput;
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};

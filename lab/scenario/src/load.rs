@@ -12,8 +12,8 @@ use crate::settings::GeneratorSection;
 use crate::time::parse_seconds;
 use crate::{
     Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
-    MAX_TIME_US, Method, Node, NodeId, NodeKind, Payment, Position, SECOND_US, Scenario, Settings,
-    Waypoint, format_seconds, merge_contacts,
+    MAX_TIME_US, Method, Node, NodeId, NodeKind, PastPurchase, Payment, Position, SECOND_US,
+    Scenario, Settings, Waypoint, format_seconds, merge_contacts,
 };
 
 pub(crate) const SETTINGS_FILE_NAME: &str = "scenario.toml";
@@ -23,6 +23,7 @@ pub(crate) const CHANNEL_COLUMNS: [&str; 4] = ["node_a", "node_b", "balance_a", 
 pub(crate) const CONTACT_COLUMNS: [&str; 4] = ["start_s", "end_s", "node_a", "node_b"];
 pub(crate) const PAYMENT_COLUMNS: [&str; 6] =
     ["time_s", "payer", "payee", "amount", "timeout_s", "method"];
+pub(crate) const PAST_PURCHASE_COLUMNS: [&str; 3] = ["payer", "payee", "amount"];
 pub(crate) const FAULT_COLUMNS: [&str; 5] = ["time_s", "node", "kind", "duration_s", "value"];
 pub(crate) const WAYPOINT_COLUMNS: [&str; 4] = ["time_s", "node", "x_m", "y_m"];
 
@@ -52,6 +53,10 @@ impl Scenario {
             payments,
             faults: match find_table(directory, "faults")? {
                 Some(path) => loader.load_faults(&path)?,
+                None => Vec::new(),
+            },
+            past_purchases: match find_table(directory, "past_purchases")? {
+                Some(path) => loader.load_past_purchases(&path)?,
                 None => Vec::new(),
             },
             contacts: match find_table(directory, "contacts")? {
@@ -150,6 +155,13 @@ fn parse_position(row: &Row) -> Result<Position, String> {
     Ok(Position { x_m, y_m })
 }
 
+fn parse_amount(row: &Row) -> Result<u64, String> {
+    match row.get_cell("amount").parse_integer(MAX_AMOUNT_CENTS)? {
+        0 => Err(row.get_cell("amount").describe_error("at least 1 cent")),
+        amount_cents => Ok(amount_cents),
+    }
+}
+
 fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
     let kinds = [
         FaultKind::Reboot,
@@ -238,13 +250,10 @@ impl Loader {
                 time_us: parse_seconds(row.get_cell("time_s"))?,
                 payer,
                 payee,
-                amount_cents: row.get_cell("amount").parse_integer(MAX_AMOUNT_CENTS)?,
+                amount_cents: parse_amount(row)?,
                 timeout_us: parse_seconds(row.get_cell("timeout_s"))?,
                 method: row.get_cell("method").parse_choice(&Method::NAMES)?,
             };
-            if payment.amount_cents == 0 {
-                return Err(row.get_cell("amount").describe_error("at least 1 cent"));
-            }
             if payment.time_us > self.duration_us + MAX_PAYMENT_OVERSHOOT_US {
                 let [overshoot_s, duration_s] =
                     [MAX_PAYMENT_OVERSHOOT_US, self.duration_us].map(format_seconds);
@@ -255,6 +264,16 @@ impl Loader {
             Ok(())
         })?;
         Ok(payments)
+    }
+
+    fn load_past_purchases(&self, path: &Path) -> Result<Vec<PastPurchase>, Error> {
+        let mut purchases = Vec::new();
+        read_table(path, &PAST_PURCHASE_COLUMNS, &[], |row| {
+            let (payer, payee) = self.parse_pair(row, ["payer", "payee"])?;
+            purchases.push(PastPurchase { payer, payee, amount_cents: parse_amount(row)? });
+            Ok(())
+        })?;
+        Ok(purchases)
     }
 
     fn load_faults(&self, path: &Path) -> Result<Vec<Fault>, Error> {

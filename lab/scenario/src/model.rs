@@ -1,5 +1,7 @@
 //! The in-memory form of a scenario directory.
 
+use std::collections::BTreeMap;
+
 use meshpay_base::NodeKind;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,8 @@ pub struct Scenario {
     pub payments: Vec<Payment>,
     /// Sorted by time.
     pub faults: Vec<Fault>,
+    /// What the wallets prepare for the outage with, in file order.
+    pub past_purchases: Vec<PastPurchase>,
 }
 
 impl Scenario {
@@ -42,6 +46,7 @@ impl Scenario {
             contacts: Contacts::Stored(Vec::new()),
             payments: Vec::new(),
             faults: Vec::new(),
+            past_purchases: Vec::new(),
         }
     }
 
@@ -66,6 +71,15 @@ impl Scenario {
     pub fn get_setup_us(&self, contact: Contact) -> u64 {
         let is_backbone = self.is_backbone_link([contact.node_a, contact.node_b]);
         self.settings.list_radios()[usize::from(is_backbone)].setup_us
+    }
+
+    /// Returns the past purchases by payer.
+    pub fn group_past_purchases(&self) -> BTreeMap<NodeId, Vec<PastPurchase>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for purchase in &self.past_purchases {
+            groups.entry(purchase.payer).or_default().push(*purchase);
+        }
+        groups
     }
 
     /// Combines overlapping faults into per-node intervals.
@@ -177,6 +191,17 @@ impl Method {
     /// The names in `payments.csv`.
     pub(crate) const NAMES: [(&str, Method); 2] =
         [("invoice", Method::Invoice), ("address", Method::Address)];
+}
+
+/// A counter purchase before the storm. It moves no money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PastPurchase {
+    /// The customer.
+    pub payer: NodeId,
+    /// The vendor; never the payer.
+    pub payee: NodeId,
+    /// Positive.
+    pub amount_cents: u64,
 }
 
 /// An offered payment.

@@ -9,8 +9,8 @@ use flate2::write::GzEncoder;
 
 use crate::generator::GENERATOR_VERSION;
 use crate::load::{
-    CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES, PAYMENT_COLUMNS,
-    SETTINGS_FILE_NAME, WAYPOINT_COLUMNS, get_table_paths,
+    CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES, PAST_PURCHASE_COLUMNS,
+    PAYMENT_COLUMNS, SETTINGS_FILE_NAME, WAYPOINT_COLUMNS, get_table_paths,
 };
 use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
@@ -18,7 +18,8 @@ use crate::{
     StagedOutput, format_seconds,
 };
 
-const TABLE_NAMES: [&str; 6] = ["nodes", "channels", "contacts", "payments", "faults", "waypoints"];
+const TABLE_NAMES: [&str; 7] =
+    ["nodes", "channels", "contacts", "payments", "faults", "waypoints", "past_purchases"];
 
 /// Tables with more rows than this are written as `NAME.csv.gz`.
 const MAX_PLAIN_ROW_COUNT: usize = 100_000;
@@ -57,6 +58,13 @@ impl Scenario {
         write_table(directory, "payments", PAYMENT_COLUMNS, payments)?;
         write_table(directory, "faults", FAULT_COLUMNS, self.faults.iter().map(format_fault))?;
         write_table(directory, "waypoints", WAYPOINT_COLUMNS, waypoints)?;
+        if !self.past_purchases.is_empty() {
+            let rows = self.past_purchases.iter().map(|purchase| {
+                [purchase.payer.into(), purchase.payee.into(), purchase.amount_cents]
+                    .map(|value| value.to_string())
+            });
+            write_table(directory, "past_purchases", PAST_PURCHASE_COLUMNS, rows)?;
+        }
         let path = directory.join(SETTINGS_FILE_NAME);
         let text =
             self.format_settings().map_err(|error| Error::from_file(&path, error.to_string()))?;

@@ -11,6 +11,7 @@ mod disruptions;
 mod drain;
 mod faulty_backend;
 mod machine;
+mod preparation;
 mod replay;
 mod reservations;
 mod tasks;
@@ -282,6 +283,7 @@ impl<'a> Town<'a> {
             let is_dishonest = self.disruptions.dishonest_nodes.contains_key(&node);
             self.push_record(Entry::Identity { node, address, public_key, is_dishonest });
         }
+        self.schedule_preparation();
         self.schedule_payments();
         self.schedule_disruptions();
         self.run_until(-1)

@@ -13,7 +13,7 @@ impl Node {
     /// if an effect may have caused more work.
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
         self.handle_effects(now, store);
-        self.resume_waiting_payments(now);
+        self.resume_waiting_payments(now, store);
         self.run_pathfinder(now, store);
         self.start_due_visit(now.monotonic);
         self.send_channel_queries(now.monotonic);
@@ -118,7 +118,7 @@ impl Node {
 
     fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
         self.pathfinder.handle_status(now, &payment);
-        self.policy_driver.handle_payment_status(&payment);
+        self.policy_driver.handle_payment_status(now, &payment);
         if payment.status != PaymentStatus::Pending {
             self.reservations.cancel_deferred_search(payment.order.id);
         }

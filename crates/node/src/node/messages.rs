@@ -7,7 +7,7 @@ use meshpay_protocol::{NodeKey, Outgoing, Store, StoreError, Topic};
 use super::Node;
 use crate::pathfinding::MeshRadio;
 use crate::retransmit::Path;
-use crate::transport::{Received, decode_locator};
+use crate::transport::{Received, decode_locator, is_encrypted};
 
 impl Node {
     pub(super) fn handle_mesh_event(
@@ -90,7 +90,13 @@ impl Node {
                 let radio = MeshRadio { mesh: &self.mesh, now: instant };
                 self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
             }
-            Some(Received::Advert(advert)) => self.handle_advert(now, store, source, advert),
+            Some(Received::Reservation(message)) => {
+                let tunneled = self.handle_reservation_message(now, store, source, message);
+                if let Some((sender, payload)) = tunneled.filter(|it| is_encrypted(&it.1)) {
+                    self.handle_payload(now, store, sender, &payload, false)?;
+                }
+                true
+            }
             Some(Received::Duplicate) => true,
             None => false,
         };
@@ -116,7 +122,9 @@ impl Node {
         if let Some(message) = self.transport.pack(now, outgoing, retry_count, spread) {
             self.counters.payment_message_count += 1;
             self.counters.payment_message_bytes += message.payload.len() as u64;
-            self.mesh.send(now, message);
+            if !self.tunnel_message(now, &outgoing.message, &message) || retry_count > 0 {
+                self.mesh.send(now, message);
+            }
         }
     }
 }

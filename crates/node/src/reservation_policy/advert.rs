@@ -1,4 +1,4 @@
-//! How a busy vendor invites its radio neighbors to reserve money before their first purchase.
+//! How a busy vendor invites customers to reserve money before their first purchase.
 
 use std::time::Duration;
 
@@ -8,11 +8,13 @@ use meshpay_protocol::limits::MAX_LOCATOR_BYTES;
 use meshpay_protocol::text::{Contact, MAX_TEXT_LENGTH};
 use serde::{Deserialize, Serialize};
 
-use super::{Habits, take_percent};
+use super::PurchaseHistory;
+use super::funds::take_percent;
+use crate::api::ReceivingRoom;
 use crate::fifo_map::FifoMap;
 
-/// A node with fewer sales in about a day is no vendor.
-const MIN_SALE_COUNT: f32 = 10.0;
+/// A node with fewer sales in about a day, and fewer reservations, is no vendor.
+const MIN_CUSTOMER_COUNT: u32 = 10;
 /// Customers reserve where purchases are slow. A vendor advertises once it has this many funding
 /// locks per recent sale, so nobody does in a connected town.
 const MIN_LOCKS_PER_SALE: f32 = 0.1;
@@ -24,11 +26,12 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 const INBOUND_LIFETIME: Duration = Duration::from_secs(60);
 const REMEMBERED_NEIGHBOR_COUNT: usize = 256;
 
-/// Unauthenticated advice from a radio neighbor. Following it can lock money, but not lose it.
+/// Unauthenticated advice. Following it can lock money, but not lose it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Advert {
     pub vendor: Contact,
-    pub typical_amount: Amount,
+    /// Absent before the vendor's first sale.
+    pub typical_amount: Option<Amount>,
 }
 
 impl Advert {
@@ -45,7 +48,42 @@ pub(crate) struct Inbound {
     pub balance: Amount,
     /// What their funding locks hold, also those that this node relays.
     pub reserved: Amount,
+    /// What further funding locks may hold.
+    pub free: Amount,
     pub reservation_count: usize,
+    /// The sum of the capacities of those reservations.
+    pub capacity: Amount,
+}
+
+impl Inbound {
+    /// About how many customers the node has. `None` if it is no vendor.
+    pub fn count_customers(&self, time: Timestamp, history: &PurchaseHistory) -> Option<u32> {
+        let count = (history.get_sales(time).0 as u32).max(self.reservation_count as u32);
+        (count >= MIN_CUSTOMER_COUNT).then_some(count)
+    }
+
+    pub fn has_room_for_strangers(&self) -> bool {
+        let total = [self.balance, self.reserved].into_iter().sum();
+        self.reserved < take_percent(total, MAX_RESERVED_PERCENT)
+    }
+
+    pub fn describe_room(&self, time: Timestamp, history: &PurchaseHistory) -> ReceivingRoom {
+        let mean = self.capacity.0.checked_div(self.reservation_count as u64).map(Amount);
+        let typical_reservation = mean.unwrap_or_else(|| history.estimate_customer_target());
+        let free_reservation_count = self.free.0 / typical_reservation.0.max(1);
+        let customer_count = self.count_customers(time, history);
+        let unreserved_count =
+            u64::from(customer_count.unwrap_or(0)).saturating_sub(self.reservation_count as u64);
+        ReceivingRoom {
+            is_vendor: customer_count.is_some(),
+            has_room: free_reservation_count >= unreserved_count.max(1),
+            reservation_count: self.reservation_count,
+            reserved: self.reserved,
+            free: self.free,
+            typical_reservation,
+            free_reservation_count,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -56,28 +94,28 @@ pub(crate) struct Advertiser {
 }
 
 impl Advertiser {
-    /// Returns the typical amount to advertise to the new radio neighbor `neighbor`, if any.
-    pub fn offer_advert(
+    /// Returns whether the new radio neighbor `neighbor` is to get an advert.
+    pub fn admit_advert(
         &mut self,
         (now, time): (Instant, Timestamp),
-        habits: &Habits,
+        history: &PurchaseHistory,
         neighbor: Address,
         get_inbound: impl FnOnce() -> Inbound,
-    ) -> Option<Amount> {
-        let (sale_count, typical_amount) = habits.get_sales(time);
-        if sale_count < MIN_SALE_COUNT
+    ) -> bool {
+        let sale_count = history.get_sales(time).0;
+        if sale_count < MIN_CUSTOMER_COUNT as f32
             || self.sent_at.get(&neighbor).is_some_and(|sent_at| now < *sent_at + REPEAT_INTERVAL)
         {
-            return None;
+            return false;
         }
         self.inbound.take_if(|(_, expires_at)| *expires_at <= now);
-        let (Inbound { balance, reserved, reservation_count }, _) =
+        let (inbound, _) =
             *self.inbound.get_or_insert_with(|| (get_inbound(), now + INBOUND_LIFETIME));
-        let has_room =
-            reserved < take_percent([balance, reserved].into_iter().sum(), MAX_RESERVED_PERCENT);
-        (has_room && reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count).then(|| {
+        let is_due = inbound.has_room_for_strangers()
+            && inbound.reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count;
+        if is_due {
             self.sent_at.insert(neighbor, now);
-            typical_amount
-        })
+        }
+        is_due
     }
 }

@@ -1,101 +1,135 @@
 //! Connects the reservation policy with the rest of the node.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind, Now, Timestamp};
+use meshpay_base::{Address, Instant, NodeKind, Now, Rate, Timestamp, TokenBucket};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, Engine, Payment, PaymentId, PaymentStatus, ReservationPhase,
-    Store, StoreError,
+    Activity, Amount, ChannelPhase, ChannelView, Engine, NodeKey, Payment, PaymentId, Refusal,
+    ReservationId, ReservationPhase, ReservationView, Store, StoreError,
 };
 
-use super::advert::{Advert, Advertiser, Inbound};
-use super::{Action, Funds, Habits, ReservationOptions, ReservationPolicy, get_unspent, tag_id};
+use super::advert::{Advertiser, Inbound};
+use super::funds::take_percent;
+use super::record::PolicyRecord;
+use super::release::{EchoTarget, Releaser};
+use super::{
+    Action, Advert, Funds, Listing, Origin, ReservationOptions, ReservationPolicy, VendorDirectory,
+};
+use crate::api::Preparation;
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservations::Reservations;
-use crate::transport::pack_advert;
+use crate::reservations::{ReservationMessage, Reservations};
 use crate::wallet::get_fee_limit;
 
-/// How long the policy's reservation looks for routes.
+/// How long a reservation looks for routes: over the radio, and in a preparation.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
-/// The habits are stored this long after a change, so that a burst of payments writes them once.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The record is stored this long after a change, so that a burst of payments writes it once.
 const STORE_DELAY: Duration = Duration::from_secs(30);
-/// A payment stops waiting for released money this long before its deadline, so that it fails for
-/// the lack of funds and not by its timeout.
-const RELEASE_WAIT_MARGIN: Duration = Duration::from_millis(500);
+/// The history entries in which a preparation looks for payees whose address the record lacks.
+const PAYEE_ENTRY_COUNT: usize = 1000;
+const ECHO_REPLY_RATE: Rate = Rate::per_second(20, 100);
 
 /// The policy, and what the node keeps for it.
 #[derive(Debug)]
 pub(crate) struct PolicyDriver {
     pub policy: ReservationPolicy,
+    pub(super) releaser: Releaser,
     advertiser: Advertiser,
+    directory: VendorDirectory,
+    /// What the next timeout carries out.
+    due_actions: Vec<Action>,
+    echo_bucket: TokenBucket,
     store_at: Option<Instant>,
-    /// The payments whose search starts when closed reservations have returned their money.
-    waiting_payments: BTreeMap<PaymentId, RouteRequest>,
 }
 
 impl PolicyDriver {
-    /// Habits that do not decode are learned anew.
     pub fn load(
         options: ReservationOptions,
         engine: &Engine,
         store: &dyn Store,
         now: Instant,
     ) -> Result<Self, StoreError> {
-        let habits = match engine.get_wallet_record::<Habits>(store) {
-            Err(StoreError::Corrupt { .. }) => None,
-            result => result?,
-        };
         Ok(Self {
-            policy: ReservationPolicy::new(options, habits.unwrap_or_default(), now),
+            policy: ReservationPolicy::new(options, PolicyRecord::load(engine, store)?, now),
+            releaser: Releaser::default(),
             advertiser: Advertiser::default(),
+            directory: VendorDirectory::default(),
+            due_actions: Vec::new(),
+            echo_bucket: TokenBucket::default(),
             store_at: None,
-            waiting_payments: BTreeMap::new(),
         })
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let wait_ends = self.waiting_payments.values().map(get_wait_end);
-        wait_ends.chain(self.store_at).chain(self.policy.get_next_deadline()).min()
+        let deadlines = [
+            self.policy.get_next_deadline(),
+            self.policy.get_follow_up_deadline(),
+            self.releaser.get_next_deadline(),
+            self.directory.get_next_deadline(),
+            self.due_actions.first().map(|_| Instant(0)),
+            self.store_at,
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
-    pub fn handle_payment_status(&mut self, payment: &Payment) {
-        self.policy.handle_payment_status(payment);
-        if payment.status != PaymentStatus::Pending {
-            self.waiting_payments.remove(&payment.order.id);
+    pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
+        self.policy.handle_payment_status(now, payment);
+        self.due_actions.extend(self.releaser.handle_payment_status(payment));
+    }
+
+    /// Notes the new phase of a reservation of either role.
+    pub fn handle_reservation_phase(&mut self, now: Instant, view: &ReservationView) {
+        if !view.is_outgoing {
+            self.directory.schedule_flush(now);
+        } else if view.phase == ReservationPhase::Open {
+            self.policy.schedule_upkeep(now);
         }
     }
 }
 
-fn get_wait_end(request: &RouteRequest) -> Instant {
-    Instant(request.deadline.0.saturating_sub(RELEASE_WAIT_MARGIN.as_micros() as u64))
-}
-
-fn is_usable(channel: &ChannelView) -> bool {
+pub(super) fn is_usable(channel: &ChannelView) -> bool {
     matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
 }
 
 fn measure_funds(engine: &Engine, reservations: &Reservations, time: Timestamp) -> Funds {
-    let balance = engine.iter_channels().filter(is_usable).map(|channel| channel.own_balance).sum();
-    Funds { time, balance, reservations: reservations.list_outgoing(engine) }
-}
-
-fn measure_inbound(engine: &Engine) -> Inbound {
-    let channels = Vec::from_iter(engine.iter_channels());
-    Inbound {
-        balance: channels.iter().map(|channel| channel.peer_balance).sum(),
-        reserved: channels.iter().map(|channel| channel.funding.incoming_amount).sum(),
-        reservation_count: engine.iter_incoming_reservations().count(),
+    let channels = Vec::from_iter(engine.iter_channels().filter(is_usable));
+    Funds {
+        time,
+        balance: channels.iter().map(|channel| channel.own_balance).sum(),
+        offered: channels.iter().map(|channel| channel.funding.outgoing_amount).sum(),
+        reservations: reservations.list_outgoing(engine),
     }
 }
 
-/// Whether the money that is on its way back is both needed and enough for `amount`.
-fn awaits_release(funds: &Funds, amount: Amount) -> bool {
-    let closing = funds.reservations.iter().filter(|view| view.phase == ReservationPhase::Closing);
-    let expected: Amount = closing.map(get_unspent).chain([funds.balance]).sum();
-    funds.balance < amount && amount <= expected
+/// `max_percent` is the share of a channel that funding locks may hold.
+fn measure_inbound(engine: &Engine, max_percent: u8) -> Inbound {
+    let channels = Vec::from_iter(engine.iter_channels().filter(is_usable));
+    let compute_free = |channel: &ChannelView| {
+        let reserved = channel.funding.incoming_amount;
+        let total = [channel.peer_balance, reserved].into_iter().sum();
+        take_percent(total, max_percent.min(100).into()).saturating_sub(reserved)
+    };
+    let capacities = Vec::from_iter(engine.iter_incoming_reservations().map(|it| it.capacity));
+    Inbound {
+        balance: channels.iter().map(|channel| channel.peer_balance).sum(),
+        reserved: channels.iter().map(|channel| channel.funding.incoming_amount).sum(),
+        free: channels.iter().map(compute_free).sum(),
+        reservation_count: capacities.len(),
+        capacity: capacities.into_iter().sum(),
+    }
+}
+
+/// The payees of the latest payments, without routing hints.
+fn list_old_payees(store: &dyn Store) -> Result<Vec<Contact>, StoreError> {
+    let entries = Engine::list_history(store, None, PAYEE_ENTRY_COUNT)?.into_iter().rev();
+    let payees = entries.filter_map(|entry| {
+        let Activity::Sent(payment) = entry.activity else { return None };
+        let (key, locator) = (payment.order.payee, payment.order.payee_locator);
+        Some(Contact { key, kind: NodeKind::Phone, locator, hints: Vec::new() })
+    });
+    Ok(payees.collect())
 }
 
 impl Node {
@@ -103,8 +137,68 @@ impl Node {
         (now.monotonic, self.engine.get_time(now))
     }
 
-    fn measure_funds(&self, now: Now) -> Funds {
+    pub(super) fn measure_funds(&self, now: Now) -> Funds {
         measure_funds(&self.engine, &self.reservations, self.engine.get_time(now))
+    }
+
+    /// Plans the reservations for an outage, and opens them unless `is_dry_run`.
+    pub(crate) fn prepare_for_outage(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        purchases: &[(Contact, Amount)],
+        is_dry_run: bool,
+    ) -> Result<Preparation, StoreError> {
+        let (funds, mut policy) = (self.measure_funds(now), self.policy_driver.policy.clone());
+        let (directory, payees) = (&self.policy_driver.directory, list_old_payees(store)?);
+        let mut plan =
+            policy.plan_preparation(now.monotonic, &funds, directory, (purchases, payees));
+        let inbound = measure_inbound(&self.engine, self.config.funding.max_channel_percent);
+        let room = inbound.describe_room(funds.time, &policy.record.history);
+        if !is_dry_run {
+            self.policy_driver.policy = policy;
+            for (payee, planned) in plan.reservations.iter_mut().filter(|it| it.1.amount.0 > 0) {
+                let result = self.open_automatic(now, payee, planned.amount, Origin::Prepared);
+                planned.id = result.inspect_err(|_| planned.amount = Amount::ZERO).ok();
+            }
+            self.store_policy_record();
+        }
+        let reservations = plan.reservations.into_iter().map(|(_, planned)| planned).collect();
+        Ok(Preparation {
+            reservations,
+            budget: plan.budget,
+            vendor_budget: plan.vendor_budget,
+            room,
+        })
+    }
+
+    /// Sets the user's switch. Turning it off also ends the reservations that are not open yet.
+    pub(crate) fn set_automatic_reservations(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        is_enabled: bool,
+    ) {
+        self.policy_driver.policy.record.is_enabled = Some(is_enabled);
+        if !is_enabled {
+            self.cancel_opening(now, store, |_| true);
+        }
+        self.store_policy_record();
+    }
+
+    /// Notes that the user has closed a reservation at `payee`, or with not `is_declined` opened one.
+    pub(crate) fn set_payee_declined(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        payee: NodeKey,
+        is_declined: bool,
+    ) {
+        self.policy_driver.policy.record.set_declined(payee.to_address(), is_declined);
+        if is_declined {
+            self.cancel_opening(now, store, |view| view.peer == payee);
+        }
+        self.store_policy_record();
     }
 
     /// Tells the policy of a new payment, which is a purchase if it has an `invoice_amount`.
@@ -117,133 +211,111 @@ impl Node {
     ) {
         let times = self.get_times(now);
         self.policy_driver.policy.handle_payment_start(times, id, payee, invoice_amount);
-        self.schedule_habit_write(now.monotonic);
+        self.schedule_record_write(now.monotonic);
     }
 
     /// Tells the policy of a new invoice.
     pub(crate) fn observe_sale(&mut self, now: Now, amount: Amount) {
-        self.policy_driver.policy.habits.record_sale(self.engine.get_time(now), amount);
-        self.schedule_habit_write(now.monotonic);
+        self.policy_driver.policy.record.history.record_sale(self.engine.get_time(now), amount);
+        self.schedule_record_write(now.monotonic);
     }
 
-    /// Sends this vendor's advert, if it has one, to the new radio neighbor `neighbor`.
+    /// Tells the new `neighbor` of this vendor, or over the internet of all known ones.
     pub(crate) fn send_advert(&mut self, now: Now, neighbor: Address) {
+        if self.has_internet_link(now.monotonic, neighbor) {
+            return self.policy_driver.directory.add_peer(now.monotonic, neighbor);
+        }
         let (times, engine) = (self.get_times(now), &self.engine);
+        let get_inbound = || measure_inbound(engine, self.config.funding.max_channel_percent);
         let PolicyDriver { policy, advertiser, .. } = &mut self.policy_driver;
         if policy.options.advertise
             && engine.find_reservation_peer_key(neighbor).is_none()
-            && let Some(typical_amount) =
-                advertiser.offer_advert(times, &policy.habits, neighbor, || measure_inbound(engine))
+            && advertiser.admit_advert(times, &policy.record.history, neighbor, get_inbound)
         {
-            let advert = Advert { vendor: self.make_address(now.monotonic), typical_amount };
-            self.mesh.send(now.monotonic, pack_advert(neighbor, &advert));
+            let message = ReservationMessage::Advert(self.make_advert(now));
+            self.send_reservation_message(now.monotonic, neighbor, &message);
         }
     }
 
-    /// Handles an `advert` from `source`. Returns whether that is a radio neighbor and its vendor.
-    pub(crate) fn handle_advert(
+    /// Handles `message` from `source`. Returns the sender and the payload of a protocol message that
+    /// it has brought.
+    pub(crate) fn handle_reservation_message(
         &mut self,
         now: Now,
         store: &dyn Store,
         source: Address,
-        advert: Advert,
-    ) -> bool {
-        let is_valid = advert.vendor.key.to_address() == source
-            && self.mesh.iter_neighbors().any(|(address, _)| address == source);
-        if is_valid && self.config.kind == NodeKind::Phone {
-            let times = self.get_times(now);
-            let get_funds = || measure_funds(&self.engine, &self.reservations, times.1);
-            let actions = self.policy_driver.policy.handle_advert(times, advert, get_funds);
-            self.apply_actions(now, store, actions);
+        message: ReservationMessage,
+    ) -> Option<(Address, Vec<u8>)> {
+        let times @ (instant, time) = self.get_times(now);
+        match message {
+            ReservationMessage::Advert(advert) => {
+                if self.config.kind == NodeKind::Phone
+                    && advert.vendor.key.to_address() == source
+                    && self.mesh.iter_neighbors().any(|(address, _)| address == source)
+                {
+                    let get_funds = || measure_funds(&self.engine, &self.reservations, time);
+                    let actions = self.policy_driver.policy.handle_advert(time, advert, get_funds);
+                    self.apply_actions(now, store, actions);
+                }
+            }
+            ReservationMessage::Vendors(listings) => {
+                if self.engine.get_peer_key(source).is_some()
+                    && self.has_internet_link(instant, source)
+                {
+                    self.policy_driver.directory.merge(times, listings);
+                }
+            }
+            ReservationMessage::Tunnel(packet) => {
+                let (sender, packet) = self.forward_tunnel_packet(instant, source, packet)?;
+                if !packet.payload.is_empty() {
+                    return Some((sender, packet.payload));
+                } else if packet.is_for_beneficiary {
+                    self.start_tunnel_packet(instant, packet.id, false, Vec::new());
+                } else {
+                    self.policy_driver.releaser.handle_echo_reply(EchoTarget::Path(packet.id));
+                }
+            }
+            ReservationMessage::EchoRequest => {
+                if self.policy_driver.echo_bucket.try_consume(instant, ECHO_REPLY_RATE, 1) {
+                    self.send_reservation_message(instant, source, &ReservationMessage::EchoReply);
+                }
+            }
+            ReservationMessage::EchoReply => {
+                self.policy_driver.releaser.handle_echo_reply(EchoTarget::Payee(source));
+            }
         }
-        is_valid
+        None
     }
 
     pub(crate) fn handle_policy_timeout(&mut self, now: Now, store: &dyn Store) {
         let (instant, time) = self.get_times(now);
-        while self.policy_driver.policy.get_next_deadline().is_some_and(|due_at| due_at <= instant)
-        {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
+        let actions = std::mem::take(&mut self.policy_driver.due_actions);
+        self.apply_actions(now, store, actions);
+        while is_due(self.policy_driver.policy.get_next_deadline()) {
             let get_funds = || measure_funds(&self.engine, &self.reservations, time);
             let kiosk_count = self.mesh.get_reachable_kiosk_count();
             let actions =
                 self.policy_driver.policy.handle_timeout((instant, time), kiosk_count, get_funds);
             self.apply_actions(now, store, actions);
         }
-        self.resume_waiting_payments(now);
-        if self.policy_driver.store_at.take_if(|store_at| *store_at <= instant).is_some() {
-            self.policy_driver.policy.habits.is_changed = false;
-            self.engine.put_wallet_record(&self.policy_driver.policy.habits);
+        if is_due(self.policy_driver.policy.get_follow_up_deadline()) {
+            self.continue_preparation(now, store);
+        }
+        if is_due(self.policy_driver.directory.get_next_deadline()) {
+            self.flush_directory(now);
+        }
+        if is_due(self.policy_driver.store_at) {
+            // Sales may have made this node a vendor.
+            self.policy_driver.directory.schedule_flush(instant);
+            self.store_policy_record();
         }
     }
 
-    /// Starts the search of the payment `id`, after taking back reserved money if it needs that.
-    pub(crate) fn start_funded_search(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        id: PaymentId,
-        request: RouteRequest,
-    ) {
-        if self.engine.iter_reservations().next().is_none() {
-            return self.start_payment_search(now.monotonic, id, &request);
-        }
-        let waiting = self.policy_driver.waiting_payments.values();
-        let amount: Amount = waiting.map(|other| other.amount).chain([request.amount]).sum();
-        let with_fee = [amount, request.max_fee].into_iter().sum();
-        let ids =
-            self.policy_driver.policy.plan_release(&self.measure_funds(now), amount, with_fee);
-        self.apply_actions(now, store, ids.into_iter().map(Action::Close).collect());
-        self.policy_driver.waiting_payments.insert(id, request);
-        self.resume_waiting_payments(now);
-    }
-
-    /// What a payment of `amount` would first take back from reservations, by hop.
-    pub(crate) fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
-        let funds = self.measure_funds(now);
-        let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
-        let ids = self.policy_driver.policy.plan_release(&funds, amount, with_fee);
-        let mut released_cents = BTreeMap::new();
-        for view in &funds.reservations {
-            if (ids.contains(&view.id) || view.phase == ReservationPhase::Closing)
-                && let Some(path) = &view.path
-            {
-                let senders = std::iter::once(self.key.to_address()).chain(path.nodes.clone());
-                for (sender, receiver) in senders.zip(&path.nodes) {
-                    *released_cents.entry([sender, *receiver]).or_default() += get_unspent(view).0;
-                }
-            }
-        }
-        released_cents
-    }
-
-    /// What a payment can take back from the policy's reservations.
-    pub(crate) fn sum_releasable_funds(&self, now: Now) -> Amount {
-        let funds = self.measure_funds(now);
-        funds.iter_managed().filter(|view| view.path.is_some()).map(get_unspent).sum()
-    }
-
-    /// Starts the search of each waiting payment that has its money, or cannot get it in time.
-    pub(crate) fn resume_waiting_payments(&mut self, now: Now) {
-        if self.policy_driver.waiting_payments.is_empty() {
-            return;
-        }
-        let mut funds = self.measure_funds(now);
-        for (id, request) in std::mem::take(&mut self.policy_driver.waiting_payments) {
-            if awaits_release(&funds, request.amount) && now.monotonic < get_wait_end(&request) {
-                self.policy_driver.waiting_payments.insert(id, request);
-            } else {
-                funds.balance = funds.balance.saturating_sub(request.amount);
-                // The router hears of a new balance only after its commit.
-                for channel in self.engine.iter_channels().filter(is_usable) {
-                    self.pathfinder.update_channel(
-                        now.monotonic,
-                        channel.peer.to_address(),
-                        &channel,
-                    );
-                }
-                self.start_payment_search(now.monotonic, id, &request);
-            }
-        }
+    /// Whether the wallet can still afford the reservation `id`, for which a route has been found.
+    pub(crate) fn is_reservation_affordable(&self, now: Now, id: ReservationId) -> bool {
+        Origin::from_id(id).is_none()
+            || self.policy_driver.policy.is_within_budget(&self.measure_funds(now), id)
     }
 
     pub(crate) fn start_payment_search(
@@ -256,24 +328,99 @@ impl Node {
         self.pathfinder.start_search(&radio, SearchSubject::Payment(id), request);
     }
 
-    fn apply_actions(&mut self, now: Now, store: &dyn Store, actions: Vec<Action>) {
+    /// A preparation continues only while the internet is up.
+    fn continue_preparation(&mut self, now: Now, store: &dyn Store) {
+        let peers = Vec::from_iter(self.engine.iter_channels().map(|it| it.peer.to_address()));
+        if !peers.into_iter().any(|peer| self.has_internet_link(now.monotonic, peer)) {
+            return self.policy_driver.policy.end_preparation();
+        }
+        let jitter = f32::from(self.engine.draw_reservation_id().0[0]) / 256.0;
+        let funds = self.measure_funds(now);
+        let PolicyDriver { policy, directory, .. } = &mut self.policy_driver;
+        let action = policy.continue_preparation(now.monotonic, &funds, directory, jitter);
+        self.apply_actions(now, store, action);
+    }
+
+    fn make_advert(&self, now: Now) -> Advert {
+        let sales = self.policy_driver.policy.record.history.get_sales(self.engine.get_time(now));
+        Advert { vendor: self.make_address(now.monotonic), typical_amount: sales.1 }
+    }
+
+    /// Lists this node if it is a vendor, and sends the directory's changes to the channel peers.
+    fn flush_directory(&mut self, now: Now) {
+        let (instant, time) = self.get_times(now);
+        let (mut directory, policy) =
+            (std::mem::take(&mut self.policy_driver.directory), &self.policy_driver.policy);
+        let inbound = measure_inbound(&self.engine, self.config.funding.max_channel_percent);
+        if let Some(customer_count) = inbound.count_customers(time, &policy.record.history)
+            && policy.options.advertise
+        {
+            let (advert, has_room) = (self.make_advert(now), inbound.has_room_for_strangers());
+            let listing =
+                Listing { advert, customer_count, has_room, issued_at: time, hop_count: 0 };
+            directory.publish(listing);
+        }
+        for (peer, listings) in directory.flush(instant, |it| self.has_internet_link(instant, it)) {
+            self.send_reservation_message(instant, peer, &ReservationMessage::Vendors(listings));
+        }
+        self.policy_driver.directory = directory;
+    }
+
+    fn cancel_opening(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        is_match: impl Fn(&ReservationView) -> bool,
+    ) {
+        let funds = self.measure_funds(now);
+        let opening = funds.iter_automatic().filter(|it| it.phase == ReservationPhase::Opening);
+        let actions = opening.filter(|view| is_match(view)).map(|view| Action::Close(view.id));
+        self.apply_actions(now, store, actions);
+    }
+
+    fn open_automatic(
+        &mut self,
+        now: Now,
+        payee: &Contact,
+        capacity: Amount,
+        origin: Origin,
+    ) -> Result<ReservationId, Refusal> {
+        let id = origin.tag_id(self.engine.draw_reservation_id());
+        let timeout = match origin {
+            Origin::Learned => SEARCH_TIMEOUT,
+            Origin::Prepared => PREPARATION_TIMEOUT,
+        };
+        self.open_reservation(now, id, payee, (capacity, get_fee_limit(capacity, None)), timeout)?;
+        Ok(id)
+    }
+
+    pub(super) fn apply_actions(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        actions: impl IntoIterator<Item = Action>,
+    ) {
         for action in actions {
             match action {
-                Action::Open { payee, capacity } => {
-                    let id = tag_id(self.engine.draw_reservation_id());
-                    let amounts = (capacity, get_fee_limit(capacity, None));
-                    // At the limit on reservations, the payee's purchases take a route.
-                    self.open_reservation(now, id, &payee, amounts, SEARCH_TIMEOUT).ok();
+                // At the limit on reservations, the payee's purchases take a route.
+                Action::Open { payee, capacity, origin } => {
+                    self.open_automatic(now, &payee, capacity, origin).ok();
                 }
                 Action::Close(id) => drop(self.close_reservation(now, store, id)),
             }
         }
-        self.schedule_habit_write(now.monotonic);
+        self.schedule_record_write(now.monotonic);
     }
 
-    fn schedule_habit_write(&mut self, now: Instant) {
-        if self.policy_driver.policy.habits.is_changed {
+    fn schedule_record_write(&mut self, now: Instant) {
+        if self.policy_driver.policy.record.history.is_changed {
             self.policy_driver.store_at.get_or_insert(now + STORE_DELAY);
         }
+    }
+
+    fn store_policy_record(&mut self) {
+        let PolicyDriver { policy, store_at, .. } = &mut self.policy_driver;
+        (policy.record.history.is_changed, *store_at) = (false, None);
+        self.engine.put_wallet_record(&policy.record);
     }
 }

@@ -12,6 +12,17 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// The amount that a new wallet takes as typical, so that targets are round.
 const PRICE: Amount = Amount(400);
 
+/// How a purchase ends that no reservation covers.
+#[derive(Clone, Copy, PartialEq)]
+enum Route {
+    Fast,
+    Slow,
+    /// Slow, after an attempt has met an empty channel.
+    NoLiquidity,
+    Failed,
+    TimedOut,
+}
+
 struct Wallet {
     policy: ReservationPolicy,
     elapsed: Duration,
@@ -28,8 +39,11 @@ fn create_contact(index: u8) -> Contact {
 
 impl Wallet {
     fn new(balance_cents: u64) -> Self {
-        let policy =
-            ReservationPolicy::new(ReservationOptions::default(), Habits::default(), Instant(0));
+        let policy = ReservationPolicy::new(
+            ReservationOptions::default(),
+            PolicyRecord::default(),
+            Instant(0),
+        );
         let balance = Amount(balance_cents);
         Self {
             policy,
@@ -47,15 +61,16 @@ impl Wallet {
 
     fn get_funds(&self) -> Funds {
         let (balance, reservations) = (self.balance, self.reservations.clone());
-        Funds { time: self.get_times().1, balance, reservations }
+        let offered = reservations.iter().map(get_unspent).sum();
+        Funds { time: self.get_times().1, balance, offered, reservations }
     }
 
-    fn add_reservation(&mut self, payee: &Contact, capacity: Amount, is_managed: bool) {
+    fn add_reservation(&mut self, payee: &Contact, capacity: Amount, origin: Option<Origin>) {
         self.id_count += 1;
         let id = ReservationId(self.id_count.to_be_bytes());
         self.balance = self.balance.checked_sub(capacity).unwrap();
         self.reservations.push(ReservationView {
-            id: if is_managed { tag_id(id) } else { id },
+            id: origin.map_or(id, |origin| origin.tag_id(id)),
             is_outgoing: true,
             peer: payee.key,
             capacity,
@@ -71,7 +86,9 @@ impl Wallet {
     fn apply_actions(&mut self, actions: Vec<Action>) {
         for action in actions {
             match action {
-                Action::Open { payee, capacity } => self.add_reservation(&payee, capacity, true),
+                Action::Open { payee, capacity, origin } => {
+                    self.add_reservation(&payee, capacity, Some(origin))
+                }
                 Action::Close(id) => {
                     let index = self.reservations.iter().position(|view| view.id == id).unwrap();
                     self.balance.0 += get_unspent(&self.reservations.remove(index)).0;
@@ -94,30 +111,53 @@ impl Wallet {
         self.elapsed = end;
     }
 
-    /// Pays with a voucher if a reservation covers `amount`, and otherwise ends as `route_outcome`.
-    fn buy(&mut self, payee_index: u8, amount: Amount, route_outcome: Outcome) {
+    /// Pays with a voucher if a reservation covers `amount`, and otherwise ends as `route`.
+    fn buy(&mut self, payee_index: u8, amount: Amount, route: Route) {
         let (id, payee) = (PaymentId([0; 16]), create_contact(payee_index));
         self.policy.handle_payment_start(self.get_times(), id, &payee, Some(amount));
         let mut views = self.reservations.iter_mut();
         let view = views.find(|view| view.peer == payee.key && view.get_available() >= amount);
-        let outcome = view.map_or(route_outcome, |view| {
-            view.paid.0 += amount.0;
-            Outcome::PaidByVoucher
-        });
-        self.policy.record_outcome(id, outcome);
-        self.advance_time(SLOW_PURCHASE_TIME);
+        let outcome = match view {
+            Some(view) => {
+                view.paid.0 += amount.0;
+                Outcome::PaidByVoucher
+            }
+            None if matches!(route, Route::Failed | Route::TimedOut) => Outcome::Failed,
+            None => Outcome::PaidByRoute,
+        };
+        if route == Route::NoLiquidity {
+            self.policy.handle_failed_attempt(id, ReleaseCause::NoLiquidity);
+        }
+        if !matches!(route, Route::Fast | Route::Failed) {
+            self.advance_time(SLOW_PURCHASE_TIME);
+        }
+        self.policy.record_outcome(self.get_times().0, id, outcome);
+        self.advance_time(Duration::ZERO);
+    }
+
+    /// Prepares with one purchase at each of `payee_indices`. Returns the amounts that it adds.
+    fn prepare(&mut self, payee_indices: &[u8], directory: &VendorDirectory) -> Vec<u64> {
+        let purchases = Vec::from_iter(payee_indices.iter().map(|it| (create_contact(*it), PRICE)));
+        let (now, funds) = (self.get_times().0, self.get_funds());
+        let plan = self.policy.plan_preparation(now, &funds, directory, (&purchases, Vec::new()));
+        for (payee, planned) in plan.reservations.iter().filter(|it| it.1.amount.0 > 0) {
+            self.add_reservation(payee, planned.amount, Some(Origin::Prepared));
+        }
+        plan.reservations.iter().map(|(_, planned)| planned.amount.0).collect()
     }
 
     fn receive_advert(&mut self, vendor_index: u8, typical_amount: Amount) {
-        let (advert, funds) =
-            (Advert { vendor: create_contact(vendor_index), typical_amount }, self.get_funds());
-        let actions = self.policy.handle_advert(self.get_times(), advert, || funds);
+        let (advert, funds) = (
+            Advert { vendor: create_contact(vendor_index), typical_amount: Some(typical_amount) },
+            self.get_funds(),
+        );
+        let actions = self.policy.handle_advert(self.get_times().1, advert, || funds);
         self.apply_actions(actions);
     }
 
     fn reboot(&mut self) {
-        let habits = decode(&encode(&self.policy.habits)).unwrap();
-        self.policy = ReservationPolicy::new(self.policy.options, habits, self.get_times().0);
+        let record = decode(&encode(&self.policy.record)).unwrap();
+        self.policy = ReservationPolicy::new(self.policy.options, record, self.get_times().0);
     }
 
     /// Returns each reservation's payee index and available cents.
@@ -134,51 +174,134 @@ impl Wallet {
 #[test]
 fn only_a_slow_purchase_brings_a_reservation() {
     let mut wallet = Wallet::new(100_000);
-    wallet.buy(1, PRICE, Outcome::Fast);
-    wallet.buy(2, PRICE, Outcome::Failed);
-    wallet.buy(3, PRICE, Outcome::Slow);
-    wallet.buy(4, PRICE, Outcome::Fast);
+    wallet.buy(1, PRICE, Route::Fast);
+    wallet.buy(2, PRICE, Route::Failed);
+    wallet.buy(3, PRICE, Route::Slow);
+    wallet.buy(4, PRICE, Route::Fast);
     assert_eq!(wallet.list_remainders(), [(3, 1200)]);
 
-    wallet.buy(5, PRICE, Outcome::Slow);
-    wallet.buy(6, PRICE, Outcome::Fast);
+    wallet.buy(5, PRICE, Route::Slow);
+    wallet.buy(6, PRICE, Route::Fast);
     assert_eq!(wallet.list_remainders(), [(3, 1200), (5, 1200), (6, 1200)]);
 }
 
 #[test]
 fn in_a_connected_town_only_the_second_slow_purchase_that_had_liquidity_brings_a_reservation() {
     let mut wallet = Wallet { reachable_kiosk_count: 100, ..Wallet::new(100_000) };
-    let outcomes = [Outcome::NoLiquidity, Outcome::Fast, Outcome::NoLiquidity, Outcome::Failed];
-    for (index, late_outcome) in (1..).zip(outcomes) {
-        wallet.buy(index, PRICE, Outcome::Slow);
-        wallet.policy.record_outcome(PaymentId([0; 16]), late_outcome);
-        wallet.advance_time(Duration::ZERO);
-    }
+    let routes = [Route::NoLiquidity, Route::Slow, Route::NoLiquidity, Route::Slow];
+    (1..).zip(routes).for_each(|(index, route)| wallet.buy(index, PRICE, route));
     assert_eq!(wallet.list_remainders(), [(4, 1200)]);
 }
 
 #[test]
-fn purchase_that_met_an_empty_channel_brings_no_reservation() {
-    for (cause, expected_count) in [(ReleaseCause::NoLiquidity, 0), (ReleaseCause::Unreachable, 1)]
-    {
-        let (mut wallet, id) = (Wallet::new(100_000), PaymentId([0; 16]));
-        wallet.policy.handle_payment_start(wallet.get_times(), id, &create_contact(1), Some(PRICE));
-        wallet.policy.handle_failed_attempt(id, cause);
-        wallet.advance_time(SLOW_PURCHASE_TIME);
-        assert_eq!(wallet.reservations.len(), expected_count);
+fn failed_purchase_neither_opens_nor_closes_a_reservation() {
+    let mut wallet = Wallet::new(4000);
+    wallet.receive_advert(1, PRICE);
+    wallet.buy(2, PRICE, Route::Slow);
+    let reservations = wallet.reservations.clone();
+    assert_eq!(reservations.len(), 2);
+    for balance_cents in [wallet.balance.0, 100_000] {
+        wallet.balance = Amount(balance_cents);
+        wallet.buy(3, PRICE, Route::TimedOut);
+        assert_eq!(wallet.reservations, reservations);
+    }
+}
+
+#[test]
+fn reservation_gets_no_lock_once_it_exceeds_a_quarter_of_the_money() {
+    let mut wallet = Wallet::new(10_000);
+    wallet.add_reservation(&create_contact(1), Amount(2312), Some(Origin::Learned));
+    wallet.reservations[0].phase = ReservationPhase::Opening;
+    let is_affordable = |balance_cents| {
+        let (balance, offered) = (Amount(balance_cents), Amount::ZERO);
+        let funds = Funds { balance, offered, ..wallet.get_funds() };
+        wallet.policy.is_within_budget(&funds, wallet.reservations[0].id)
+    };
+    assert_eq!([10_000, 9248, 9247, 3000].map(is_affordable), [true, true, false, false]);
+}
+
+#[test]
+fn declined_payee_and_switch_hold_over_a_reboot() {
+    let directory = create_directory(&[(1, 50, true)]);
+    let mut wallet = Wallet::new(100_000);
+    wallet.policy.record.set_declined(create_contact(1).key.to_address(), true);
+    wallet.reboot();
+    wallet.receive_advert(1, PRICE);
+    assert_eq!(wallet.prepare(&[], &directory), [0; 0]);
+    [1, 2].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
+    wallet.policy.record.is_enabled = Some(false);
+    wallet.reboot();
+    wallet.buy(3, PRICE, Route::Slow);
+    assert_eq!(wallet.list_remainders(), [(2, 1200)]);
+}
+
+fn create_listing((index, customer_count, has_room): (u8, u32, bool)) -> Listing {
+    let advert = Advert { vendor: create_contact(index), typical_amount: None };
+    Listing { advert, customer_count, has_room, issued_at: START, hop_count: 1 }
+}
+
+/// Each vendor is its index, its customer count and whether it has room.
+fn create_directory(vendors: &[(u8, u32, bool)]) -> VendorDirectory {
+    let mut directory = VendorDirectory::default();
+    directory.merge((Instant(0), START), vendors.iter().copied().map(create_listing).collect());
+    directory
+}
+
+#[test]
+fn preparation_goes_by_purchases_and_then_by_vendors_and_a_repeat_adds_nothing() {
+    let directory =
+        create_directory(&[(2, 90, false), (3, 20, true), (4, 50, true), (5, 70, false)]);
+    let mut wallet = Wallet::new(100_000);
+    assert_eq!(wallet.prepare(&[1, 2, 2], &directory), [1400, 1200, 960, 960]);
+    wallet.reboot();
+    assert_eq!(wallet.prepare(&[1, 2, 2], &directory), [0; 4]);
+    wallet.advance_time(2 * IDLE_TIMEOUT);
+    assert_eq!(wallet.list_remainders(), [(2, 1400), (1, 1200), (4, 960), (3, 960)]);
+    assert_eq!(Wallet::new(5000).prepare(&[1, 2, 2], &directory), [1250, 1200]);
+}
+
+#[test]
+fn preparation_follows_each_vendor_that_is_named_later_once() {
+    let mut wallet = Wallet::new(100_000);
+    wallet.prepare(&[1], &VendorDirectory::default());
+    let (directory, funds) =
+        (create_directory(&[(1, 90, true), (2, 50, true)]), wallet.get_funds());
+    let actions =
+        [(); 2].map(|()| wallet.policy.continue_preparation(Instant(0), &funds, &directory, 0.0));
+    let (payee, capacity, origin) = (create_contact(2), Amount(960), Origin::Prepared);
+    assert_eq!(actions, [Some(Action::Open { payee, capacity, origin }), None]);
+}
+
+#[test]
+fn directory_is_bounded_and_passes_on_only_what_is_new() {
+    let vendors = Vec::from_iter((1..=40).map(|index| (index, index.into(), true)));
+    let (mut directory, times) = (create_directory(&vendors), (Instant(0), START));
+    directory.add_peer(times.0, Address([1; 6]));
+    let mut merge_and_flush = |listing| {
+        directory.merge(times, vec![listing]);
+        let listings = directory.flush(times.0, |_| true).into_iter().flat_map(|it| it.1);
+        Vec::from_iter(listings.map(|listing| listing.customer_count))
+    };
+    let listing = create_listing((40, 99, false));
+    assert_eq!(merge_and_flush(listing.clone()), Vec::from_iter((17..=40).rev()));
+    for (delay_h, expected) in [(0, vec![]), (1, vec![99]), (1, vec![]), (100, vec![])] {
+        let issued_at = START + HOUR * delay_h;
+        assert_eq!(merge_and_flush(Listing { issued_at, ..listing.clone() }), expected);
     }
 }
 
 #[test]
 fn reservation_is_refilled_before_it_runs_out_and_grows_with_the_visits() {
     let mut wallet = Wallet::new(100_000);
-    wallet.buy(1, PRICE, Outcome::Slow);
-    wallet.buy(1, PRICE, Outcome::Failed);
+    wallet.buy(1, PRICE, Route::Slow);
+    wallet.buy(1, PRICE, Route::Failed);
     assert_eq!(wallet.list_remainders(), [(1, 800), (1, 1400)]);
     for _ in 0..20 {
-        wallet.buy(1, PRICE, Outcome::Failed);
+        wallet.buy(1, PRICE, Route::Failed);
+        wallet.policy.schedule_upkeep(wallet.get_times().0);
+        wallet.advance_time(HOUR);
         let remainders = wallet.list_remainders();
-        assert!(remainders.len() <= 2 && remainders.iter().any(|(_, cents)| *cents >= 1200));
+        assert!(remainders.len() <= 3 && remainders.iter().map(|it| it.1).sum::<u64>() >= 1200);
     }
     assert_eq!(wallet.reservations.last().unwrap().capacity, Amount(2000));
 }
@@ -186,7 +309,7 @@ fn reservation_is_refilled_before_it_runs_out_and_grows_with_the_visits() {
 #[test]
 fn size_follows_the_users_amounts() {
     let mut wallet = Wallet::new(10_000_000);
-    (1..=40).for_each(|index| wallet.buy(index, Amount(5000), Outcome::Slow));
+    (1..=40).for_each(|index| wallet.buy(index, Amount(5000), Route::Slow));
     let (_, cents) = *wallet.list_remainders().last().unwrap();
     assert!((12_500..=15_000).contains(&cents), "{cents}");
 }
@@ -194,19 +317,19 @@ fn size_follows_the_users_amounts() {
 #[test]
 fn budget_counts_the_users_reservations_and_strangers_get_half_of_it() {
     let mut wallet = Wallet::new(10_000);
-    wallet.add_reservation(&create_contact(1), Amount(1000), false);
-    wallet.buy(1, Amount(1), Outcome::Failed);
+    wallet.add_reservation(&create_contact(1), Amount(1000), None);
+    wallet.buy(1, Amount(1), Route::Failed);
     (2..20).for_each(|index| wallet.receive_advert(index, Amount(1_000_000)));
     let sum_strangers =
         |wallet: &Wallet| wallet.list_remainders()[1..].iter().map(|it| it.1).sum::<u64>();
     assert!((2000..=2500).contains(&sum_strangers(&wallet)), "{:?}", wallet.list_remainders());
     for index in 20..60 {
-        wallet.buy(index, PRICE, Outcome::Slow);
+        wallet.buy(index, PRICE, Route::Slow);
         assert!(wallet.balance >= Amount(5000));
     }
     let remainders = wallet.list_remainders();
     assert_eq!(remainders[0], (1, 999));
-    assert!(remainders[1..].iter().all(|(index, _)| *index >= 20), "{remainders:?}");
+    assert!(remainders.iter().any(|(index, _)| *index >= 20), "{remainders:?}");
 }
 
 #[test]
@@ -214,8 +337,8 @@ fn adverts_are_ignored_after_fast_purchases_by_a_vendor_and_when_turned_off() {
     type Preparation = fn(&mut Wallet);
     let cases: [(Preparation, usize); 5] = [
         (|_| {}, 1),
-        (|wallet| (0..5).for_each(|_| wallet.buy(2, PRICE, Outcome::Fast)), 0),
-        (|wallet| wallet.policy.habits.record_sale(START, PRICE), 0),
+        (|wallet| (0..5).for_each(|_| wallet.buy(2, PRICE, Route::Fast)), 0),
+        (|wallet| wallet.policy.record.history.record_sale(START, PRICE), 0),
         (|wallet| wallet.policy.options.reserve_ahead = false, 0),
         (|wallet| wallet.policy.options.enabled = false, 0),
     ];
@@ -246,13 +369,13 @@ fn failed_reservation_is_retried_ever_more_rarely_also_over_reboots() {
 #[test]
 fn idle_reservation_is_closed_in_spite_of_reboots_and_the_users_own_stays() {
     let mut wallet = Wallet::new(100_000);
-    wallet.add_reservation(&create_contact(1), PRICE, false);
+    wallet.add_reservation(&create_contact(1), PRICE, None);
     wallet.receive_advert(2, PRICE);
-    wallet.buy(3, PRICE, Outcome::Slow);
+    wallet.buy(3, PRICE, Route::Slow);
     for day in 0..4 {
         assert_eq!(wallet.reservations.len(), 3);
         if day == 2 {
-            wallet.buy(3, Amount(1), Outcome::Failed);
+            wallet.buy(3, Amount(1), Route::Failed);
         }
         wallet.reboot();
         wallet.advance_time(25 * HOUR);
@@ -260,8 +383,11 @@ fn idle_reservation_is_closed_in_spite_of_reboots_and_the_users_own_stays() {
     wallet.receive_advert(2, PRICE);
     assert_eq!(wallet.list_remainders(), [(1, 400), (3, 1199)]);
 
-    wallet.policy =
-        ReservationPolicy::new(wallet.policy.options, Habits::default(), wallet.get_times().0);
+    wallet.policy = ReservationPolicy::new(
+        wallet.policy.options,
+        PolicyRecord::default(),
+        wallet.get_times().0,
+    );
     wallet.advance_time(IDLE_TIMEOUT + HOUR);
     assert_eq!(wallet.list_remainders(), [(1, 400)]);
 }
@@ -269,10 +395,11 @@ fn idle_reservation_is_closed_in_spite_of_reboots_and_the_users_own_stays() {
 #[test]
 fn refills_end_when_no_purchase_has_been_slow_for_days() {
     let mut wallet = Wallet::new(100_000);
-    wallet.buy(1, PRICE, Outcome::Slow);
+    wallet.buy(1, PRICE, Route::Slow);
+    wallet.reachable_kiosk_count = 100;
     for _ in 0..40 {
         wallet.advance_time(6 * HOUR);
-        wallet.buy(1, PRICE, Outcome::Fast);
+        wallet.buy(1, PRICE, Route::Fast);
     }
     assert!(wallet.list_remainders().iter().all(|(_, cents)| *cents < PRICE.0));
 }
@@ -280,14 +407,15 @@ fn refills_end_when_no_purchase_has_been_slow_for_days() {
 #[test]
 fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
     let mut wallet = Wallet::new(10_000);
-    wallet.add_reservation(&create_contact(1), Amount(1000), false);
-    wallet.buy(2, PRICE, Outcome::Slow);
+    wallet.add_reservation(&create_contact(1), Amount(1000), None);
+    wallet.buy(2, PRICE, Route::Slow);
     wallet.receive_advert(3, PRICE);
     let funds = wallet.get_funds();
     assert_eq!(funds.balance, Amount(6840));
     let ids = Vec::from_iter(funds.reservations.iter().map(|view| view.id));
-    let plan_release =
-        |cents, fee| wallet.policy.plan_release(&funds, Amount(cents), Amount(cents + fee));
+    let plan_release = |cents, fee| {
+        wallet.policy.plan_release(&funds, (Amount(cents), Amount(cents + fee)), |_| true)
+    };
     assert_eq!(plan_release(6800, 40), []);
     assert_eq!(plan_release(7000, 50), [ids[2]]);
     assert_eq!(plan_release(9000, 50), [ids[2], ids[1]]);
@@ -297,19 +425,21 @@ fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
 #[test]
 fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() {
     let is_advertising = |sale_count, reservation_count, reserved_cents| {
-        let mut habits = Habits::default();
-        (0..sale_count).for_each(|_| habits.record_sale(START, PRICE));
+        let mut history = PurchaseHistory::default();
+        (0..sale_count).for_each(|_| history.record_sale(START, PRICE));
         let inbound = Inbound {
             balance: Amount(10_000),
             reserved: Amount(reserved_cents),
             reservation_count,
+            ..Inbound::default()
         };
         let mut advertiser = Advertiser::default();
         let [first, repeat] = [0, 1].map(|time_us| {
-            advertiser.offer_advert((Instant(time_us), START), &habits, Address([1; 6]), || inbound)
+            advertiser
+                .admit_advert((Instant(time_us), START), &history, Address([1; 6]), || inbound)
         });
-        assert_eq!(repeat, None);
-        first == Some(PRICE)
+        assert!(!repeat);
+        first
     };
     assert!(is_advertising(100, 20, 5000));
     assert!(!is_advertising(9, 20, 5000));

@@ -6,6 +6,7 @@ mod exchange;
 mod flush;
 mod funding;
 mod funding_index;
+pub(super) mod funding_path;
 mod locks;
 mod storage;
 mod timing;

@@ -24,6 +24,7 @@ mod trace;
 mod views;
 
 use beneficiary::Beneficiary;
+pub use channel_set::funding_path::FundingHop;
 use channel_set::{ChannelSet, MessageTimes};
 use completeness::Completeness;
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};

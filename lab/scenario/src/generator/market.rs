@@ -98,8 +98,9 @@ pub(super) fn generate_vendors(options: &GeneratorOptions, layout: &Layout) -> V
 }
 
 /// One resident's choice of vendors: a Chinese restaurant process.
+#[derive(Clone)]
 pub(super) struct Customer {
-    phone: NodeId,
+    pub phone: NodeId,
     home: Position,
     /// The vendor's index for each past visit.
     visited_indices: Vec<usize>,

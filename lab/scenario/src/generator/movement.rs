@@ -51,6 +51,8 @@ pub(super) struct Movement {
     pub waypoints: Vec<Vec<Waypoint>>,
     /// Sorted by start.
     pub visits: Vec<Visit>,
+    /// The residents who attend no stall.
+    pub customers: Vec<Customer>,
 }
 
 impl Movement {
@@ -65,8 +67,11 @@ impl Movement {
         let rng = &mut options.create_rng(Stream::Movement);
         let end_us = WARM_UP_US + (options.get_schedule_duration_s() * SECOND_US as f64) as u64;
         let first_phone = layout.get_phone_ids().start;
-        let mut movement =
-            Self { waypoints: vec![Vec::new(); layout.residents.len()], visits: Vec::new() };
+        let mut movement = Self {
+            waypoints: vec![Vec::new(); layout.residents.len()],
+            visits: Vec::new(),
+            customers: Vec::new(),
+        };
         let mut attended_vendors = vendors.to_vec();
         for vendor in attended_vendors.iter_mut().filter(|vendor| vendor.node >= first_phone) {
             let mut walker = Walker::new(options, layout, vendor.node, rng);
@@ -100,6 +105,7 @@ impl Movement {
                 walker.stay_at_home_or_work(rng);
             }
             *waypoints = walker.waypoints;
+            movement.customers.push(customer);
         }
         movement.visits.sort_unstable();
         limit_customers(&mut movement.visits, layout);

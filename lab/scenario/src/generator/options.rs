@@ -19,7 +19,7 @@ pub(super) const DAY_S: f64 = 24.0 * HOUR_S;
 
 const REFERENCE_PAYMENTS_PER_HOUR: f64 = 20_000.0;
 /// Counter payments per resident and day, with [`DailyCycle::EvenDay`].
-const DAILY_PURCHASE_COUNT: f64 = 4.0;
+pub(super) const DAILY_PURCHASE_COUNT: f64 = 4.0;
 
 const MIN_NODE_COUNT: usize = 20;
 const MAX_DURATION_S: f64 = 100.0 * DAY_S;
@@ -98,6 +98,10 @@ pub struct GeneratorOptions {
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
     pub max_clock_error_s: f64,
+    /// Also write past_purchases.csv, with which the wallets prepare for the outage
+    #[arg(long = "past-purchases", alias = "prepared")]
+    #[serde(skip)]
+    pub has_past_purchases: bool,
 }
 
 const DEFAULT_FAULT_RATE: f64 = 0.01;
@@ -117,6 +121,7 @@ pub(super) enum Stream {
     TownSeeds,
     Market,
     Clocks,
+    PastPurchases,
 }
 
 impl GeneratorOptions {
@@ -136,6 +141,7 @@ impl GeneratorOptions {
             is_crowded: false,
             has_wifi_backbone: false,
             max_clock_error_s: 0.0,
+            has_past_purchases: false,
         }
     }
 

@@ -13,6 +13,7 @@ use meshpay_protocol::{
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
+use super::preparation::build_requests;
 use super::tasks::{Purpose, Task};
 use super::{Cancellation, Town, TownError};
 use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
@@ -115,6 +116,11 @@ impl Town<'_> {
         match task {
             Task::FetchAddress { node } => {
                 self.send_request(node, Request::GetInfo, Purpose::Address)
+            }
+            Task::Prepare => {
+                for (payer, request) in build_requests(self.scenario, &self.clients.addresses) {
+                    self.send_request(payer, request, Purpose::Ignored);
+                }
             }
             Task::Start { index } => self.start_payment(index),
             Task::AwaitInvoice => {}

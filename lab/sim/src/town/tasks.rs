@@ -10,6 +10,7 @@ pub(super) enum Task {
     FetchAddress {
         node: NodeId,
     },
+    Prepare,
     Start {
         index: u32,
     },

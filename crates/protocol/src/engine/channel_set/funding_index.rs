@@ -10,6 +10,7 @@ use crate::channel::Channel;
 use crate::funding::{FundingEntry, FundingId, FundingSet};
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference};
+use crate::reservation::ReservationId;
 use crate::state::Side;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,6 +70,15 @@ impl FundingIndex {
 
     pub fn iter_by_id(&self, id: FundingId) -> impl Iterator<Item = (LockReference, Side)> {
         self.by_id.get(&id).into_iter().flatten().copied()
+    }
+
+    /// The entries of all routes that were tried for the reservation `id`.
+    pub fn iter_by_reservation(
+        &self,
+        id: ReservationId,
+    ) -> impl Iterator<Item = (LockReference, Side)> {
+        let ids = FundingId::new(id, [0; 8])..=FundingId::new(id, [u8::MAX; 8]);
+        self.by_id.range(ids).flat_map(|(_, entries)| entries).copied()
     }
 
     pub fn iter_by_next_hop(&self, peer: Address) -> impl Iterator<Item = LockReference> {

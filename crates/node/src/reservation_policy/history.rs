@@ -78,7 +78,7 @@ impl DecayingCount {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct PayeeHabit {
+struct PayeeRecord {
     /// Its weight is the number of purchases.
     amount: MeanAmount,
     /// The last payment, or the last reservation.
@@ -90,12 +90,12 @@ struct PayeeHabit {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Habits {
+pub(crate) struct PurchaseHistory {
     purchase_amount: MeanAmount,
     /// The purchases by a route, and the slow ones among them.
     routed_purchases: DecayingCount,
     slow_purchases: DecayingCount,
-    payees: BTreeMap<Address, PayeeHabit>,
+    payees: BTreeMap<Address, PayeeRecord>,
     sale_amount: MeanAmount,
     sales: DecayingCount,
     /// Whether anything has changed since it was last stored.
@@ -103,9 +103,9 @@ pub(crate) struct Habits {
     pub is_changed: bool,
 }
 
-impl Habits {
+impl PurchaseHistory {
     /// Returns the entry of `address`, for which the least valuable one may have to go.
-    fn update_payee(&mut self, time: Timestamp, address: Address) -> &mut PayeeHabit {
+    fn update_payee(&mut self, time: Timestamp, address: Address) -> &mut PayeeRecord {
         if self.payees.len() >= MAX_PAYEE_COUNT
             && !self.payees.contains_key(&address)
             && let Some(&evicted) = self.payees.keys().min_by_key(|it| self.payees[*it].used_at)
@@ -113,14 +113,25 @@ impl Habits {
             self.payees.remove(&evicted);
         }
         self.is_changed = true;
-        self.payees.entry(address).or_insert(PayeeHabit { used_at: time, ..PayeeHabit::default() })
+        self.payees
+            .entry(address)
+            .or_insert(PayeeRecord { used_at: time, ..PayeeRecord::default() })
     }
 
     pub fn record_purchase(&mut self, time: Timestamp, address: Address, amount: Amount) {
         self.purchase_amount.add_amount(amount);
         let payee = self.update_payee(time, address);
-        *payee = PayeeHabit { amount: payee.amount, used_at: time, ..PayeeHabit::default() };
+        *payee = PayeeRecord { amount: payee.amount, used_at: time, ..PayeeRecord::default() };
         payee.amount.add_amount(amount);
+    }
+
+    /// Adopts the past purchases `amounts` at `address`, unless as many are known. A repeat of the
+    /// same list so changes nothing.
+    pub fn import_purchases(&mut self, time: Timestamp, address: Address, amounts: &[Amount]) {
+        let amounts = &amounts[..amounts.len().min(MEAN_WINDOW_COUNT as usize)];
+        for amount in amounts.iter().skip(self.get_rank(address).0 as usize) {
+            self.record_purchase(time, address, *amount);
+        }
     }
 
     /// Notes a payment to `address` that is no purchase.
@@ -157,8 +168,22 @@ impl Habits {
     }
 
     /// Returns roughly the number of sales of the last day, and their typical amount.
-    pub fn get_sales(&self, time: Timestamp) -> (f32, Amount) {
-        (self.sales.get_weight(time, SALE_HALF_LIFE), self.sale_amount.multiply(1.0))
+    pub fn get_sales(&self, time: Timestamp) -> (f32, Option<Amount>) {
+        let typical_amount =
+            (self.sale_amount.weight > 0.0).then(|| self.sale_amount.multiply(1.0));
+        (self.sales.get_weight(time, SALE_HALF_LIFE), typical_amount)
+    }
+
+    /// About how much a customer would reserve at this node after one purchase.
+    pub fn estimate_customer_target(&self) -> Amount {
+        MeanAmount::new(PRIOR_AMOUNT, PRIOR_WEIGHT)
+            .merge(self.sale_amount)
+            .multiply(TARGET_FACTORS[1])
+    }
+
+    /// False for a node that only sells.
+    pub fn is_buyer(&self) -> bool {
+        self.purchase_amount.weight > 0.0 || self.sale_amount.weight == 0.0
     }
 
     pub fn has_paid(&self, address: Address) -> bool {
@@ -198,10 +223,9 @@ impl Habits {
         slow_weight >= MIN_SLOW_SHARE * weight
     }
 
-    /// Whether an advert of `address` is worth a reservation. A node that only sells follows none.
+    /// Whether an advert of `address` is worth a reservation.
     pub fn is_ready_for_advert(&self, time: Timestamp, address: Address) -> bool {
-        let is_buyer = self.purchase_amount.weight > 0.0 || self.sale_amount.weight == 0.0;
-        is_buyer
+        self.is_buyer()
             && self.may_be_slow(time)
             && self.payees.get(&address).is_none_or(|payee| payee.retry_at <= time)
     }

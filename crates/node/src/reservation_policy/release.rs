@@ -1,0 +1,246 @@
+//! Takes money back from automatic reservations for a payment that needs it.
+//!
+//! A closed reservation pays nothing, and its money returns only through every relay of its path. So
+//! one is closed only after that path and the payment's payee have answered an echo request.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_mesh::PathEstimate;
+use meshpay_protocol::{
+    Amount, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
+    ReservationView, Store,
+};
+
+use super::driver::is_usable;
+use super::funds::get_unspent;
+use super::{Action, Funds, Origin};
+use crate::node::Node;
+use crate::pathfinding::RouteRequest;
+use crate::reservations::ReservationMessage;
+use crate::wallet::get_fee_limit;
+
+/// How long a payment waits for the echoes, and how long other payments use them too.
+const ECHO_TIMEOUT: Duration = Duration::from_secs(4);
+/// A payment stops waiting for released money this long before its deadline, so that it fails for
+/// the lack of funds and not by its timeout.
+const RELEASE_WAIT_MARGIN: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EchoTarget {
+    Payee(Address),
+    Path(ReservationId),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Echo {
+    sent_at: Instant,
+    is_answered: bool,
+}
+
+#[derive(Debug)]
+struct WaitingPayment {
+    request: RouteRequest,
+    /// Present while it waits for echoes, and absent while it waits for the money.
+    echo_deadline: Option<Instant>,
+}
+
+impl WaitingPayment {
+    fn get_wait_end(&self) -> Instant {
+        Instant(self.request.deadline.0.saturating_sub(RELEASE_WAIT_MARGIN.as_micros() as u64))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Releaser {
+    waiting_payments: BTreeMap<PaymentId, WaitingPayment>,
+    echoes: BTreeMap<EchoTarget, Echo>,
+    /// What restores the reservations that were closed for each unfinished payment.
+    restorations: BTreeMap<PaymentId, Vec<Action>>,
+}
+
+impl Releaser {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let payments = self.waiting_payments.values();
+        payments.flat_map(|it| it.echo_deadline.into_iter().chain([it.get_wait_end()])).min()
+    }
+
+    /// If `payment` has failed, returns what restores the reservations that were closed for it.
+    pub fn handle_payment_status(&mut self, payment: &Payment) -> Vec<Action> {
+        if payment.status == PaymentStatus::Pending {
+            return Vec::new();
+        }
+        self.waiting_payments.remove(&payment.order.id);
+        let actions = self.restorations.remove(&payment.order.id);
+        actions.filter(|_| matches!(payment.status, PaymentStatus::Failed(_))).unwrap_or_default()
+    }
+
+    pub fn handle_echo_reply(&mut self, target: EchoTarget) {
+        if let Some(echo) = self.echoes.get_mut(&target) {
+            echo.is_answered = true;
+        }
+    }
+
+    /// Returns whether `target` needs a new echo request.
+    fn start_echo(&mut self, now: Instant, target: EchoTarget) -> bool {
+        let is_due = self.echoes.get(&target).is_none_or(|it| it.sent_at + ECHO_TIMEOUT <= now);
+        if is_due {
+            self.echoes.insert(target, Echo { sent_at: now, is_answered: false });
+        }
+        is_due
+    }
+
+    fn is_answered(&self, target: EchoTarget) -> bool {
+        self.echoes.get(&target).is_some_and(|echo| echo.is_answered)
+    }
+}
+
+impl Node {
+    /// Starts the search of the payment `id`, after taking back reserved money if it needs that.
+    pub(crate) fn start_funded_search(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: PaymentId,
+        request: RouteRequest,
+    ) {
+        if self.engine.iter_reservations().next().is_none() {
+            return self.start_payment_search(now.monotonic, id, &request);
+        }
+        let echo_deadline = Some(now.monotonic + ECHO_TIMEOUT);
+        let releaser = &mut self.policy_driver.releaser;
+        if releaser.waiting_payments.is_empty() {
+            releaser.echoes.clear();
+        }
+        releaser.waiting_payments.insert(id, WaitingPayment { request, echo_deadline });
+        self.resume_waiting_payments(now, store);
+    }
+
+    /// Starts the search of each waiting payment that has its money, or cannot get it in time.
+    pub(crate) fn resume_waiting_payments(&mut self, now: Now, store: &dyn Store) {
+        if self.policy_driver.releaser.waiting_payments.is_empty() {
+            return;
+        }
+        let (mut funds, mut earlier_amount) = (self.measure_funds(now), Amount::ZERO);
+        for (id, mut payment) in std::mem::take(&mut self.policy_driver.releaser.waiting_payments) {
+            let amount = [earlier_amount, payment.request.amount].into_iter().sum();
+            let has_time = now.monotonic < payment.get_wait_end();
+            if let Some(deadline) = payment.echo_deadline.filter(|_| has_time)
+                && let Some(ids) =
+                    self.select_release(now.monotonic, &funds, &payment.request, amount, deadline)
+            {
+                payment.echo_deadline = None;
+                if !ids.is_empty() {
+                    self.release_reservations(now, store, id, &funds, ids);
+                    funds = self.measure_funds(now);
+                }
+            }
+            let is_covered = amount <= funds.sum_expected_balance();
+            if is_covered || payment.echo_deadline.is_some() {
+                earlier_amount = amount;
+            }
+            if has_time && (payment.echo_deadline.is_some() || is_covered && funds.balance < amount)
+            {
+                self.policy_driver.releaser.waiting_payments.insert(id, payment);
+                continue;
+            }
+            // The router hears of a new balance only after its commit.
+            for channel in self.engine.iter_channels().filter(is_usable) {
+                self.pathfinder.update_channel(now.monotonic, channel.peer.to_address(), &channel);
+            }
+            self.start_payment_search(now.monotonic, id, &payment.request);
+        }
+    }
+
+    /// What a payment of `amount` would first take back from reservations, by hop.
+    pub(crate) fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
+        let funds = self.measure_funds(now);
+        let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
+        let ids = self.policy_driver.policy.plan_release(&funds, (amount, with_fee), |view| {
+            self.may_return_money(now.monotonic, view)
+        });
+        let mut released_cents = BTreeMap::new();
+        for view in &funds.reservations {
+            let is_returning = view.phase == ReservationPhase::Closing
+                && self.may_return_money(now.monotonic, view);
+            if let Some(path) =
+                view.path.as_ref().filter(|_| is_returning || ids.contains(&view.id))
+            {
+                let senders = std::iter::once(self.key.to_address()).chain(path.nodes.clone());
+                for (sender, receiver) in senders.zip(&path.nodes) {
+                    *released_cents.entry([sender, *receiver]).or_default() += get_unspent(view).0;
+                }
+            }
+        }
+        released_cents
+    }
+
+    /// What a payment can take back from the policy's reservations now.
+    pub(crate) fn sum_releasable_funds(&self, now: Now) -> Amount {
+        let funds = self.measure_funds(now);
+        let views = funds.iter_automatic().filter(|it| self.may_return_money(now.monotonic, it));
+        views.map(get_unspent).sum()
+    }
+
+    /// Whether `view` has a funding lock, and its first hop may be in reach.
+    fn may_return_money(&self, now: Instant, view: &ReservationView) -> bool {
+        view.path.as_ref().is_some_and(|path| {
+            self.mesh.estimate_path(now, path.nodes[0], None) != PathEstimate::Unreachable
+        })
+    }
+
+    /// The reservations to close for `request`, which needs `amount` with the payments before it.
+    /// `None` while echoes are awaited, which is at most until `echo_deadline`.
+    fn select_release(
+        &mut self,
+        now: Instant,
+        funds: &Funds,
+        request: &RouteRequest,
+        amount: Amount,
+        echo_deadline: Instant,
+    ) -> Option<Vec<ReservationId>> {
+        let needed = (amount, [amount, request.max_fee].into_iter().sum());
+        let (policy, releaser) = (&self.policy_driver.policy, &self.policy_driver.releaser);
+        let best_ids = policy.plan_release(funds, needed, |view| self.may_return_money(now, view));
+        let ids = policy.plan_release(funds, needed, |view| {
+            [EchoTarget::Payee(request.payee), EchoTarget::Path(view.id)]
+                .into_iter()
+                .all(|target| releaser.is_answered(target))
+        });
+        if best_ids.is_empty() || ids == best_ids || echo_deadline <= now {
+            return Some(ids);
+        }
+        if self.policy_driver.releaser.start_echo(now, EchoTarget::Payee(request.payee)) {
+            self.send_reservation_message(now, request.payee, &ReservationMessage::EchoRequest);
+        }
+        for view in funds.iter_automatic() {
+            if self.may_return_money(now, view)
+                && self.policy_driver.releaser.start_echo(now, EchoTarget::Path(view.id))
+            {
+                self.start_tunnel_packet(now, view.id, true, Vec::new());
+            }
+        }
+        None
+    }
+
+    /// Closes the reservations `ids` for the payment `payment_id`.
+    fn release_reservations(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        payment_id: PaymentId,
+        funds: &Funds,
+        ids: Vec<ReservationId>,
+    ) {
+        let record = &self.policy_driver.policy.record;
+        let find_payee = |key: NodeKey| record.find_contact(key.to_address()).cloned();
+        let views = funds.reservations.iter().filter(|view| ids.contains(&view.id));
+        let restorations = views.filter_map(|view| {
+            let (payee, origin) = (find_payee(view.peer)?, Origin::from_id(view.id)?);
+            Some(Action::Open { payee, capacity: get_unspent(view), origin })
+        });
+        self.policy_driver.releaser.restorations.insert(payment_id, restorations.collect());
+        self.apply_actions(now, store, ids.into_iter().map(Action::Close));
+    }
+}

@@ -1,0 +1,45 @@
+//! The messages about reservations that are no part of the payment protocol. None moves money.
+
+use meshpay_protocol::ReservationId;
+use serde::{Deserialize, Serialize};
+
+use crate::reservation_policy::{Advert, Listing, MAX_LISTING_COUNT};
+
+/// Exceeds every message between the two ends of a reservation.
+const MAX_TUNNEL_PAYLOAD_BYTES: usize = 8192;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ReservationMessage {
+    /// From a vendor to a radio neighbor.
+    Advert(Advert),
+    /// From a node to a channel peer, over the internet.
+    Vendors(Vec<Listing>),
+    Tunnel(TunnelPacket),
+    EchoRequest,
+    EchoReply,
+}
+
+/// A packet that channel peers pass along the funding locks of a reservation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TunnelPacket {
+    pub id: ReservationId,
+    pub is_for_beneficiary: bool,
+    /// How many more relays may pass it on. Locks that share an id could form a cycle.
+    pub hop_limit: u8,
+    /// An encrypted protocol message. Without one, the beneficiary returns the packet.
+    pub payload: Vec<u8>,
+}
+
+impl ReservationMessage {
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Advert(advert) => advert.is_well_formed(),
+            Self::Vendors(listings) => {
+                listings.len() <= MAX_LISTING_COUNT
+                    && listings.iter().all(|listing| listing.advert.is_well_formed())
+            }
+            Self::Tunnel(packet) => packet.payload.len() <= MAX_TUNNEL_PAYLOAD_BYTES,
+            Self::EchoRequest | Self::EchoReply => true,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Passes packets between the two ends of a reservation along its funding locks.
+//!
+//! Only channel peers have internet links, so without the tunnel no reservation could open or close
+//! over the internet. A relay needs no state for it, and learns nothing that its locks do not show.
+
+use meshpay_base::{Address, Instant};
+use meshpay_mesh::PathEstimate;
+use meshpay_protocol::limits::MAX_HOP_COUNT;
+use meshpay_protocol::{FundingHop, Message, ReservationId};
+
+use super::message::{ReservationMessage, TunnelPacket};
+use crate::node::Node;
+use crate::transport::pack_reservation_message;
+
+impl Node {
+    pub(crate) fn has_internet_link(&self, now: Instant, peer: Address) -> bool {
+        matches!(self.mesh.estimate_path(now, peer, None), PathEstimate::Live { hop_count: 0, .. })
+    }
+
+    /// Sends `packed`, the encrypted `message`, through the tunnel if it belongs to a reservation
+    /// whose next hop has an internet link. Returns whether the mesh need not send it too.
+    pub(crate) fn tunnel_message(
+        &mut self,
+        now: Instant,
+        message: &Message,
+        packed: &meshpay_mesh::Message,
+    ) -> bool {
+        let (id, is_for_beneficiary) = match message {
+            Message::Funder(message) => (message.condition.id.to_reservation_id(), true),
+            Message::Beneficiary(message) => (message.condition.id.to_reservation_id(), false),
+            _ => return false,
+        };
+        let hop = self.engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
+        let is_useful = matches!(hop, Some(FundingHop::Peer(peer))
+            if peer != packed.destination && self.has_internet_link(now, peer));
+        if is_useful {
+            self.start_tunnel_packet(now, id, is_for_beneficiary, packed.payload.clone());
+        }
+        is_useful && self.mesh.iter_neighbors().next().is_none()
+    }
+
+    /// Sends `payload` from this end of the reservation `id` to the other.
+    pub(crate) fn start_tunnel_packet(
+        &mut self,
+        now: Instant,
+        id: ReservationId,
+        is_for_beneficiary: bool,
+        payload: Vec<u8>,
+    ) {
+        let hop = self.engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
+        if let Some(FundingHop::Peer(peer)) = hop {
+            let hop_limit = MAX_HOP_COUNT as u8;
+            let packet = TunnelPacket { id, is_for_beneficiary, hop_limit, payload };
+            self.send_reservation_message(now, peer, &ReservationMessage::Tunnel(packet));
+        }
+    }
+
+    /// Passes on `packet` from `source`. If it is for this node, returns it with its original sender.
+    pub(crate) fn forward_tunnel_packet(
+        &mut self,
+        now: Instant,
+        source: Address,
+        packet: TunnelPacket,
+    ) -> Option<(Address, TunnelPacket)> {
+        let hops = self.engine.find_funding_hops(packet.id);
+        let next_index = usize::from(packet.is_for_beneficiary);
+        if hops[1 - next_index] != Some(FundingHop::Peer(source)) {
+            return None;
+        }
+        match hops[next_index]? {
+            FundingHop::End { other_end } => Some((other_end, packet)),
+            FundingHop::Peer(peer) => {
+                let hop_limit = packet.hop_limit.min(MAX_HOP_COUNT as u8).checked_sub(1)?;
+                let message = ReservationMessage::Tunnel(TunnelPacket { hop_limit, ..packet });
+                self.send_reservation_message(now, peer, &message);
+                None
+            }
+        }
+    }
+
+    pub(crate) fn send_reservation_message(
+        &mut self,
+        now: Instant,
+        receiver: Address,
+        message: &ReservationMessage,
+    ) {
+        self.mesh.send(now, pack_reservation_message(receiver, message));
+    }
+}

@@ -1,0 +1,48 @@
+//! This node's position on the path of a reservation.
+
+use meshpay_base::Address;
+
+use crate::Engine;
+use crate::reservation::ReservationId;
+
+/// What follows this node on the path of a reservation, in one direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FundingHop {
+    /// The channel peer that shares the next funding lock.
+    Peer(Address),
+    /// Nothing: this node is an end of the reservation, and `other_end` is the other.
+    End { other_end: Address },
+}
+
+impl Engine {
+    /// The hops toward the funder and toward the beneficiary of the reservation `id`. One is `None`
+    /// if the committed funding locks do not show it.
+    pub fn find_funding_hops(&self, id: ReservationId) -> [Option<FundingHop>; 2] {
+        let locks = self.channels.funding_index.iter_by_reservation(id);
+        let mut locks = Vec::from_iter(locks.filter_map(|(location, offerer)| {
+            let channel = &self.channels[location.channel];
+            let entry = channel.get_funding_set(offerer).get(location.index)?;
+            Some((entry, offerer == channel.replica.side, channel.peer_address))
+        }));
+        // An open lock overrides the ended ones of routes that failed.
+        locks.sort_by_key(|(entry, ..)| !entry.is_ended);
+        let [mut upstream, mut downstream] = [None; 2];
+        for (entry, is_outgoing, peer) in locks {
+            let (lock, condition) = (&entry.lock, &entry.lock.condition);
+            if is_outgoing {
+                downstream = Some(FundingHop::Peer(peer));
+                if lock.reference.is_none() {
+                    let other_end = condition.beneficiary.to_address();
+                    upstream = Some(FundingHop::End { other_end });
+                }
+            } else {
+                upstream = Some(FundingHop::Peer(peer));
+                if lock.route.is_empty() {
+                    let other_end = condition.funder.to_address();
+                    downstream = Some(FundingHop::End { other_end });
+                }
+            }
+        }
+        [upstream, downstream]
+    }
+}
