@@ -16,7 +16,7 @@ use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
-    AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, Visit,
+    AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks, Visit,
 };
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub struct Ledger {
     supply: Amount,
     accounts: BTreeMap<NodeKey, Account>,
     channels: BTreeMap<ChannelId, Channel>,
+    /// What the parties of each closed channel submitted. A party compares its store with it.
+    submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
     filings: BTreeMap<Condition, Filing>,
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
@@ -112,6 +114,7 @@ impl Ledger {
             supply: Amount::ZERO,
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
+            submitted_ranks: BTreeMap::new(),
             filings: BTreeMap::new(),
             claims: BTreeMap::new(),
             deposits: BTreeMap::new(),
@@ -198,6 +201,8 @@ impl Ledger {
         }
         let mut channels = self.list_channels(&visit.signer);
         prune_funding(&mut channels, &visit.body.known_funding);
+        let ids = self.accounts.get(&visit.signer).into_iter().flat_map(|it| &it.channels);
+        let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
         let view = AccountView {
             account: visit.signer,
             nonce: visit.body.nonce,
@@ -205,6 +210,7 @@ impl Ledger {
             balance: self.accounts.get(&visit.signer).map(|account| account.balance),
             credential: self.issue_credential(visit.signer),
             channels,
+            submitted_ranks: ranks.collect(),
             proposals: self.list_proposals(&visit.signer),
             filed,
             rejections,

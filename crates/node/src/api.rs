@@ -340,10 +340,10 @@ pub enum ApiError {
     OwnAddress,
     /// No payment has this id.
     #[error("no payment has id {0}")]
-    UnknownPayment(PaymentId),
+    UnknownPayment(PaymentId, meshpay_protocol::UnpaidWitness),
     /// No invoice has this id.
     #[error("no invoice has id {0}")]
-    UnknownInvoice(InvoiceId),
+    UnknownInvoice(InvoiceId, meshpay_protocol::UnpaidWitness),
     /// The node has no record with this id, but its history is lost or not verified yet.
     #[error("this wallet has no record of {subject} {id}, but cannot know whether it was paid: {}", describe_history(*.history))]
     Unrecorded { subject: &'static str, id: String, history: HistoryState },

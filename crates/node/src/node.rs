@@ -17,7 +17,7 @@ use meshpay_protocol::{
 use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
-use crate::api::{ApiError, Response, Statistics};
+use crate::api::{Response, Statistics};
 use crate::challenge_limit::ChallengeLimit;
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
@@ -296,7 +296,9 @@ impl Node {
         }
         while let Some((id, payment_id)) = self.waiters.poll_expired(instant) {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
-            let result = payment.map(Response::Payment).ok_or(ApiError::UnknownPayment(payment_id));
+            let result = payment
+                .map(Response::Payment)
+                .ok_or_else(|| self.report_missing_payment(payment_id, None));
             self.emit_when_durable(Output::Reply { id, result });
         }
         Ok(())

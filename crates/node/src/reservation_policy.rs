@@ -192,7 +192,7 @@ impl ReservationPolicy {
                 Outcome::PaidByVoucher
             }
             PaymentStatus::Saved { .. } => Outcome::PaidByRoute,
-            PaymentStatus::Failed(reason)
+            PaymentStatus::Failed(reason, _)
                 if reason.as_str() == FailureReason::NoLiquidity.as_str() =>
             {
                 self.handle_failed_attempt(payment.order.id, ReleaseCause::NoLiquidity);

@@ -7,13 +7,13 @@ use meshpay_base::{Instant, Now};
 use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PART_COUNT, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
-    Amount, ChannelId, ChannelPhase, Engine, FailureReason, InvoiceId, InvoiceRecord,
-    InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
+    Amount, ChannelId, ChannelPhase, Engine, FailureReason, HistoryScope, InvoiceId, InvoiceRecord,
+    InvoiceStatus, NodeKey, Order, PaymentId, Refusal, RequestError, Store, StoreError,
 };
 
 use crate::api::{
-    ApiError, CloseMode, HistoryState, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE,
-    MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Quote, Request, Response, Wait,
+    ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
+    MIN_TIMEOUT, NodeInfo, PayRequest, Quote, Request, Response, Wait,
 };
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -127,8 +127,7 @@ impl Node {
             }
             Request::GetLockedFunds { id } => {
                 let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-                let payment =
-                    payment.ok_or_else(|| self.report_missing(ApiError::UnknownPayment(id)))?;
+                let payment = payment.ok_or_else(|| self.report_missing_payment(id, None))?;
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
             Request::ListActivePayments => {
@@ -320,7 +319,7 @@ impl Node {
         deadline: Instant,
     ) -> Outcome {
         let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-        let payment = payment.ok_or_else(|| self.report_missing(ApiError::UnknownPayment(id)))?;
+        let payment = payment.ok_or_else(|| self.report_missing_payment(id, None))?;
         if wait.is_met_by(&payment.status) {
             return Ok(Some(Response::Payment(Box::new(payment))));
         }
@@ -331,23 +330,28 @@ impl Node {
     fn describe_invoice(&mut self, now: Now, store: &dyn Store, id: InvoiceId) -> Outcome {
         let found = self.call_engine(now, store, |engine, context| engine.get_invoice(context, id));
         let found = found.map_err(Failure::Store)?;
-        let invoice = found.ok_or_else(|| self.report_missing(ApiError::UnknownInvoice(id)))?;
+        let invoice = found.ok_or_else(|| self.report_missing_invoice(id))?;
         Ok(Some(Response::Invoice(Box::new(self.make_invoice_view(now, invoice)))))
     }
 
-    /// The `error` for an id without a record, unless the record may have been lost (S10).
-    fn report_missing(&self, error: ApiError) -> ApiError {
-        let history = self.engine.get_history_state();
-        let (subject, id) = match error {
-            ApiError::UnknownPayment(id) if history != HistoryState::Complete => {
-                ("payment", id.to_string())
+    /// The error for a payment `id`, to `payee` or to anyone, that has no record (S10).
+    pub(crate) fn report_missing_payment(&self, id: PaymentId, payee: Option<NodeKey>) -> ApiError {
+        match self.engine.confirm_unpaid(HistoryScope::Sent(payee.map(|key| key.to_address()))) {
+            Ok(witness) => ApiError::UnknownPayment(id, witness),
+            Err(history) => {
+                ApiError::Unrecorded { subject: "payment", id: id.to_string(), history }
             }
-            ApiError::UnknownInvoice(id) if history != HistoryState::Complete => {
-                ("invoice", id.to_string())
+        }
+    }
+
+    /// The error for an invoice `id` that has no record (S10).
+    fn report_missing_invoice(&self, id: InvoiceId) -> ApiError {
+        match self.engine.confirm_unpaid(HistoryScope::Received(None)) {
+            Ok(witness) => ApiError::UnknownInvoice(id, witness),
+            Err(history) => {
+                ApiError::Unrecorded { subject: "invoice", id: id.to_string(), history }
             }
-            _ => return error,
-        };
-        ApiError::Unrecorded { subject, id, history }
+        }
     }
 
     fn make_invoice_view(

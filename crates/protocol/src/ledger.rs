@@ -199,6 +199,8 @@ pub struct AccountView {
     pub credential: Option<Credential>,
     /// Every channel that the account ever had.
     pub channels: Vec<ListedChannel>,
+    /// What the parties submitted for each closed channel (S10).
+    pub submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
     /// The proposals by and to the account holder.
     pub proposals: Vec<Proposal>,
     /// The [`Action::to_filing_digest`] of the visit's valid filings.
@@ -210,6 +212,9 @@ pub struct AccountView {
 impl Signable for AccountView {
     const DOMAIN: &'static str = "account-view";
 }
+
+/// The [`SignedState::get_rank`] of the newest state that each party of a channel submitted.
+pub type SubmittedRanks = [Option<(u64, bool)>; 2];
 
 /// An action that the ledger rejected.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

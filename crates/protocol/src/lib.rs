@@ -29,7 +29,8 @@ pub use channel::UpdateError;
 pub use credential::Credential;
 pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingHop,
-    FundingLimits, LockOffer, Outgoing, RequestError, Topic, ViewError,
+    FundingLimits, HistoryScope, LockOffer, Outgoing, RequestError, Topic, UnpaidWitness,
+    ViewError,
 };
 pub use failure::Party;
 pub use keys::{Identity, NodeKey, Signature};

@@ -117,6 +117,8 @@ macro_rules! keep_encoding {
 
 keep_encoding!(bool, u8, u32, u64, String, Address, Amount, Timestamp, Digest, NodeKey, Signature);
 keep_encoding!(BootNonce, ChannelId, InvoiceId, PaymentId, Secret, SecretHash);
+// It encodes to no bytes.
+keep_encoding!(crate::UnpaidWitness);
 
 impl<T: Upgrade> Upgrade for Option<T> {
     type Current = Option<T::Current>;
@@ -222,7 +224,7 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
 fn index_payment(key: Key, payment: &crate::Payment) -> Vec<Entry> {
     let order = &payment.order;
     let invoice_id =
-        order.invoice_id.filter(|_| !matches!(payment.status, crate::PaymentStatus::Failed(_)));
+        order.invoice_id.filter(|_| !matches!(payment.status, crate::PaymentStatus::Failed(..)));
     let index = invoice_id.map(|id| make_entry(Key::InvoicePayment(order.payee, id), &order.id));
     index.into_iter().chain([make_entry(key, payment)]).collect()
 }

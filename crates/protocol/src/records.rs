@@ -4,6 +4,7 @@ use meshpay_base::{Address, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
+use crate::engine::UnpaidWitness;
 pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
@@ -49,14 +50,14 @@ pub struct Path {
 pub enum PaymentStatus {
     /// Undecided, in the boot in which it started.
     Pending,
-    /// Undecided before a boot. Only the payee can tell how it ended (S6).
+    /// It starts no more attempts, but a lost copy of the store may have paid it (S6).
     Recovering,
     /// The payer gave out the secret of one attempt, and waits for the receipt.
     Committed { secret: Secret, path: Path },
     /// Final: the payer holds the receipt. The path is unknown if the payer lost its disk.
     Saved { receipt: Box<Receipt>, path: Option<Path> },
     /// Final: nothing is paid, and every lock is refunded.
-    Failed(FailureReason),
+    Failed(FailureReason, UnpaidWitness),
     /// Payer and payee have both lost history, so neither can tell whether it was paid (S10). The
     /// node asks no more, but a channel that shows the settlement later makes it `Saved`.
     Unknown,
@@ -65,7 +66,7 @@ pub enum PaymentStatus {
 impl PaymentStatus {
     /// Whether the node has nothing more to do or to wait for.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Saved { .. } | Self::Failed(_) | Self::Unknown)
+        matches!(self, Self::Saved { .. } | Self::Failed(..) | Self::Unknown)
     }
 
     /// The name of the status in the API.
@@ -75,7 +76,7 @@ impl PaymentStatus {
             Self::Recovering => "recovering",
             Self::Committed { .. } => "committed",
             Self::Saved { .. } => "saved",
-            Self::Failed(_) => "failed",
+            Self::Failed(..) => "failed",
             Self::Unknown => "unknown",
         }
     }
@@ -97,9 +98,9 @@ pub enum IdUse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HistoryState {
-    /// Every channel has resumed, and none showed a newer signature of this node.
+    /// Every party that keeps a record of it has answered, and none showed anything newer.
     Complete,
-    /// A channel has not resumed since the boot, or the ledger has never been reached.
+    /// A channel peer, the other end of a reservation or the ledger has not answered since the boot.
     Unverified,
     /// The node has run on an old or empty store.
     Lost,

@@ -43,7 +43,7 @@ impl Metrics {
             WalletEvent::Received(_) => self.received_payments.inc(),
             WalletEvent::Payment(payment) => match payment.status {
                 PaymentStatus::Saved { .. } => self.saved_payments.inc(),
-                PaymentStatus::Failed(reason) => {
+                PaymentStatus::Failed(reason, _) => {
                     self.failed_payments.get_or_create(&[("reason", reason.as_str())]).inc()
                 }
                 _ => return,

@@ -134,6 +134,9 @@ impl Ledger {
         if let Some(time) = dispute.ends_at {
             self.timers.remove(&(time, Timer::Channel(id)));
         }
+        let ranks = dispute.submitted.each_ref().map(|it| it.as_ref().map(|it| it.get_rank()));
+        self.submitted_ranks.insert(id, ranks);
+        self.mark_changed(RecordKey::SubmittedRanks(id));
         self.close_channel(id, &state);
         for offerer in Side::BOTH {
             let indices = state.sides[offerer].next_lock_index..u64::MAX;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingCondition};
-use meshpay_protocol::ledger::{Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal};
+use meshpay_protocol::ledger::{
+    Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
+};
 use meshpay_protocol::migration;
 use meshpay_protocol::state::{Opening, Side};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
@@ -106,6 +108,7 @@ pub enum RecordKey {
     Adjustment(DepositId),
     Entry(NodeKey, u64),
     Enrollment(NodeKey),
+    SubmittedRanks(ChannelId),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -120,6 +123,7 @@ pub enum Record {
     Adjustment(Adjustment),
     Entry(NodeKey, u64, Entry),
     Enrollment(NodeKey),
+    SubmittedRanks(ChannelId, SubmittedRanks),
 }
 
 impl Record {
@@ -159,6 +163,7 @@ impl Ledger {
                     ledger.channels.insert(id, *channel);
                     ledger.index_channel(id);
                 }
+                Record::SubmittedRanks(id, ranks) => _ = ledger.submitted_ranks.insert(id, ranks),
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
@@ -194,6 +199,7 @@ impl Ledger {
             }
             RecordKey::Account(key) => Record::Account(key, self.accounts[&key].clone()),
             RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
+            RecordKey::SubmittedRanks(id) => Record::SubmittedRanks(id, self.submitted_ranks[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),

@@ -73,7 +73,7 @@ impl Releaser {
         }
         self.waiting_payments.remove(&payment.order.id);
         let actions = self.restorations.remove(&payment.order.id);
-        actions.filter(|_| matches!(payment.status, PaymentStatus::Failed(_))).unwrap_or_default()
+        actions.filter(|_| matches!(payment.status, PaymentStatus::Failed(..))).unwrap_or_default()
     }
 
     pub fn handle_echo_reply(&mut self, target: EchoTarget) {

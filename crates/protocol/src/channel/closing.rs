@@ -70,7 +70,7 @@ impl Channel {
 
     /// Whether this end signed a newer state than its copy, as the peer's submission shows.
     pub fn is_behind_ledger(&self) -> bool {
-        let own_rank = (self.replica.state.version, self.replica.record.pending_list.is_some());
+        let own_rank = self.replica.get_signed_rank();
         let submitted = self.get_dispute().and_then(|dispute| dispute.submitted[self.peer_side()]);
         submitted.is_some_and(|(rank, _)| rank > own_rank)
     }

@@ -109,6 +109,11 @@ impl Replica {
             || self.record.last_list.as_ref().is_some_and(|list| !list.is_empty())
     }
 
+    /// The [`SignedState::get_rank`] of the newest state that this end signed.
+    pub fn get_signed_rank(&self) -> (u64, bool) {
+        (self.state.version, self.record.pending_list.is_some())
+    }
+
     /// Makes `list`, which must be valid, this end's one list for the next version.
     pub fn propose(&mut self, list: OperationList) {
         assert!(self.record.pending_list.is_none(), "an end signs one list per version");

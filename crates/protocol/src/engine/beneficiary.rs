@@ -9,6 +9,7 @@ use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel_set::{ChannelSet, KnownFundingLock};
+use super::completeness::Source;
 use super::outbox::Key;
 use super::payee::Payee;
 use super::reservation_table::{ReservationRecord, ReservationTable};
@@ -101,7 +102,7 @@ impl IncomingReservation {
                 let terms = offer.to_terms(condition);
                 payee.confirm_payment(scope, Receipt { terms, signature: claim.proof.receipt })?;
             }
-            None => scope.services.record_history_loss(),
+            None => scope.services.record_history_loss(Source::Funder(self.get_key())),
         }
         self.claim = Some(claim);
         // The total of each earlier voucher is now too low for a commit to pass (V5).

@@ -1,62 +1,219 @@
-//! Whether the store holds everything that this node ever did (S10).
+//! The one owner of what a node knows about its own history (S10).
 //!
-//! A node cannot tell an old disk from a current one, but its channel peers can: each holds the
-//! node's newest signature, and no payment is made without one.
+//! Any boot may start from an old copy of the store. The node cannot tell, but no money moves without
+//! a trace at a [`Source`], so the store is complete once every source has shown nothing newer. An
+//! answer that says "nothing was paid" needs an [`UnpaidWitness`], which only this module creates.
+
+mod channels;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::Timestamp;
+use meshpay_base::Address;
+use serde::{Deserialize, Serialize};
 
+use super::Services;
 use super::outbox::{Key, Outbox};
-use super::payee::IncomingRecord;
-use super::{Scope, Services};
-use crate::amount::Amount;
-use crate::channel::Channel;
-use crate::codec::{decode, encode};
-use crate::ledger::{ChannelList, Claim, LedgerStatus};
+use crate::codec::{Digest, decode, encode};
+use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
 use crate::records::HistoryState;
+use crate::reservation::ReservationKey;
 use crate::store::{Store, StoreError};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+/// Proof that no lost copy of the store made or took the payment that an answer denies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnpaidWitness(());
+
+/// Numbers the boots of one store. A copy of the store continues the count by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct BootIndex(u64);
+
+impl BootIndex {
+    /// Precedes every boot: the start of a period of which nothing is known.
+    pub const MIN: Self = Self(0);
+    /// Stands for all boots of a store before it numbered them.
+    const UNNUMBERED: Self = Self(1);
+}
+
+/// The payments that a question is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum HistoryScope {
+    /// Every payment by and to this node.
+    All,
+    /// The payments of this node to one payee, or to any.
+    Sent(Option<Address>),
+    /// The payments to this node by one payer, or by any.
+    Received(Option<Address>),
+}
+
+impl HistoryScope {
+    fn overlaps(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::All, _) | (_, Self::All) => true,
+            (Self::Sent(first), Self::Sent(second))
+            | (Self::Received(first), Self::Received(second)) => {
+                first.zip(second).is_none_or(|(first, second)| first == second)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Another party's record of this node's payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Source {
+    /// The peer of a channel, or the ledger once it is closed.
+    Channel(ChannelId),
+    /// The beneficiary of a reservation that this node funds.
+    Beneficiary(ReservationKey),
+    /// The funder of a reservation at this node.
+    Funder(ReservationKey),
+}
+
+impl Source {
+    fn get_scope(self) -> HistoryScope {
+        match self {
+            Self::Channel(_) => HistoryScope::All,
+            Self::Beneficiary(key) => HistoryScope::Sent(Some(key.peer)),
+            Self::Funder(key) => HistoryScope::Received(Some(key.peer)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct CompletenessRecord {
+    boot: BootIndex,
+    /// The last boot that found records of each scope missing. They precede that boot's start.
+    losses: BTreeMap<HistoryScope, BootIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Completeness {
-    /// The channels that have neither resumed nor ended.
-    unverified: BTreeSet<ChannelId>,
+    record: CompletenessRecord,
+    /// The sources that have not answered in this boot.
+    unverified: BTreeSet<Source>,
+    /// The state until a channel peer or the ledger has answered. A store with no open channel may
+    /// predate all of them, and an empty one beside a list of channels is probably lost.
+    presumed_state: Option<HistoryState>,
     /// The order in which this boot learned of its channels.
     positions: BTreeMap<ChannelId, usize>,
-    /// Whether this boot's store is old, or a channel ended before it could tell.
-    is_store_doubtful: bool,
-    /// Whether this boot's store held no channel although the channel list did.
-    is_store_empty: bool,
-    /// Whether the store of any boot turned out to be old.
-    has_lost_history: bool,
 }
 
 impl Completeness {
+    /// Reads the record, and stores it with the index of this boot.
     pub fn load(
         store: &dyn Store,
-        outbox: &Outbox,
+        outbox: &mut Outbox,
         list: &ChannelList,
     ) -> Result<Self, StoreError> {
+        let mut record = match outbox.get(store, Key::Completeness)? {
+            Some(record) => record,
+            None => {
+                let (boot, loss) = (BootIndex::UNNUMBERED, outbox.get(store, Key::HistoryLoss)?);
+                let losses = loss.map(|()| (HistoryScope::All, boot)).into_iter().collect();
+                CompletenessRecord { boot, losses }
+            }
+        };
+        record.boot.0 += 1;
+        outbox.put(Key::Completeness, &record);
         // The channel list may be older than the store, and lack some of these.
         let start = encode(&Key::Channel(ChannelId([0; 8])));
         let stored = store.scan_backward(&start, &[start[0] + 1], usize::MAX)?;
         let ids = stored.iter().filter_map(|(key, _)| decode::<(u8, ChannelId)>(key).ok());
+        let is_empty = stored.is_empty() && !list.channels.is_empty();
+        let presumed_state = if is_empty { HistoryState::Lost } else { HistoryState::Unverified };
         Ok(Self {
-            unverified: ids.map(|(_, id)| id).collect(),
-            is_store_empty: stored.is_empty() && !list.channels.is_empty(),
-            has_lost_history: outbox.get::<()>(store, Key::HistoryLoss)?.is_some(),
-            ..Self::default()
+            record,
+            unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
+            presumed_state: Some(presumed_state),
+            positions: BTreeMap::new(),
         })
     }
 
-    /// Whether this boot's store is the newest that the node had. If so, it shows how every
-    /// payment and invoice that it has a record of went on.
-    pub fn get_store_state(&self) -> HistoryState {
-        match () {
-            () if self.is_store_doubtful => HistoryState::Lost,
-            () if self.unverified.is_empty() => HistoryState::Complete,
-            () => HistoryState::Unverified,
+    pub fn get_current_boot(&self) -> BootIndex {
+        self.record.boot
+    }
+
+    /// The last boot that wrote the store before this one.
+    pub fn get_previous_boot(&self) -> BootIndex {
+        BootIndex(self.record.boot.0 - 1)
+    }
+
+    /// Makes the questions in the scope of `source` wait for its answer.
+    pub fn expect_source(&mut self, source: Source) {
+        self.unverified.insert(source);
+    }
+
+    /// Notes that `source` has shown all that an earlier boot can have done there. If the store
+    /// lacked any of it, call [`Services::record_history_loss`] first.
+    pub fn verify_source(&mut self, source: Source) {
+        self.unverified.remove(&source);
+    }
+
+    /// Whether the store has a record of every payment in `scope` from the boot `since` on.
+    pub fn get_state(&self, scope: HistoryScope, since: BootIndex) -> HistoryState {
+        assert!(since <= self.record.boot, "a record is not newer than its store");
+        let mut losses = self.record.losses.iter();
+        if since == self.record.boot {
+            HistoryState::Complete
+        } else if losses.any(|(lost, boot)| since < *boot && lost.overlaps(scope)) {
+            HistoryState::Lost
+        } else if let Some(state) = self.presumed_state {
+            state
+        } else if self.has_unverified_source(scope) {
+            HistoryState::Unverified
+        } else {
+            HistoryState::Complete
+        }
+    }
+
+    fn has_unverified_source(&self, scope: HistoryScope) -> bool {
+        let has_reservation = |source: fn(ReservationKey) -> Source, peer: Option<Address>| {
+            let [first, last] = [0, u8::MAX].map(|byte| {
+                let peer = peer.unwrap_or(Address([byte; 6]));
+                source(ReservationKey { peer, digest: Digest([byte; 32]) })
+            });
+            self.unverified.range(first..=last).next().is_some()
+        };
+        matches!(self.unverified.first(), Some(Source::Channel(_)))
+            || match scope {
+                HistoryScope::All => !self.unverified.is_empty(),
+                HistoryScope::Sent(payee) => has_reservation(Source::Beneficiary, payee),
+                HistoryScope::Received(payer) => has_reservation(Source::Funder, payer),
+            }
+    }
+
+    /// Confirms that a payment in `scope` which the store does not show was not made from the boot
+    /// `since` on. The error is the state that prevents it.
+    pub fn confirm_unpaid(
+        &self,
+        scope: HistoryScope,
+        since: BootIndex,
+    ) -> Result<UnpaidWitness, HistoryState> {
+        match self.get_state(scope, since) {
+            HistoryState::Complete => Ok(UnpaidWitness(())),
+            state => Err(state),
+        }
+    }
+
+    /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment that its payee, whose history is
+    /// `payee_state`, has refused for good. One complete history of the two is enough. A channel peer
+    /// may stay away for good, so once the payer `has_waited`, an end that knows of no loss counts.
+    pub fn confirm_refused(
+        &self,
+        scope: HistoryScope,
+        since: BootIndex,
+        payee_state: HistoryState,
+        has_waited: bool,
+    ) -> Result<UnpaidWitness, HistoryState> {
+        use HistoryState::{Complete, Lost, Unverified};
+        match (self.get_state(scope, since), payee_state) {
+            (Lost, Lost) => Err(Lost),
+            (Complete, _) | (_, Complete) => Ok(UnpaidWitness(())),
+            // Both stores would have to be old, and this one copied during the payment.
+            (Unverified, Unverified) if since > BootIndex::MIN => Ok(UnpaidWitness(())),
+            _ if has_waited => Ok(UnpaidWitness(())),
+            _ => Err(Unverified),
         }
     }
 
@@ -72,84 +229,11 @@ impl Completeness {
 }
 
 impl Services {
-    /// Whether the store has a record of every payment and invoice that the node ever had.
-    pub fn get_history_state(&self) -> HistoryState {
-        // A node that is restored from its key alone does not know of its channels yet.
-        let knows_channels = self.clock.get_signed_time() > Timestamp(0);
-        match () {
-            () if self.completeness.has_lost_history => HistoryState::Lost,
-            () if knows_channels && self.completeness.unverified.is_empty() => {
-                HistoryState::Complete
-            }
-            () if self.completeness.is_store_empty => HistoryState::Lost,
-            () => HistoryState::Unverified,
+    /// Stores that `source` has shown a payment or a signature which the store lacks.
+    pub fn record_history_loss(&mut self, source: Source) {
+        let record = &mut self.completeness.record;
+        if record.losses.insert(source.get_scope(), record.boot) != Some(record.boot) {
+            self.outbox.put(Key::Completeness, record);
         }
     }
-
-    /// Notes, in this boot and for all later ones, that the store is old.
-    pub fn record_history_loss(&mut self) {
-        self.completeness.is_store_doubtful = true;
-        if !std::mem::replace(&mut self.completeness.has_lost_history, true) {
-            self.outbox.put(Key::HistoryLoss, &());
-        }
-    }
-}
-
-impl Scope<'_> {
-    /// Notes what channel `id` shows of the store, after its load, its resume or its close.
-    pub fn verify_store_by(&mut self, id: ChannelId) -> Result<(), StoreError> {
-        let channel = &self.channels[id];
-        let has_ended = channel.listing.status != LedgerStatus::Open;
-        if has_ended && self.load::<()>(Key::EndedChannel(id))?.is_none() {
-            self.services.outbox.put(Key::EndedChannel(id), &());
-            self.services.completeness.is_store_doubtful |= !channel.is_resumed;
-        }
-        if !channel.is_resumed && has_unexplained_payout(channel, self.sum_unseen_receipts(id)?) {
-            self.services.record_history_loss();
-        }
-        let Completeness { unverified, positions, .. } = &mut self.services.completeness;
-        let position = positions.len();
-        positions.entry(id).or_insert(position);
-        if has_ended || channel.is_resumed {
-            unverified.remove(&id);
-        } else {
-            unverified.insert(id);
-        }
-        Ok(())
-    }
-
-    /// What the ledger paid for incoming locks that reached this end only through the outcome of
-    /// channel `id` (L7), and whose payments the store has a receipt of.
-    fn sum_unseen_receipts(&self, id: ChannelId) -> Result<Amount, StoreError> {
-        let channel = &self.channels[id];
-        let LedgerStatus::Closed(outcome) = &channel.listing.status else {
-            return Ok(Amount::ZERO);
-        };
-        let mut sum = Amount::ZERO;
-        for entry in &outcome.locks {
-            let is_unseen = entry.offerer != channel.replica.side
-                && entry.index >= channel.peer_state().next_lock_index;
-            if is_unseen
-                && matches!(entry.claim, Claim::Paid(_))
-                && let Some((terms, _)) = entry.lock.open_terms(&self.services.identity)
-                && let Some(record) =
-                    self.load(Key::IncomingPayment(terms.payer, terms.payment_id))?
-                && !matches!(record, IncomingRecord::Closed)
-            {
-                sum = sum.checked_add(entry.lock.amount).unwrap_or(Amount::MAX);
-            }
-        }
-        Ok(sum)
-    }
-}
-
-/// Whether the ledger paid this end more or less than any outcome of the stored state's locks, apart
-/// from `unseen_amount` for locks that the state lacks.
-fn has_unexplained_payout(channel: &Channel, unseen_amount: Amount) -> bool {
-    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
-    let (replica, payout) = (&channel.replica, outcome.payouts[channel.replica.side]);
-    let max_payout = replica.opening.sum_deposits().saturating_sub(channel.peer_state().balance);
-    // A pending list may have locked more of the balance.
-    payout.saturating_sub(unseen_amount) > max_payout
-        || payout < channel.own_state().balance && !replica.is_pending()
 }

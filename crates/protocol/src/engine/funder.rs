@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
 use super::channel_set::{Absence, ChannelSet};
+use super::completeness::Source;
 use super::outbox::Key;
 use super::payer::Payer;
 use super::reservation_table::{ReservationRecord, ReservationTable};
@@ -47,8 +48,6 @@ pub(super) struct Funder {
     queues: BTreeMap<Address, VecDeque<VoucherRequest>>,
     /// For how many upkeeps the first hop has not shown the highest claim, or the close.
     lag_counts: BTreeMap<ReservationKey, u32>,
-    /// The reservations that the store held at the boot.
-    loaded_keys: Vec<ReservationKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -183,17 +182,12 @@ impl Reservation {
 impl Funder {
     pub fn load(scope: &mut Scope<'_>) -> Result<Self, StoreError> {
         let reservations = ReservationTable::<Reservation>::load(scope)?;
-        let loaded_keys = reservations.iter().map(Reservation::get_key).collect();
-        let funder = Self { reservations, loaded_keys, ..Self::default() };
-        for key in &funder.loaded_keys {
-            funder.retransmit(scope.services, *key);
+        let funder = Self { reservations, ..Self::default() };
+        for key in funder.reservations.iter().map(Reservation::get_key) {
+            scope.services.completeness.expect_source(Source::Beneficiary(key));
+            funder.retransmit(scope.services, key);
         }
         Ok(funder)
-    }
-
-    /// Whether a newer copy of the store may have paid a voucher that no channel shows yet (S10).
-    pub fn may_miss_vouchers(&self) -> bool {
-        self.loaded_keys.iter().any(|key| self.reservations.get(*key).is_some())
     }
 
     /// The reservations whose first hop has not ended.
@@ -376,6 +370,9 @@ impl Funder {
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;
         if starts_closing {
             self.send(scope.services, &new, Amount::ZERO, Vec::new());
+        }
+        if is_finished {
+            scope.services.completeness.verify_source(Source::Beneficiary(new.get_key()));
         }
         self.reservations.put(scope, new, is_finished);
         starts_closing

@@ -126,6 +126,7 @@ impl LedgerClient {
         for listing in listings {
             changed.extend(update_listing(scope, listing)?);
         }
+        scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         scope.channels.advance_closes(scope.services, ledger_time);
         self.store_channel_list(scope);

@@ -8,6 +8,7 @@ mod beneficiary;
 mod channel_set;
 mod completeness;
 mod config;
+mod deadlines;
 mod funder;
 mod io;
 mod ledger_actions;
@@ -27,6 +28,7 @@ use beneficiary::Beneficiary;
 pub use channel_set::funding_path::FundingHop;
 use channel_set::{ChannelSet, MessageTimes};
 use completeness::Completeness;
+pub use completeness::{HistoryScope, UnpaidWitness};
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 use funder::Funder;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
@@ -72,8 +74,10 @@ impl Engine {
         let next_sequence = newest.first().map_or(0, |entry| entry.sequence + 1);
         let own_key = identity.key();
         let clock = Clock::new(context.now.monotonic, list.ledger_time);
-        let mut services = Services::new(config, identity, seed, clock, next_sequence);
-        services.completeness = Completeness::load(context.store, &services.outbox, &list)?;
+        let mut outbox = outbox::Outbox::default();
+        let completeness = Completeness::load(context.store, &mut outbox, &list)?;
+        let mut services =
+            Services::new(config, identity, seed, clock, next_sequence, outbox, completeness);
         let (mut channels, mut roles) = (ChannelSet::default(), Roles::default());
         let scope = &mut Scope::new(context, &mut services, &mut channels);
         match scope.load::<NodeKey>(Key::Owner)? {
@@ -83,9 +87,7 @@ impl Engine {
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
         roles.funder = Funder::load(scope)?;
-        let has_reservation =
-            |payee: NodeKey| roles.funder.find_peer_key(payee.to_address()).is_some();
-        roles.payer.load_payments(scope, has_reservation)?;
+        roles.payer.load_payments(scope)?;
         roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;
         roles.payee.invoices.load(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
@@ -206,7 +208,7 @@ impl Engine {
         let (scope, roles) = &mut self.enter_scope(context);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
-        roles.payer.finish_recoveries(scope);
+        roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
         roles.funder.offer_vouchers(scope, &roles.payer);
         scope.channels.flush(scope.services, context);

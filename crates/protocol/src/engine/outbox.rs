@@ -38,11 +38,11 @@ pub(crate) enum Key {
     InvoiceOrder([u8; 8], InvoiceId),
     /// The id of this node's payment of a payee's invoice.
     InvoicePayment(NodeKey, InvoiceId),
-    /// What the store showed of a payment that was pending at a boot.
+    /// Format 2 only: whether a payment that was pending at a boot had a lock.
     PaymentRecovery(PaymentId),
-    /// Present once the store knows that a channel takes no more locks (S10).
+    /// Present once the store has been compared with the end of a closed channel (S10).
     EndedChannel(ChannelId),
-    /// Present once the node has run on an old or empty store (S10).
+    /// Format 2 only: present once the node has run on an old or empty store.
     HistoryLoss,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
     FundingLock(ChannelId, Side, [u8; 8]),
@@ -60,6 +60,10 @@ pub(crate) enum Key {
     ReservationExpiry([u8; 8], ReservationKey),
     /// The secrets of a committed split payment (M3).
     PaymentParts(PaymentId),
+    /// The index of the last boot, and the losses of history that were found (S10).
+    Completeness,
+    /// Since when the id of an unfinished payment may have been in use (S8).
+    PaymentProvenance(PaymentId),
 }
 
 impl Key {

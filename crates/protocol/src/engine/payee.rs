@@ -15,6 +15,7 @@ use meshpay_base::{Address, Instant, TokenBucket};
 use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
+use super::completeness::{BootIndex, HistoryScope};
 use super::outbox::Key;
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
@@ -22,6 +23,7 @@ use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
 use crate::message::{Message, PartSet, hash_accept};
+use crate::records::HistoryState;
 use crate::store::StoreError;
 use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 
@@ -269,7 +271,7 @@ impl Payee {
         let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
         let signature =
             services.identity.sign(&hash_accept(&lock.condition.terms_hash, is_recovered));
-        let history = services.get_history_state();
+        let history = get_history_state(services, payer);
         let accept = Message::Accept { payment_id, hash, is_recovered, history, signature };
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
@@ -279,4 +281,10 @@ impl Payee {
 
 fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingRecord>, StoreError> {
     scope.load(Key::IncomingPayment(key.0, key.1))
+}
+
+/// Whether the store shows every payment that `payer` ever made to this node (S10).
+pub(super) fn get_history_state(services: &Services, payer: NodeKey) -> HistoryState {
+    let scope = HistoryScope::Received(Some(payer.to_address()));
+    services.completeness.get_state(scope, BootIndex::MIN)
 }

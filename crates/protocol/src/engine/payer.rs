@@ -12,6 +12,9 @@ use std::time::Duration;
 use meshpay_base::{Instant, Timestamp};
 
 use self::parts::CommittedLock;
+use self::recovery::Provenance;
+use super::completeness::BootIndex;
+use super::deadlines::Deadlines;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::keys::NodeKey;
@@ -30,12 +33,12 @@ pub(super) struct Payer {
     active: BTreeMap<PaymentId, ActivePayment>,
     /// The attempts that may still be committed. They are never stored (P2).
     attempts: BTreeMap<SecretHash, Attempt>,
-    /// Of the pending payments.
-    deadlines: BTreeSet<(Instant, PaymentId)>,
+    /// Of the pending payments, and of those whose refusal waits for a verified history.
+    deadlines: Deadlines<PaymentId>,
     /// The committed payments, with their attempts or parts that the payee refused.
     refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
-    /// The recovering payments that the store held as pending.
-    recoveries: BTreeMap<PaymentId, recovery::Recovery>,
+    /// The payments that fail once [`Completeness`](super::Completeness) confirms it.
+    failing: BTreeSet<PaymentId>,
     /// Where this node is, for payees that answer it.
     locator: Vec<u8>,
 }
@@ -45,10 +48,9 @@ struct ActivePayment {
     payment: Payment,
     deadline: Instant,
     attempts: BTreeSet<SecretHash>,
-    /// Whether the client does not know if it has used the id before (S8).
-    may_reuse_id: bool,
-    /// Why its attempts failed, while it is recovering only because of an earlier request.
-    failure: Option<FailureReason>,
+    provenance: Provenance,
+    /// The history of a payee that has refused the whole payment, and until when that is verified.
+    refusal: Option<(HistoryState, Instant)>,
     /// The payment uses only the channels that the node knew at its start, since an old copy of the
     /// store could not verify the others (S10).
     channel_count: usize,
@@ -56,6 +58,13 @@ struct ActivePayment {
     parts: Vec<CommittedLock>,
     /// Whether a part of the set can no longer be paid, so that the others are aborted (M3).
     is_aborting: bool,
+}
+
+impl ActivePayment {
+    /// Whether the payer asks the payee for the outcome of the whole payment (S6).
+    fn is_closing(&self) -> bool {
+        self.payment.status == PaymentStatus::Recovering || self.provenance.failure.is_some()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,7 +103,7 @@ impl Order {
 
 impl Payer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        self.deadlines.get_next()
     }
 
     /// Sets where this node is. Locks and requests to close carry it to the payee.
@@ -142,44 +151,25 @@ impl Payer {
             index_by_invoice(scope.services, &order);
         }
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
-        let status = if id_use == IdUse::Repeat {
-            PaymentStatus::Recovering
+        let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
+        self.insert_payment(scope, payment, scope.now.monotonic + timeout);
+        if id_use != IdUse::First {
+            self.set_provenance(scope, id, Provenance { since: BootIndex::MIN, failure: None });
+        }
+        if id_use == IdUse::Repeat {
+            self.fail_payment(scope, id, FailureReason::Interrupted);
         } else {
-            PaymentStatus::Pending
-        };
-        let is_pending = status == PaymentStatus::Pending;
-        let payment = Payment { order, created_at, deadline, status: status.clone() };
-        self.insert_payment(scope, payment, scope.now.monotonic + timeout).may_reuse_id =
-            id_use == IdUse::Unspecified;
-        self.set_status(scope, id, status);
-        Ok(is_pending)
+            self.set_status(scope, id, PaymentStatus::Pending);
+        }
+        Ok(id_use != IdUse::Repeat)
     }
 
-    /// Fails the payment `id` if it is pending (P5).
+    /// Ends the attempts of the payment `id` if it is pending (P5).
     pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
-            // A payee judges the invoice only if it has no record of the id. No other failure
-            // says anything about an earlier request, so the payee is asked (S8).
-            let is_answered = matches!(
-                reason,
-                FailureReason::InvalidInvoice
-                    | FailureReason::InvoiceTaken
-                    | FailureReason::InvoiceCancelled
-            );
-            let status = if !is_answered && self.may_be_paid(scope, id) {
-                self.active.entry(id).and_modify(|active| active.failure = Some(reason));
-                PaymentStatus::Recovering
-            } else {
-                PaymentStatus::Failed(reason)
-            };
-            self.set_status(scope, id, status);
+            self.fail_payment(scope, id, reason);
         }
-    }
-
-    /// Whether a request with the id of the active payment may have been paid in lost history.
-    pub fn may_be_paid(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
-        self.active[&id].may_reuse_id && scope.services.get_history_state() == HistoryState::Lost
     }
 
     /// The payment of the invoice `id` of `payee`, unless there is none or it has failed.
@@ -196,7 +186,7 @@ impl Payer {
         // An earlier payment with the same id may have replaced the order (S8).
         let payment = (self.get_payment(outbox, store, payment_id)?)
             .filter(|it| (it.order.payee, it.order.invoice_id) == (payee, Some(id)));
-        Ok(payment.filter(|payment| !matches!(payment.status, PaymentStatus::Failed(_))))
+        Ok(payment.filter(|payment| !matches!(payment.status, PaymentStatus::Failed(..))))
     }
 
     /// The payment `id`. Its status may not be durable yet.
@@ -238,8 +228,11 @@ impl Payer {
             payment,
             deadline,
             attempts,
-            may_reuse_id: false,
-            failure: None,
+            provenance: Provenance {
+                since: scope.services.completeness.get_current_boot(),
+                failure: None,
+            },
+            refusal: None,
             channel_count,
             parts: Vec::new(),
             is_aborting: false,
@@ -252,20 +245,17 @@ impl Payer {
         let active = self.active.get_mut(&id).expect("only an active payment changes");
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
+        let since = active.provenance.since;
         for hash in std::mem::take(&mut active.attempts) {
             self.cancel_attempt(scope, hash);
         }
-        self.deadlines.remove(&(deadline, id));
-        if payment.status == PaymentStatus::Pending
-            && !scope.services.config.has_defect(Defect::IgnoreDeadline)
-        {
-            self.deadlines.insert((deadline, id));
-        }
+        self.deadlines.set(id, (payment.status == PaymentStatus::Pending).then_some(deadline));
         if payment.status.is_final() {
             self.active.remove(&id);
             self.refused.remove(&id);
-            if self.recoveries.remove(&id).is_some() {
-                scope.services.outbox.delete(Key::PaymentRecovery(id));
+            self.failing.remove(&id);
+            if since != scope.services.completeness.get_current_boot() {
+                scope.services.outbox.delete(Key::PaymentProvenance(id));
             }
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
@@ -280,12 +270,12 @@ impl Payer {
         self.send_message(scope.services, id);
     }
 
-    /// Sends the secret of a committed payment, or the request to close a recovering one.
+    /// Sends the secret of a committed payment, or the request to close it (S6).
     pub fn send_message(&self, services: &mut Services, payment_id: PaymentId) -> bool {
         let Some(active) = self.active.get(&payment_id) else { return false };
         let messages =
             match (&active.payment.status, &self.list_committed(services, payment_id)[..]) {
-                (PaymentStatus::Recovering, _) => {
+                _ if active.is_closing() => {
                     vec![Message::ClosePayment { payment_id, payer_locator: self.locator.clone() }]
                 }
                 (_, []) => return false,
@@ -322,9 +312,7 @@ impl Payer {
     }
 
     pub fn expire_payments(&mut self, scope: &mut Scope<'_>) {
-        while let Some(&(deadline, id)) = self.deadlines.first()
-            && deadline <= scope.now.monotonic
-        {
+        while let Some(id) = self.deadlines.pop_due(scope.now.monotonic) {
             self.give_up(scope, id, FailureReason::Timeout);
         }
     }

@@ -7,6 +7,7 @@ use meshpay_base::{Now, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::completeness::{BootIndex, HistoryScope, UnpaidWitness};
 use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
@@ -181,12 +182,12 @@ impl Engine {
 
     /// Whether the store has a record of every payment and invoice that this node ever had (S10).
     pub fn get_history_state(&self) -> HistoryState {
-        match self.services.get_history_state() {
-            HistoryState::Complete if self.roles.funder.may_miss_vouchers() => {
-                HistoryState::Unverified
-            }
-            state => state,
-        }
+        self.services.completeness.get_state(HistoryScope::All, BootIndex::MIN)
+    }
+
+    /// Confirms that no payment in `scope` was ever made of which the store has no record (S10).
+    pub fn confirm_unpaid(&self, scope: HistoryScope) -> Result<UnpaidWitness, HistoryState> {
+        self.services.completeness.confirm_unpaid(scope, BootIndex::MIN)
     }
 
     /// The payments that are not final.

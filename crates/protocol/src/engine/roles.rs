@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use super::beneficiary::Beneficiary;
 use super::channel_set::{ChannelChange, LockDeadlines, find_deadline};
+use super::completeness::Source;
 use super::funder::Funder;
 use super::payee::Payee;
 use super::payer::Payer;
@@ -36,7 +37,7 @@ impl Roles {
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
         if is_adopted {
-            scope.services.record_history_loss();
+            scope.services.record_history_loss(Source::Channel(id));
             self.payee.forget_locks(scope, id)?;
         }
         for event in events {
@@ -193,7 +194,7 @@ impl Roles {
         for event in scope.channels.list_recovered_funding_locks(id) {
             self.handle_funding_event(scope, id, &event)?;
         }
-        scope.verify_store_by(id)?;
+        scope.verify_store_by_channel(id)?;
         self.payer.save_settled_payments(scope, id)?;
         self.payee.recover_locks(scope, id)?;
         self.payee.finish_resolved_locks(scope, id)

@@ -41,14 +41,16 @@ impl Services {
         seed: [u8; 32],
         clock: Clock,
         next_history_sequence: u64,
+        outbox: Outbox,
+        completeness: Completeness,
     ) -> Self {
         Self {
             config,
             identity,
             boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
-            outbox: Outbox::default(),
+            outbox,
             clock,
-            completeness: Completeness::default(),
+            completeness,
             seed: Digest(seed),
             random_count: 0,
             next_history_sequence,

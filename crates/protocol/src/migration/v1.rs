@@ -184,7 +184,7 @@ freeze! {
         Recovering,
         Committed { secret: Secret, path: Path },
         Saved { receipt: Box<Receipt>, path: Option<Path> },
-        Failed(reason: FailureReason),
+        Failed(reason: FailureReason, witness: crate::UnpaidWitness),
     }
     pub struct Payment => crate::Payment {
         order: Order,

@@ -271,8 +271,8 @@ impl From<api::ApiError> for ErrorBody {
         use meshpay_protocol::Refusal::*;
         let code = match &error {
             Unrecorded { .. } => ErrorCode::Unrecorded,
-            UnknownPayment(_)
-            | UnknownInvoice(_)
+            UnknownPayment(..)
+            | UnknownInvoice(..)
             | UnknownReservation(_)
             | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
             LedgerRejected(_)

@@ -207,7 +207,7 @@ impl From<&protocol::Payment> for Payment {
             Source::Saved { receipt, path } => {
                 (PaymentStatus::Saved, path.as_ref(), Some(receipt.to_string()), None)
             }
-            Source::Failed(reason) => (
+            Source::Failed(reason, _) => (
                 PaymentStatus::Failed,
                 None,
                 None,

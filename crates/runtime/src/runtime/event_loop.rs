@@ -227,7 +227,7 @@ fn log_event(event: &WalletEvent) {
     match event {
         WalletEvent::Payment(payment) if payment.status.is_final() => {
             let reason = match payment.status {
-                PaymentStatus::Failed(reason) => Some(reason.as_str()),
+                PaymentStatus::Failed(reason, _) => Some(reason.as_str()),
                 _ => None,
             };
             tracing::info!(

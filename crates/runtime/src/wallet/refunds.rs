@@ -35,7 +35,7 @@ impl Wallet {
             let id = derive_payment_id("refund", key, failure_count, &subject);
             let request = Request::GetPayment { id, wait: Wait::None, timeout: Default::default() };
             match self.handle.call_node(request).await {
-                Ok(Response::Payment(it)) if matches!(it.status, PaymentStatus::Failed(_)) => {
+                Ok(Response::Payment(it)) if matches!(it.status, PaymentStatus::Failed(..)) => {
                     failure_count += 1;
                 }
                 Ok(Response::Payment(payment)) => break (id, Some((&*payment).into())),

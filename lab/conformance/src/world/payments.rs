@@ -32,7 +32,7 @@ impl From<&PaymentStatus> for Status {
             PaymentStatus::Recovering => Self::Recovering,
             PaymentStatus::Committed { .. } => Self::Committed,
             PaymentStatus::Saved { .. } => Self::Saved,
-            PaymentStatus::Failed(_) => Self::Failed,
+            PaymentStatus::Failed(..) => Self::Failed,
             PaymentStatus::Unknown => Self::Unknown,
         }
     }

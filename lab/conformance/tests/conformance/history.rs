@@ -32,15 +32,20 @@ fn resume_shows_whether_history_is_lost_and_the_node_remembers_it() {
 }
 
 #[test]
-fn payout_of_a_closed_channel_shows_lost_history() {
+fn ledger_record_of_a_closed_channel_shows_lost_history() {
     let mut world = create_forgotten_payment();
     world.close_channel(PAYER, RELAY_1, false);
     world.deliver_all();
     world.visit_with_honest_nodes();
-    world.reboot(PAYER);
-    assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
-    world.restore_store(PAYER);
-    assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
+    // A store without an open channel may predate one, so only the ledger can confirm it.
+    for (boot, expected) in
+        [(World::reboot as fn(&mut World, _), Complete), (World::restore_store, Lost)]
+    {
+        boot(&mut world, PAYER);
+        assert_eq!(world.get_engine(PAYER).get_history_state(), Unverified);
+        world.visit_ledger(PAYER);
+        assert_eq!(world.get_engine(PAYER).get_history_state(), expected);
+    }
 }
 
 #[test]
@@ -135,7 +140,7 @@ fn payment_uses_no_channel_that_opened_after_its_start() {
 
 /// The payee never holds the list with the lock, and learns of it from the ledger's outcome.
 #[test]
-fn lock_that_only_the_ledger_delivered_shows_lost_history_only_to_a_store_without_its_payment() {
+fn lock_that_only_the_ledger_delivered_is_no_loss_of_history() {
     let mut world = create_line();
     world.back_up(PAYEE);
     let payment = world.pay(&[RELAY_2, PAYEE], AMOUNT);
@@ -152,10 +157,14 @@ fn lock_that_only_the_ledger_delivered_shows_lost_history_only_to_a_store_withou
         world.deliver_all();
     }
     assert_eq!(world.get_status(payment), Some(Status::Saved));
-    world.reboot(PAYEE);
-    assert_eq!(world.get_engine(PAYEE).get_history_state(), Complete);
-    world.restore_store(PAYEE);
-    assert_eq!(world.get_engine(PAYEE).get_history_state(), Lost);
+    // The outcome holds the whole payment, so even a store from before it misses nothing.
+    for boot in [World::reboot, World::restore_store] {
+        boot(&mut world, PAYEE);
+        world.visit_ledger(PAYEE);
+        assert_eq!(world.get_engine(PAYEE).get_history_state(), Complete);
+        let activities = world.list_activities(PAYEE).into_iter();
+        assert_eq!(activities.filter(|it| matches!(it, Activity::Received { .. })).count(), 1);
+    }
 }
 
 #[test]

@@ -300,7 +300,7 @@ impl Town<'_> {
                 self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Unknown);
             }
             // The till tells the user that no such invoice was paid.
-            (Purpose::InvoiceStatus { id }, Err(ApiError::UnknownInvoice(_))) => {
+            (Purpose::InvoiceStatus { id }, Err(ApiError::UnknownInvoice(..))) => {
                 self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Expired);
             }
             (Purpose::Beneficiary { funder, amount_cents }, Ok(Response::Info(info))) => {
@@ -356,7 +356,7 @@ impl Town<'_> {
             PaymentStatus::Recovering => (Status::Recovering, None, None, None),
             PaymentStatus::Unknown => (Status::Unknown, None, None, None),
             PaymentStatus::Committed { .. } => (Status::Committed, None, None, None),
-            PaymentStatus::Failed(reason) => {
+            PaymentStatus::Failed(reason, _) => {
                 (Status::Failed, Some(reason.as_str().into()), None, None)
             }
             PaymentStatus::Saved { receipt, path } => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Funder, Phase, Reservation};
 use crate::amount::Amount;
+use crate::engine::completeness::Source;
 use crate::engine::payer::Payer;
 use crate::engine::{Defect, Scope};
 use crate::funding::FundingClaim;
@@ -31,7 +32,9 @@ impl Reservation {
             let terms = commit.offer.to_terms(&self.condition);
             payer.handle_receipt(scope, Receipt { terms, signature: claim.proof.receipt });
         } else if is_higher {
-            scope.services.record_history_loss();
+            scope.services.record_history_loss(Source::Beneficiary(ReservationKey::at_funder(
+                &self.condition,
+            )));
         }
         if is_higher {
             self.claim = Some(claim.clone());

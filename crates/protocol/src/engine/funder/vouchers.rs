@@ -71,7 +71,8 @@ impl Funder {
         let request = VoucherRequest { id, payee: order.payee, amount: order.amount, max_fee };
         let peer = order.payee.to_address();
         // Only an ordinary accept tells whether the payee has lost its history too (S10).
-        if payer.may_be_paid(scope, id)
+        if order.invoice_id.is_none()
+            && payer.get_history_state(scope, id) == crate::HistoryState::Lost
             || !self.reservations.iter_with(peer).any(|it| it.can_pay(&request))
         {
             return false;

@@ -8,6 +8,7 @@ use meshpay_base::Instant;
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
+use crate::engine::completeness::{BootIndex, HistoryScope};
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
@@ -182,8 +183,10 @@ impl Invoices {
         if self.is_open(id, scope.now.monotonic) {
             return Ok(is_held.then_some(ReleaseCause::InvoiceTaken));
         }
-        let has_record_of_all = scope.services.get_history_state() == HistoryState::Complete;
-        let is_verified = scope.services.completeness.get_store_state() == HistoryState::Complete;
+        let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
+        let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();
+        let is_verified =
+            completeness.confirm_unpaid(sales, completeness.get_previous_boot()).is_ok();
         Ok(Some(match load_record(scope, id)?.map(|record| record.state) {
             Some(InvoiceState::Cancelling) => ReleaseCause::InvoiceCancelled,
             _ if is_held => ReleaseCause::InvoiceTaken,
@@ -311,7 +314,9 @@ impl Invoices {
     pub fn finish_changed(&mut self, services: &mut Services) {
         let store_state = match self.may_miss_vouchers {
             true => HistoryState::Lost,
-            false => services.completeness.get_store_state(),
+            false => services
+                .completeness
+                .get_state(HistoryScope::Received(None), services.completeness.get_previous_boot()),
         };
         if store_state != HistoryState::Unverified {
             for id in std::mem::take(&mut self.unverified) {

@@ -34,7 +34,7 @@ impl Payee {
         let (payer, payment_id) = key;
         let history = match record {
             Some(IncomingRecord::Settling { .. } | IncomingRecord::Parts(_)) => HistoryState::Lost,
-            _ => scope.services.get_history_state(),
+            _ => super::get_history_state(scope.services, payer),
         };
         if let Some(IncomingRecord::Paid(receipt)) = &record
             && !std::mem::take(&mut payment.outcome_requests).is_empty()

@@ -110,12 +110,7 @@ impl Payer {
                         _ => ReleaseCause::InvoiceUnknown,
                     };
                     self.fail_attempt(scope, hash, 0, cause);
-                } else if payee_history == HistoryState::Lost
-                    && terms.invoice_id.is_none()
-                    && self.may_be_paid(scope, id)
-                {
-                    self.set_status(scope, id, PaymentStatus::Unknown);
-                } else {
+                } else if !self.abandon_if_forgotten(scope, id, payee_history) {
                     match self.attempts[&hash].part {
                         Some(_) => self.accept_part(scope, id, hash),
                         None => self.commit_attempt(scope, terms),

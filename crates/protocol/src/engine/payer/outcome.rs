@@ -17,7 +17,7 @@ impl Payer {
         // Besides the committed attempt, only one from before a disk loss can be paid.
         let is_possible = !active.attempts.contains(&terms.hash);
         // The request that used the id in lost history may have had other terms (S8).
-        let may_differ = scope.services.get_history_state() != HistoryState::Complete
+        let may_differ = self.get_history_state(scope, terms.payment_id) != HistoryState::Complete
             && !matches!(payment.status, PaymentStatus::Committed { .. });
         let is_expected = is_possible
             && (may_differ || payment.order.is_for(terms.payee, terms.invoice_id, terms.amount));
@@ -84,17 +84,17 @@ impl Payer {
         signature: &Signature,
     ) {
         let Some(active) = self.get_payment_to((payee, id)) else { return };
-        let is_recovering = active.payment.status == PaymentStatus::Recovering;
+        let is_closing = active.is_closing();
         // Only the end of the funding lock can fail a voucher (V10).
         let is_voucher = matches!(&active.payment.status, PaymentStatus::Committed { path, .. } if path.reservation.is_some());
-        if !hash.map_or(is_recovering, |hash| self.is_committed_hash(id, hash)) {
+        if !hash.map_or(is_closing, |hash| !is_closing && self.is_committed_hash(id, hash)) {
             return;
         }
         if !payee
             .verify(&hash_refusal(&scope.services.identity.key(), &id, hash.as_ref()), signature)
         {
             scope.services.reject_message();
-        } else if is_recovering {
+        } else if is_closing {
             self.handle_payment_refusal(scope, id, payee_history);
         } else if !is_voucher {
             self.refused.entry(id).or_default().extend(hash);
@@ -112,7 +112,7 @@ impl Payer {
                 continue;
             }
             if gone.len() == locks.len() {
-                self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Refused));
+                self.fail_payment(scope, id, FailureReason::Refused);
             } else if !self.active[&id].is_aborting {
                 self.active.entry(id).and_modify(|active| active.is_aborting = true);
                 self.send_message(scope.services, id);

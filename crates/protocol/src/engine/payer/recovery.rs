@@ -1,4 +1,14 @@
-//! The payments that were undecided before a boot, and what the payer can know of them (S6, S8, S10).
+//! The only way from an unfinished payment to `failed` or `unknown` (S6, S8, S10).
+//!
+//! ```text
+//! no attempt of this store can pay -- the history is complete ----------------> failed
+//!   | it is not                                                                   ^
+//!   v                                                                             |
+//! recovering -- close payment --> payee -- refusal, one history is complete ------+
+//!   ^                                   -- refusal, both have lost history ---> unknown
+//!   |                                   -- receipt ---------------------------> saved
+//! a boot, with a lock of the payment on a channel
+//! ```
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,103 +17,169 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use super::parts::load_parts;
+use crate::engine::completeness::{BootIndex, HistoryScope};
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
-use crate::keys::NodeKey;
 use crate::records::{HistoryState, Payment, PaymentStatus};
 use crate::store::StoreError;
 use crate::terms::PaymentId;
 
-/// How long a payer that doubts a refusal waits for resumes. A channel peer may stay away for good.
+/// How long after its payee's refusal a payment waits for either history to be verified.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// What the store shows of a recovering payment. Without this record it shows nothing: the request
-/// was a repeat, or the store turned out to be old.
+/// What the store knows of the requests and attempts with a payment's id. It is stored unless the id
+/// is new in this boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Recovery {
-    /// It was pending, and no channel held a lock of it.
-    Unlocked,
-    /// It was pending with a lock or a reservation, so a newer store may have committed it without a signature.
-    Locked,
+pub(super) struct Provenance {
+    /// No request with the id precedes this boot.
+    pub since: BootIndex,
+    /// Present once no attempt that this store shows can be paid.
+    pub failure: Option<FailureReason>,
 }
 
 impl Payer {
-    /// Loads the unfinished payments. The channels must be loaded. `has_reservation` tells whether a
-    /// voucher, which leaves no trace on a channel, may have paid a payee.
-    pub fn load_payments(
-        &mut self,
-        scope: &mut Scope<'_>,
-        has_reservation: impl Fn(NodeKey) -> bool,
-    ) -> Result<(), StoreError> {
+    /// Loads the unfinished payments. The channels must be loaded.
+    pub fn load_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let first = PaymentId([0; 16]);
         let (start, end) = (Key::ActivePayment(first), Key::FinalPayment(first));
         let payments = scan_records::<Payment>(scope.store, start, end, usize::MAX)?;
         let locked = if payments.is_empty() { BTreeSet::new() } else { list_locked(scope) };
         for payment in payments {
             let (id, mut status) = (payment.order.id, payment.status.clone());
+            let mut provenance = load_provenance(scope, &payment)?;
             if status == PaymentStatus::Pending {
-                let is_locked = locked.contains(&id) || has_reservation(payment.order.payee);
-                let recovery = if is_locked { Recovery::Locked } else { Recovery::Unlocked };
-                scope.services.outbox.put(Key::PaymentRecovery(id), &recovery);
-                status = if scope.services.config.has_defect(Defect::FailAfterBoot) {
-                    PaymentStatus::Failed(FailureReason::Interrupted)
-                } else {
-                    PaymentStatus::Recovering
-                };
-            }
-            if let Some(recovery) = scope.load(Key::PaymentRecovery(id))? {
-                self.recoveries.insert(id, recovery);
+                status = PaymentStatus::Recovering;
+                // With a lock, a newer store may have committed it without any further signature.
+                provenance.failure = (!locked.contains(&id)).then_some(FailureReason::Interrupted);
+                if scope.services.config.has_defect(Defect::FailAfterBoot) {
+                    let since = scope.services.completeness.get_current_boot();
+                    provenance = Provenance { since, failure: Some(FailureReason::Interrupted) };
+                }
             }
             self.insert_payment(scope, payment, scope.now.monotonic).parts = load_parts(scope, id)?;
+            self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
         }
         Ok(())
     }
 
-    /// Fails the payments that no boot can have committed, once the channels have verified the
-    /// store. It runs before every commit, so a loss of history is stored with its consequences.
-    pub fn finish_recoveries(&mut self, scope: &mut Scope<'_>) {
-        match scope.services.completeness.get_store_state() {
-            HistoryState::Unverified => {}
-            HistoryState::Lost => {
-                for id in std::mem::take(&mut self.recoveries).into_keys() {
-                    scope.services.outbox.delete(Key::PaymentRecovery(id));
-                }
-            }
-            HistoryState::Complete => {
-                let unlocked = self.recoveries.iter().filter(|(_, it)| **it == Recovery::Unlocked);
-                for id in Vec::from_iter(unlocked.map(|(id, _)| *id)) {
-                    self.set_status(scope, id, PaymentStatus::Failed(FailureReason::Interrupted));
-                }
-            }
+    pub(super) fn set_provenance(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        provenance: Provenance,
+    ) {
+        self.active.get_mut(&id).expect("the payment is active").provenance = provenance;
+        if provenance.since != scope.services.completeness.get_current_boot() {
+            scope.services.outbox.put(Key::PaymentProvenance(id), &provenance);
+        }
+        self.failing.extend(provenance.failure.map(|_| id));
+    }
+
+    /// Ends the payment `id`, of which no attempt that this store shows can be paid any more. Until
+    /// its history is known to be complete, the payee is asked.
+    pub(super) fn fail_payment(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        reason: FailureReason,
+    ) {
+        let provenance = Provenance { failure: Some(reason), ..self.active[&id].provenance };
+        self.set_provenance(scope, id, provenance);
+        self.refused.remove(&id);
+        self.finish_failure(scope, id);
+        match self.get_active_status(id) {
+            Some(PaymentStatus::Pending) => self.set_status(scope, id, PaymentStatus::Recovering),
+            _ => _ = self.send_message(scope.services, id),
         }
     }
 
-    /// Acts on the payee's refusal of the whole recovering payment `id`. The refusal proves that it
-    /// was never paid only if one of the two still has its history.
+    /// Acts on the refusal of the whole payment `id` by a payee whose history is `payee_state`.
     pub(super) fn handle_payment_refusal(
         &mut self,
         scope: &mut Scope<'_>,
         id: PaymentId,
         payee_state: HistoryState,
     ) {
-        use HistoryState::{Lost, Unverified};
-        let store_state = scope.services.completeness.get_store_state();
-        let has_record = self.recoveries.contains_key(&id) && store_state != Lost;
-        let own_state = if has_record { store_state } else { scope.services.get_history_state() };
-        let can_wait = scope.now.monotonic < self.active[&id].deadline + VERIFICATION_TIMEOUT;
-        let status = match (own_state, payee_state) {
-            (Lost, Lost) => PaymentStatus::Unknown,
-            // The payer asks again, and a resume may have told by then.
-            (Lost, Unverified) | (Unverified, Lost) if can_wait => return,
-            (Unverified, Unverified) if can_wait && !has_record => return,
-            _ => PaymentStatus::Failed(
-                self.active[&id].failure.unwrap_or(FailureReason::Interrupted),
-            ),
+        let refusal = &mut self.active.get_mut(&id).expect("the payment is active").refusal;
+        let deadline = refusal.map_or(scope.now.monotonic + VERIFICATION_TIMEOUT, |it| it.1);
+        *refusal = Some((payee_state, deadline));
+        self.deadlines.set(id, Some(deadline));
+        self.failing.insert(id);
+        self.finish_failure(scope, id);
+    }
+
+    /// Makes final the payments that waited only for the store to be verified.
+    pub fn finish_failures(&mut self, scope: &mut Scope<'_>) {
+        for id in Vec::from_iter(self.failing.iter().copied()) {
+            self.finish_failure(scope, id);
+        }
+    }
+
+    fn finish_failure(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
+        let (active, completeness) = (&self.active[&id], &scope.services.completeness);
+        let Provenance { since, failure } = active.provenance;
+        assert!(failure.is_some() || active.refusal.is_some(), "no stored attempt can be paid");
+        let sent = HistoryScope::Sent(Some(active.payment.order.payee.to_address()));
+        let verdict = match active.refusal {
+            Some((payee_state, deadline)) => {
+                let has_waited = deadline <= scope.now.monotonic;
+                completeness.confirm_refused(sent, since, payee_state, has_waited)
+            }
+            None => completeness.confirm_unpaid(sent, since),
+        };
+        let status = match verdict {
+            Ok(witness) => {
+                PaymentStatus::Failed(failure.unwrap_or(FailureReason::Interrupted), witness)
+            }
+            Err(HistoryState::Lost) if active.refusal.is_some() => PaymentStatus::Unknown,
+            Err(_) => return,
         };
         self.set_status(scope, id, status);
     }
+
+    /// Makes the pending payment `id` `unknown` if an earlier request with its id may have been paid,
+    /// and neither this node nor its payee, whose history is `payee_state`, would know (S8). An invoice
+    /// of the payee's current boot rules that out. Returns whether it did.
+    pub fn abandon_if_forgotten(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        payee_state: HistoryState,
+    ) -> bool {
+        let is_forgotten = payee_state == HistoryState::Lost
+            && self.get_pending_order(id).is_some_and(|order| order.invoice_id.is_none())
+            && self.get_history_state(scope, id) == HistoryState::Lost;
+        if is_forgotten {
+            self.set_status(scope, id, PaymentStatus::Unknown);
+        }
+        is_forgotten
+    }
+
+    /// Whether the store shows every request with the id of the active payment `id`.
+    pub fn get_history_state(&self, scope: &Scope<'_>, id: PaymentId) -> HistoryState {
+        let active = &self.active[&id];
+        let sent = HistoryScope::Sent(Some(active.payment.order.payee.to_address()));
+        scope.services.completeness.get_state(sent, active.provenance.since)
+    }
+}
+
+fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenance, StoreError> {
+    let id = payment.order.id;
+    if let Some(provenance) = scope.load(Key::PaymentProvenance(id))? {
+        return Ok(provenance);
+    }
+    let since = scope.services.completeness.get_previous_boot();
+    if payment.status != PaymentStatus::Recovering {
+        return Ok(Provenance { since, failure: None });
+    }
+    let is_locked = scope.load::<bool>(Key::PaymentRecovery(id))?;
+    scope.services.outbox.delete(Key::PaymentRecovery(id));
+    Ok(Provenance {
+        since: is_locked.map_or(BootIndex::MIN, |_| since),
+        failure: (is_locked == Some(false)).then_some(FailureReason::Interrupted),
+    })
 }
 
 /// The payments of this node of which a channel holds an open or signed lock.

@@ -40,7 +40,7 @@ impl Payer {
     /// Fails the payment that is committed to `offer`, which can no longer be paid.
     pub fn fail_voucher(&mut self, scope: &mut Scope<'_>, offer: &VoucherOffer) {
         if self.is_committed_hash(offer.payment_id, offer.hash) {
-            self.set_status(scope, offer.payment_id, PaymentStatus::Failed(FailureReason::Refused));
+            self.fail_payment(scope, offer.payment_id, FailureReason::Refused);
         }
     }
 }

@@ -1,0 +1,80 @@
+//! What a channel shows of the store: by its resume, or by the submissions of its close (S10).
+
+use super::Source;
+use crate::channel::Channel;
+use crate::engine::Scope;
+use crate::engine::outbox::Key;
+use crate::ledger::{AccountView, LedgerStatus, SubmittedRanks};
+use crate::lock::ChannelId;
+use crate::store::StoreError;
+
+impl Scope<'_> {
+    /// Notes what channel `id` shows of the store, after its load, its resume or a ledger visit.
+    pub fn verify_store_by_channel(&mut self, id: ChannelId) -> Result<(), StoreError> {
+        let (channel, source) = (&self.channels[id], Source::Channel(id));
+        let ranks = channel.get_dispute().map(|it| it.submitted.map(|it| it.map(|(rank, _)| rank)));
+        if !channel.is_resumed && ranks.is_some_and(|ranks| has_newer_signature(channel, ranks)) {
+            self.services.record_history_loss(source);
+        }
+        let has_ended = channel.is_closed() && self.load::<()>(Key::EndedChannel(id))?.is_some();
+        let completeness = &mut self.services.completeness;
+        let position = completeness.positions.len();
+        completeness.positions.entry(id).or_insert(position);
+        if channel.is_resumed {
+            completeness.presumed_state = None;
+            if channel.is_closed() && !has_ended {
+                self.services.outbox.put(Key::EndedChannel(id), &());
+            }
+        }
+        if channel.is_resumed || has_ended {
+            completeness.verify_source(source);
+        } else {
+            completeness.expect_source(source);
+        }
+        Ok(())
+    }
+
+    /// Lets the ledger's `view` answer for the channels that closed before they resumed.
+    pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
+        self.services.completeness.presumed_state = None;
+        for channel in self.channels.iter().filter(|it| it.is_closed() && !it.is_resumed) {
+            let (key, source) = (Key::EndedChannel(channel.id), Source::Channel(channel.id));
+            if self.services.outbox.get::<()>(self.store, key)?.is_some() {
+                continue;
+            }
+            let is_complete = match view.submitted_ranks.get(&channel.id) {
+                Some(ranks) => !has_newer_signature(channel, *ranks) && !has_unknown_offer(channel),
+                // A ledger of format 2 kept no ranks. A void channel has no history.
+                None => is_void(channel),
+            };
+            if !is_complete {
+                self.services.record_history_loss(source);
+            }
+            self.services.outbox.put(key, &());
+            self.services.completeness.verify_source(source);
+        }
+        Ok(())
+    }
+}
+
+/// Whether either end submitted a state that the stored copy of `channel` has not reached.
+fn has_newer_signature(channel: &Channel, ranks: SubmittedRanks) -> bool {
+    let replica = &channel.replica;
+    ranks[channel.peer_side()] > Some(replica.get_signed_rank())
+        || ranks[replica.side] > Some(replica.record.evidence.get_rank())
+}
+
+/// Whether the outcome holds a lock that this end declared (L7) and its stored copy never added.
+fn has_unknown_offer(channel: &Channel) -> bool {
+    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
+    let (side, own) = (channel.replica.side, channel.own_state());
+    let signed_count = own.iter_adds(channel.replica.get_pending_operations()).count() as u64;
+    let ordinary = outcome.locks.iter().filter(|it| it.offerer == side).map(|it| it.index);
+    let mut indices = ordinary.chain(outcome.funding[side].iter().map(|(index, _)| index));
+    indices.any(|index| index >= own.next_lock_index + signed_count)
+}
+
+/// Whether the ledger never funded `channel` (S9).
+fn is_void(channel: &Channel) -> bool {
+    channel.listing.status == LedgerStatus::Closed(Default::default())
+}
