@@ -14,6 +14,9 @@ use redb::{BackendError, StorageBackend};
 /// More than the log holds.
 const LARGE_VALUE_BYTES: usize = 600_000;
 
+const PAGE_BYTES: usize = 4096;
+const FIRST_ENTRY_OFFSET: usize = 3 * PAGE_BYTES;
+
 fn create_batch(records: &[(&str, &str)]) -> WriteBatch {
     let records = records.iter().map(|&(key, value)| (key.into(), Some(value.into()))).collect();
     WriteBatch { records, channel_list: None }
@@ -166,15 +169,54 @@ fn damaged_commit_is_reported_and_a_torn_one_is_rolled_back() {
             old_records
         );
     }
-    let second_start = list_changed_offsets(&first, &unsynced)[0] / 8 * 8 - 16;
     let first_offsets = list_changed_offsets(&empty, &first);
-    for offset in first_offsets.into_iter().filter(|offset| *offset < second_start) {
+    for offset in first_offsets.into_iter().filter(|offset| *offset >= FIRST_ENTRY_OFFSET) {
         for mut damaged in [first.clone(), unsynced.clone()] {
             damaged[offset] ^= 1;
             let result = RedbStore::open_backend(create_device(&damaged));
             assert!(matches!(result, Err(DatabaseError::Corrupt(_))), "byte {offset}: {result:?}");
         }
     }
+}
+
+#[test]
+fn zeroed_or_outdated_block_of_the_log_is_reported_or_loses_nothing() {
+    let device = Device::default();
+    let store = RedbStore::open_backend(device.clone()).unwrap();
+    for index in 0..12 {
+        let previous = read_bytes(&device);
+        store.commit(&create_batch(&[(&index.to_string(), &"x".repeat(700))])).unwrap();
+        let (current, expected) = (read_bytes(&device), read_all_records(&store));
+        let zeros = vec![0; current.len()];
+        for (block_bytes, replacement) in
+            [(512, &zeros), (PAGE_BYTES, &zeros), (PAGE_BYTES, &previous)]
+        {
+            let mut starts = list_changed_offsets(&previous, &current);
+            starts.iter_mut().for_each(|offset| *offset -= *offset % block_bytes);
+            starts.dedup();
+            for start in starts {
+                let (mut damaged, block) = (current.clone(), start..start + block_bytes);
+                damaged[block.clone()].copy_from_slice(&replacement[block]);
+                match RedbStore::open_backend(create_device(&damaged)) {
+                    Ok(store) => assert!(read_all_records(&store) == expected, "byte {start}"),
+                    Err(error) => assert!(matches!(error, DatabaseError::Corrupt(_)), "{error}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn file_of_an_open_store_is_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store");
+    // The first pass creates the file under another name, and the second opens it in place.
+    for value in ["1", "2"] {
+        let store = RedbStore::open_file(&path).unwrap();
+        assert!(matches!(RedbStore::open_file(&path), Err(DatabaseError::Device(_))));
+        store.commit(&create_batch(&[("a", value)])).unwrap();
+    }
+    assert_eq!(RedbStore::open_file(&path).unwrap().get(b"a"), Ok(Some(b"2".into())));
 }
 
 #[test]

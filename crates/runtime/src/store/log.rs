@@ -2,15 +2,16 @@
 //!
 //! ```text
 //! page 0   magic, version, salt, checksum
-//! page 1   an empty entry that starts the even generations
-//! page 2   the same for the odd ones
+//! page 1   the end marker of an even generation: an empty entry, with the end of the synced ones
+//! page 2   the same for an odd generation
 //! page 3-  entries: salt, generation, body length, next offset, checksum, body
 //! ```
 //!
-//! An entry is written only once all before it are synced, and each sync is followed by an empty entry
-//! that the next one overwrites. So an invalid entry is a torn write if it is the last of its
-//! generation, and damage if a valid one follows. The salt is secret, so no record can pass for an entry.
+//! An entry is written only once all before it are synced, and each sync is followed by a write of the
+//! end marker, which shares no page with an entry. So a missing entry is damage if the marker or a valid
+//! entry lies beyond it, and otherwise a torn write. The salt is secret, so no record can pass for an entry.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use meshpay_protocol::codec::{decode, encode};
@@ -98,15 +99,13 @@ impl Log {
         let entries = Vec::from_iter(offsets.filter_map(|offset| self.parse_entry(bytes, offset)));
         self.generation = entries.iter().map(|entry| entry.generation).max().unwrap_or(0);
         let mut changes = Changes::new();
-        for entry in entries
-            .iter()
-            .filter(|it| it.generation == self.generation && it.offset >= FIRST_OFFSET)
-        {
+        let current = entries.iter().filter(|entry| entry.generation == self.generation);
+        let (markers, commits) =
+            current.partition::<Vec<_>, _>(|entry| entry.offset < FIRST_OFFSET);
+        let report_gap = |offset| report_damage(&format!("the commit at byte {offset} is damaged"));
+        for entry in commits {
             if entry.offset != self.offset {
-                return Err(report_damage(&format!(
-                    "the commit at byte {} is damaged",
-                    self.offset
-                )));
+                return Err(report_gap(self.offset));
             }
             if !entry.body.is_empty() {
                 changes.extend(
@@ -114,6 +113,9 @@ impl Log {
                 );
             }
             self.offset = entry.next_offset;
+        }
+        if markers.iter().any(|marker| marker.next_offset > self.offset) {
+            return Err(report_gap(self.offset));
         }
         Ok(changes)
     }
@@ -161,23 +163,28 @@ impl Log {
         // A device writes whole pages, so the next entry starts a new one if it would likely cross into it.
         let page_end = end.next_multiple_of(PAGE_BYTES);
         let next_offset = if page_end - end < 2 * (end - self.offset) { page_end } else { end };
-        if next_offset + HEADER_BYTES > LOG_BYTES {
+        if next_offset > LOG_BYTES {
             return Ok(false);
         }
         self.sync_entry(self.offset, next_offset, &body)?;
         self.offset = next_offset;
-        self.write_entry(next_offset, next_offset, &[]).map_err(convert_backend_error)?;
+        self.write_entry(self.get_marker_offset(), next_offset, &[])
+            .map_err(convert_backend_error)?;
         Ok(true)
     }
 
     /// Discards all entries. The new generation is durable before any of them is overwritten.
     pub fn start_next_generation(&mut self) -> Result<(), DatabaseError> {
         (self.generation, self.offset) = (self.generation + 1, FIRST_OFFSET);
-        self.sync_entry(PAGE_BYTES * (1 + (self.generation % 2) as usize), FIRST_OFFSET, &[])
+        self.sync_entry(self.get_marker_offset(), FIRST_OFFSET, &[])
+    }
+
+    fn get_marker_offset(&self) -> usize {
+        PAGE_BYTES * (1 + (self.generation % 2) as usize)
     }
 }
 
-/// The part of the file after the log.
+/// The part of the file after the log. Its locks cover the whole file, so their ranges are not shifted.
 #[derive(Debug)]
 pub(super) struct DatabaseRegion(pub Arc<dyn StorageBackend>);
 
@@ -204,5 +211,33 @@ impl StorageBackend for DatabaseRegion {
 
     fn close(&self) -> Result<(), BackendError> {
         self.0.close()
+    }
+
+    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.0.try_lock_range(start, end)
+    }
+
+    fn try_lock_shared_range(
+        &self,
+        start: Bound<u64>,
+        end: Bound<u64>,
+    ) -> Result<bool, BackendError> {
+        self.0.try_lock_shared_range(start, end)
+    }
+
+    fn lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.0.lock_range(start, end)
+    }
+
+    fn lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.0.lock_shared_range(start, end)
+    }
+
+    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.0.unlock_range(start, end)
+    }
+
+    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.0.query_lock_range(start, end)
     }
 }
