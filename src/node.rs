@@ -15,11 +15,17 @@ use crate::wallet::HomeArgs;
 pub struct Args {
     #[command(flatten)]
     home: HomeArgs,
+    /// Only check config.toml, as before a reload
+    #[arg(long)]
+    check: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let home = args.home.locate_home()?;
     let config = home.read_config()?;
+    if args.check {
+        return Ok(ExitCode::SUCCESS);
+    }
     install_logger(config.log);
     // The one blocking thread runs commits, and exits when the node is idle.
     let runtime = tokio::runtime::Builder::new_current_thread()

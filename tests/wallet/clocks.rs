@@ -77,3 +77,18 @@ fn ledger_that_ran_ahead_stops_no_payment() {
         assert_contains(&output, "2 hours behind the ledger's. Either may be wrong");
     }
 }
+
+#[test]
+fn ledger_counts_the_time_of_a_suspend() {
+    let mut network = Network::start(2, &[]);
+    let library = build_clock_shim(network.directory.path());
+    let suspend_path = network.directory.path().join("suspend");
+    network.start_ledger_with(|command| {
+        command.env("LD_PRELOAD", &library).env("SUSPEND_FILE", &suspend_path);
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::fs::write(&suspend_path, [0; 3]).unwrap();
+    let min_time = jiff::Timestamp::now().as_second() - 1;
+    let time = network.run_ledger_command(&["audit"]).parse_json()["time"].as_i64().unwrap();
+    assert!(time >= min_time, "the ledger's time is {time}; expected at least {min_time}");
+}

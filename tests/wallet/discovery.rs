@@ -62,6 +62,18 @@ impl<'a> Device<'a> {
         self.configure(&[&format!("address add {address}/24 dev wlan")]);
     }
 
+    /// Routes as Android does on a hotspot without internet: only what names that interface uses it.
+    fn prefer_cellular_network(&self, subnet: &str) {
+        self.configure(&[
+            "link add cellular type veth peer name tower",
+            "link set cellular up",
+            "link set tower up",
+            "route add default dev cellular",
+            &format!("route delete {subnet} dev wlan"),
+            &format!("route add {subnet} dev wlan metric 9 table default"),
+        ]);
+    }
+
     fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("ip");
         command.args(["netns", "exec", &self.namespace, env!("CARGO_BIN_EXE_meshpay")]);
@@ -111,6 +123,7 @@ fn phone_pays_at_one_hotspot_and_then_at_another() {
     south.open_hotspot("198.51.100.1");
     vendor.join_hotspot(&south, "vendor", "198.51.100.7");
     phone.join_hotspot(&north, "phone", "192.0.2.20");
+    phone.prefer_cellular_network("192.0.2.0/24");
     for device in [&phone, &north, &south, &vendor] {
         wait_until("its channels have resumed", || {
             device.get_info()["statistics"]["busy_channel_count"] == 0

@@ -148,7 +148,7 @@ fn repeated_setup_creates_money_only_for_new_people() {
         }
     }
     fs::remove_file(directory.join("addresses.csv")).unwrap();
-    run_setup(&network, &roster, &[]).expect_error(1, "gave money to 2 wallets");
+    run_setup(&network, &roster, &[]).expect_error(1, "the 2 new ones may be the same");
     assert_eq!(get_supply(), 7000);
     run_setup(&network, "name,funds\ncarla,5\n", &["--additional"]).expect_code(0);
     assert_eq!(get_supply(), 7500);

@@ -48,3 +48,16 @@ fn tutorial_runs_as_written() {
         assert_contains(&shell.0.get_log(), expected);
     }
 }
+
+#[test]
+fn sample_configurations_pass_the_check_that_precedes_a_reload() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = crate::network::Node::initialize(&directory.path().join("wallet"), &[]);
+    for page in [include_str!("../../docs/node.md"), include_str!("../../docs/deployment.md")] {
+        let sample = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+        std::fs::write(node.home.get_config_path(), sample).unwrap();
+        node.run(&["node", "--check"]).expect_code(0);
+    }
+    std::fs::write(node.home.get_config_path(), "max_hop_count = 0").unwrap();
+    node.run(&["node", "--check"]).expect_error(1, "max_hop_count = 0");
+}

@@ -8,6 +8,7 @@
 import java.io.DataInputStream
 import java.io.DataOutputStream
 import java.io.IOException
+import java.lang.ref.WeakReference
 import java.net.Socket
 import java.util.concurrent.Executors
 import kotlin.concurrent.thread
@@ -21,7 +22,8 @@ class TcpRadio(gateway: String) : Radio {
         Socket(gateway.substringBeforeLast(':'), gateway.substringAfterLast(':').toInt())
     private val output = DataOutputStream(socket.getOutputStream().buffered())
     private val writer = Executors.newSingleThreadExecutor()
-    private lateinit var wallet: Wallet
+    // The wallet holds its radio through native code, where the garbage collector sees no cycle.
+    private var wallet = WeakReference<Wallet>(null)
 
     // The node calls these two methods from its own thread, so they must not block.
     override fun sendFrame(link: UInt, bytes: ByteArray) =
@@ -32,7 +34,7 @@ class TcpRadio(gateway: String) : Radio {
                 output.write(bytes)
                 output.flush()
             }
-            wallet.reportFrameSent(link)
+            wallet.get()?.reportFrameSent(link)
         }
 
     override fun resetLinks() {
@@ -41,7 +43,7 @@ class TcpRadio(gateway: String) : Radio {
     }
 
     fun attachWallet(wallet: Wallet) {
-        this.wallet = wallet
+        this.wallet = WeakReference(wallet)
         socket.tcpNoDelay = true
         wallet.reportLinkUp(LINK, MTU_BYTES)
         val input = DataInputStream(socket.getInputStream().buffered())

@@ -11,6 +11,7 @@ pub mod limits;
 pub mod provision;
 mod rules;
 mod server;
+pub mod system_clock;
 pub mod wire;
 
 pub use client::{Client, ClientError};

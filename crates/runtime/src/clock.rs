@@ -2,9 +2,10 @@
 //! suspend, which `std::time::Instant` and tokio's timers leave out on Linux and Android.
 
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use meshpay_base::{Instant, Now, Timestamp};
+pub use meshpay_ledger::system_clock::{get_boot_time, get_system_time};
 
 #[cfg_attr(any(target_os = "linux", target_os = "android"), path = "clock/timerfd.rs")]
 #[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "clock/portable.rs")]
@@ -63,14 +64,4 @@ impl Timer {
             self.alarm.wait_at_most_until(deadline).await;
         }
     }
-}
-
-/// Returns the time since the system's boot, suspend included.
-pub fn get_boot_time() -> Duration {
-    rustix::time::clock_gettime(platform::CLOCK_ID).try_into().unwrap_or_default()
-}
-
-/// Returns the system's time since the Unix epoch, or zero if its clock is set earlier.
-pub fn get_system_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

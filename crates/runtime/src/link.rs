@@ -9,6 +9,7 @@ mod neighbors;
 mod network;
 mod pair;
 mod resolver;
+mod socket;
 mod udp;
 
 use meshpay_base::{LinkId, NodeKind};

@@ -4,7 +4,7 @@ mod event_loop;
 mod handle;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -184,7 +184,7 @@ impl NodeRuntime {
         if let Some(emulator) = self.config.emulator {
             let (address, clock) = (select_local_address(emulator.address), Clock::start());
             let session = EmulatorSession::new(emulator, clock.get_instant());
-            let driver = UdpSocket::bind(address).and_then(|it| UdpDriver::new(it, clock, session));
+            let driver = UdpDriver::bind(address, clock, session);
             let driver = driver.map_err(wrap_error("emulator.address", address))?;
             return Ok(DriverPair::new(Some(driver), None));
         }

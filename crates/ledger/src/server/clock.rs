@@ -1,25 +1,22 @@
-//! The ledger's clock. It never runs faster than the monotonic clock, so a step of the system clock
+//! The ledger's clock. It never runs faster than the boot-time clock, so a step of the system clock
 //! cannot end a dispute. It never goes back either: while it is ahead of the system clock, as after
 //! a correction, it runs at half speed.
 
-#![expect(clippy::disallowed_methods, reason = "the server gives the rules their time")]
-
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
-fn read_system_duration() -> Duration {
-    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
-}
+use crate::system_clock::{get_boot_time, get_system_time};
 
 pub(super) fn read_system_time() -> Timestamp {
-    Timestamp(read_system_duration().as_secs())
+    Timestamp(get_system_time().as_secs())
 }
 
 pub(super) struct Clock {
     /// Since the Unix epoch.
     time: Duration,
-    read_at: Instant,
+    /// The boot time of the last reading.
+    read_at: Duration,
     /// What [`skip_to`](Self::skip_to) has added.
     skipped: Duration,
 }
@@ -27,13 +24,13 @@ pub(super) struct Clock {
 impl Clock {
     /// Starts at the later of `stored` and the system clock.
     pub fn start(stored: Timestamp) -> Self {
-        let time = read_system_duration().max(Duration::from_secs(stored.0));
-        Self { time, read_at: Instant::now(), skipped: Duration::ZERO }
+        let time = get_system_time().max(Duration::from_secs(stored.0));
+        Self { time, read_at: get_boot_time(), skipped: Duration::ZERO }
     }
 
     pub fn read_time(&mut self) -> Timestamp {
-        let previous = std::mem::replace(&mut self.read_at, Instant::now());
-        self.advance(self.read_at - previous, read_system_duration())
+        let previous = std::mem::replace(&mut self.read_at, get_boot_time());
+        self.advance(self.read_at - previous, get_system_time())
     }
 
     fn advance(&mut self, elapsed: Duration, system_time: Duration) -> Timestamp {
@@ -60,7 +57,7 @@ mod tests {
     fn clock_returns_to_a_corrected_system_clock_and_follows_no_step() {
         let hours = |count: u64| Duration::from_secs(count * 3600);
         let mut clock =
-            Clock { time: hours(102), read_at: Instant::now(), skipped: Duration::ZERO };
+            Clock { time: hours(102), read_at: get_boot_time(), skipped: Duration::ZERO };
         let times =
             [102, 104, 106, 5000].map(|system| clock.advance(hours(2), hours(system)).0 / 3600);
         assert_eq!(times, [103, 104, 106, 108]);

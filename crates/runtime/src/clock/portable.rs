@@ -1,11 +1,8 @@
-//! An alarm for systems without `timerfd`. On Apple's, `CLOCK_MONOTONIC` includes suspend.
+//! An alarm for systems without `timerfd`.
 
 use std::io;
 use std::time::Duration;
 
-use rustix::time::ClockId;
-
-pub(super) const CLOCK_ID: ClockId = ClockId::Monotonic;
 /// The most by which a deadline that passed in suspend is noticed late.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 

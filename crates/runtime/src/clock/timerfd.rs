@@ -5,13 +5,12 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-pub(super) const CLOCK_ID: ClockId = ClockId::Boottime;
 /// Deadlines are rounded up to it, so that close ones share a wake-up.
 const RESOLUTION_MS: u64 = 1;
 

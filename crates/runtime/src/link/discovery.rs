@@ -9,6 +9,8 @@ use meshpay_base::Instant;
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 
+use super::socket::{Subnet, is_socket_invalid};
+
 const PORT: u16 = 7499;
 const GROUP_V4: Ipv4Addr = Ipv4Addr::new(239, 255, 77, 80);
 const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0x4d50);
@@ -26,13 +28,28 @@ struct Interface {
     name: String,
     index: u32,
     address: IpAddr,
+    /// Only for IPv4.
+    subnet: Option<Subnet>,
+}
+
+impl Interface {
+    fn from_listed(listed: if_addrs::Interface) -> Option<Self> {
+        let index = listed.index?;
+        let subnet = match &listed.addr {
+            if_addrs::IfAddr::V4(it) => {
+                Some(Subnet { address: it.ip, netmask: it.netmask, interface_index: index })
+            }
+            if_addrs::IfAddr::V6(_) => None,
+        };
+        Some(Self { index, address: listed.ip(), subnet, name: listed.name })
+    }
 }
 
 pub(super) struct Discovery {
     /// The address of the links. Unless it is unspecified, only its interface is used.
     listen_address: IpAddr,
     interfaces: BTreeSet<Interface>,
-    /// For IPv4 and IPv6. They are opened again when the interfaces change.
+    /// For IPv4 and IPv6. They are opened again when one is invalid or the interfaces change.
     sockets: [Option<UdpSocket>; 2],
     next_poll: Instant,
     poll_count: u32,
@@ -70,8 +87,16 @@ impl Discovery {
             let beacon = make_beacon();
             let results =
                 self.interfaces.iter().map(|interface| self.send_beacon(interface, &beacon));
-            self.error = results.reduce(Result::or).and_then(Result::err);
+            let results = Vec::from_iter(results);
+            if results.iter().any(|result| result.as_ref().is_err_and(is_socket_invalid)) {
+                self.sockets = [None, None];
+            }
+            self.error = results.into_iter().reduce(Result::or).and_then(Result::err);
         }
+    }
+
+    pub fn iter_subnets(&self) -> impl Iterator<Item = Subnet> {
+        self.interfaces.iter().filter_map(|interface| interface.subnet)
     }
 
     /// Completes with the next beacon and its source. Cancel-safe.
@@ -115,9 +140,7 @@ impl Discovery {
             };
             is_selected && interface.is_oper_up() && !interface.is_loopback() && !interface.is_p2p()
         });
-        let interfaces: BTreeSet<_> = usable
-            .filter_map(|it| Some(Interface { index: it.index?, address: it.ip(), name: it.name }))
-            .collect();
+        let interfaces: BTreeSet<_> = usable.filter_map(Interface::from_listed).collect();
         if interfaces != self.interfaces
             || self.sockets.iter().all(Option::is_none) && !interfaces.is_empty()
         {

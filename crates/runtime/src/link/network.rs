@@ -1,11 +1,10 @@
 //! The link driver for IP networks: discovered and listed neighbors on one UDP socket.
 
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 
 use meshpay_base::LinkId;
 use meshpay_protocol::Identity;
-use socket2::{Domain, Socket, Type};
 
 use super::discovery::Discovery;
 use super::neighbors::NeighborTable;
@@ -26,11 +25,11 @@ pub(crate) struct NetworkDriver {
 
 impl NetworkDriver {
     pub fn bind(address: SocketAddr, identity: Identity, config: &Config) -> io::Result<Self> {
-        let (socket, clock) = (bind_socket(address)?, Clock::start());
-        let listen_address = SocketAddr::new(address.ip(), socket.local_addr()?.port());
+        let clock = Clock::start();
         let (timer, table) =
             (clock.create_timer()?, NeighborTable::new(identity, config.kind, clock.get_instant()));
-        let udp = UdpDriver::new(socket, clock, table)?;
+        let udp = UdpDriver::bind(address, clock, table)?;
+        let listen_address = udp.socket.get_address();
         let resolver = Resolver::start(std::iter::empty());
         let mut driver = Self { udp, listen_address, discovery: None, resolver, timer };
         driver.reload_config(config);
@@ -54,17 +53,6 @@ impl NetworkDriver {
     }
 }
 
-/// Binds `address`. An unspecified one takes both IP versions where the system has both, since
-/// discovery also uses link-local IPv6.
-fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let dual_stack =
-        address.ip().is_unspecified().then(|| Socket::new(Domain::IPV6, Type::DGRAM, None));
-    let Some(Ok(socket)) = dual_stack else { return UdpSocket::bind(address) };
-    socket.set_only_v6(false)?;
-    socket.bind(&SocketAddr::new(IpAddr::V6(Ipv6Addr::UNSPECIFIED), address.port()).into())?;
-    Ok(socket.into())
-}
-
 impl LinkDriver for NetworkDriver {
     async fn wait_for_activity(&mut self) {
         let Self { udp, discovery, resolver, timer, listen_address } = self;
@@ -85,6 +73,7 @@ impl LinkDriver for NetworkDriver {
             discovery.handle_timeout(now, table.has_link(), || {
                 table.make_multicast_beacon(listen_address.port())
             });
+            udp.socket.set_subnets(discovery.iter_subnets());
         }
     }
 

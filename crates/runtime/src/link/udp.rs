@@ -1,12 +1,11 @@
 //! A link driver over one UDP socket.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 
 use meshpay_base::{Instant, LinkId};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
+use super::socket::DatagramSocket;
 use super::{LinkDescription, LinkDriver, LinkEvent};
 use crate::clock::{Clock, Timer};
 
@@ -37,10 +36,7 @@ pub(crate) trait DatagramProtocol {
 }
 
 pub(crate) struct UdpDriver<P> {
-    /// Registered for reading only. With write interest, every send causes another wake-up.
-    socket: AsyncFd<UdpSocket>,
-    /// Whether IPv4 addresses must be mapped to IPv6.
-    is_ipv6: bool,
+    pub(super) socket: DatagramSocket,
     pub(super) protocol: P,
     pub(super) clock: Clock,
     timer: Timer,
@@ -48,26 +44,19 @@ pub(crate) struct UdpDriver<P> {
 }
 
 impl<P: DatagramProtocol> UdpDriver<P> {
-    pub fn new(socket: UdpSocket, clock: Clock, protocol: P) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        let is_ipv6 = socket.local_addr()?.is_ipv6();
-        #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
+    pub fn bind(address: SocketAddr, clock: Clock, protocol: P) -> io::Result<Self> {
+        let socket = DatagramSocket::bind(address)?;
         let timer = clock.create_timer()?;
-        Ok(Self { socket, is_ipv6, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
+        Ok(Self { socket, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
     }
 
     fn receive_batch(&mut self) {
         let now = self.clock.get_instant();
         for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
-            match self.socket.try_io(Interest::READABLE, |it| it.recv_from(&mut self.buffer)) {
-                Ok((length, mut source)) => {
-                    source.set_ip(source.ip().to_canonical());
-                    self.protocol.handle_datagram(now, source, &self.buffer[..length]);
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(cause) => tracing::debug!(%cause, "cannot receive a datagram"),
-            }
+            let Some((length, source)) = self.socket.receive_datagram(&mut self.buffer) else {
+                break;
+            };
+            self.protocol.handle_datagram(now, source, &self.buffer[..length]);
         }
         self.protocol.handle_timeout(now);
     }
@@ -76,7 +65,7 @@ impl<P: DatagramProtocol> UdpDriver<P> {
 impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
     async fn wait_for_activity(&mut self) {
         tokio::select! {
-            _ = self.socket.readable() => {}
+            () = self.socket.wait_until_readable() => {}
             () = self.timer.sleep_until(self.protocol.get_next_deadline()) => {}
         }
         self.receive_batch();
@@ -92,14 +81,8 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
 
     fn flush(&mut self) {
         let now = self.clock.get_instant();
-        while let Some((mut destination, datagram)) = self.protocol.poll_datagram(now) {
-            if let (SocketAddr::V4(address), true) = (destination, self.is_ipv6) {
-                destination.set_ip(address.ip().to_ipv6_mapped().into());
-            }
-            // A failed send is a lost datagram, which the layers above retransmit.
-            if let Err(cause) = self.socket.get_ref().send_to(&datagram, destination) {
-                tracing::debug!(%cause, %destination, "cannot send a datagram");
-            }
+        while let Some((destination, datagram)) = self.protocol.poll_datagram(now) {
+            self.socket.send_datagram(destination, &datagram);
         }
     }
 

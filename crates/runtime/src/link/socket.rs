@@ -1,0 +1,190 @@
+//! A UDP socket that outlasts what phones do to it: iOS invalidates sockets in the background, and
+//! Android routes local IPv4 addresses to the cellular network.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::time::Instant;
+
+const REBIND_DELAY: Duration = Duration::from_millis(250);
+
+/// An IPv4 network that an interface of this device is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Subnet {
+    pub address: Ipv4Addr,
+    pub netmask: Ipv4Addr,
+    pub interface_index: u32,
+}
+
+/// Whether `error` concerns the socket itself, and not one datagram or destination.
+pub(super) fn is_socket_invalid(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    Errno::from_io_error(error).is_some_and(|errno| {
+        [Errno::BADF, Errno::CONNABORTED, Errno::NOTCONN, Errno::NOTSOCK, Errno::PIPE]
+            .contains(&errno)
+    })
+}
+
+pub(crate) struct DatagramSocket {
+    /// With the port that was bound first.
+    address: SocketAddr,
+    state: State,
+    subnets: Vec<Subnet>,
+}
+
+enum State {
+    /// Registered for reading only. With write interest, every send causes another wake-up.
+    Bound {
+        socket: AsyncFd<UdpSocket>,
+        is_ipv6: bool,
+    },
+    Closed {
+        rebind_at: Instant,
+    },
+}
+
+impl DatagramSocket {
+    /// Binds `address`. An unspecified one takes both IP versions where the system has both, since
+    /// discovery also uses link-local IPv6.
+    pub fn bind(mut address: SocketAddr) -> io::Result<Self> {
+        let dual_stack =
+            address.ip().is_unspecified().then(|| Socket::new(Domain::IPV6, Type::DGRAM, None));
+        let socket = if let Some(Ok(socket)) = dual_stack {
+            socket.set_only_v6(false)?;
+            socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, address.port())).into())?;
+            socket.into()
+        } else {
+            UdpSocket::bind(address)?
+        };
+        socket.set_nonblocking(true)?;
+        let bound = socket.local_addr()?;
+        address.set_port(bound.port());
+        #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
+        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
+        Ok(Self {
+            address,
+            state: State::Bound { socket, is_ipv6: bound.is_ipv6() },
+            subnets: Vec::new(),
+        })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub(super) fn set_subnets(&mut self, subnets: impl Iterator<Item = Subnet>) {
+        self.subnets.clear();
+        self.subnets.extend(subnets);
+    }
+
+    /// Completes when a datagram may be readable. Cancel-safe.
+    pub async fn wait_until_readable(&mut self) {
+        let result = match &self.state {
+            State::Bound { socket, .. } => match socket.readable().await {
+                Ok(guard) if guard.ready().is_read_closed() => Err(ErrorKind::BrokenPipe.into()),
+                result => result.map(drop),
+            },
+            State::Closed { rebind_at } => {
+                tokio::time::sleep_until(*rebind_at).await;
+                Self::bind(self.address).map(|bound| self.state = bound.state)
+            }
+        };
+        result.unwrap_or_else(|cause| self.close(&cause));
+    }
+
+    fn close(&mut self, cause: &io::Error) {
+        if matches!(self.state, State::Bound { .. }) {
+            tracing::warn!(%cause, address = %self.address, "the UDP socket is invalid; binding a new one");
+        }
+        self.state = State::Closed { rebind_at: Instant::now() + REBIND_DELAY };
+    }
+
+    fn handle_error(&mut self, cause: io::Error) {
+        if is_socket_invalid(&cause) {
+            self.close(&cause);
+        } else if cause.kind() != ErrorKind::WouldBlock {
+            tracing::debug!(%cause, "lost a datagram");
+        }
+    }
+
+    /// Returns the length and the source of the next datagram.
+    pub fn receive_datagram(&mut self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        let State::Bound { socket, .. } = &self.state else { return None };
+        let result = socket.try_io(Interest::READABLE, |it| it.recv_from(buffer));
+        let (length, mut source) = result.map_err(|cause| self.handle_error(cause)).ok()?;
+        source.set_ip(source.ip().to_canonical());
+        Some((length, source))
+    }
+
+    /// A failed send is a lost datagram, which the layers above retransmit.
+    pub fn send_datagram(&mut self, mut destination: SocketAddr, datagram: &[u8]) {
+        let State::Bound { socket, is_ipv6 } = &self.state else { return };
+        let mut interface_index = None;
+        if let IpAddr::V4(ip) = destination.ip() {
+            let mut matches =
+                self.subnets.iter().filter(|it| ip & it.netmask == it.address & it.netmask);
+            // Among overlapping networks, only the routing table can choose.
+            interface_index =
+                matches.next().filter(|_| matches.next().is_none()).map(|it| it.interface_index);
+            if *is_ipv6 {
+                destination.set_ip(ip.to_ipv6_mapped().into());
+            }
+        }
+        let result = match interface_index {
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            Some(index) => send_on_interface(socket.get_ref(), index, destination, datagram),
+            _ => socket.get_ref().send_to(datagram, destination),
+        };
+        result.map(drop).unwrap_or_else(|cause| self.handle_error(cause));
+    }
+}
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn send_on_interface(
+    socket: &UdpSocket,
+    interface_index: u32,
+    destination: SocketAddr,
+    datagram: &[u8],
+) -> io::Result<usize> {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc::{in_addr, in_pktinfo};
+    use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+
+    let any = in_addr { s_addr: 0 };
+    let info =
+        in_pktinfo { ipi_ifindex: interface_index.cast_signed(), ipi_spec_dst: any, ipi_addr: any };
+    let (payload, control) =
+        ([io::IoSlice::new(datagram)], [ControlMessage::Ipv4PacketInfo(&info)]);
+    let address = SockaddrStorage::from(destination);
+    Ok(sendmsg(socket.as_raw_fd(), &payload, &control, MsgFlags::empty(), Some(&address))?)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn invalid_socket_is_replaced_on_its_port() {
+        let mut socket = DatagramSocket::bind("127.77.80.1:0".parse().unwrap()).unwrap();
+        let address = socket.get_address();
+        for is_noticed_by_send in [false, true] {
+            let State::Bound { socket: bound, .. } = &socket.state else { panic!("not bound") };
+            // It takes effect although an unconnected socket reports an error.
+            socket2::SockRef::from(bound.get_ref()).shutdown(std::net::Shutdown::Both).ok();
+            if is_noticed_by_send {
+                socket.send_datagram(address, b"lost");
+            } else {
+                socket.wait_until_readable().await;
+            }
+            socket.wait_until_readable().await;
+            socket.send_datagram(address, b"hello");
+            socket.wait_until_readable().await;
+            assert_eq!(socket.receive_datagram(&mut [0; 8]), Some((5, address)));
+        }
+    }
+}
