@@ -23,6 +23,7 @@ mod page_faults;
 mod process;
 mod recovery;
 mod reservations;
+mod routes;
 mod runtime;
 mod split;
 mod storage;

@@ -10,7 +10,7 @@ use meshpay_protocol::{
     ReleaseCause, ReservationId,
 };
 use meshpay_routing::{
-    ChannelInfo, Output, PathEstimate, Quote, Radio, Router, SearchId, SearchRequest,
+    ChannelInfo, Output, PathEstimate, Quote, Radio, Router, SearchId, SearchRequest, TrafficClass,
 };
 
 use crate::io::RequestId;
@@ -109,9 +109,9 @@ impl Pathfinder {
             is_pending: channel.is_pending,
             peer,
             peer_kind: channel.peer_kind,
-            outbound_cents: channel.own_balance.0,
-            inbound_cents: channel.peer_balance.0,
-            locked_cents: channel.locks.iter().map(|lock| lock.amount.0).sum(),
+            outbound: channel.own_balance,
+            inbound: channel.peer_balance,
+            locked: channel.locks.iter().map(|lock| lock.amount).sum(),
             is_usable: channel.phase == ChannelPhase::Open,
             is_resuming: channel.phase == ChannelPhase::Resuming,
         };
@@ -138,8 +138,8 @@ impl Pathfinder {
         let request = SearchRequest {
             payee: request.payee,
             hints: &request.hints,
-            amount_cents: request.amount.0,
-            max_fee_cents: request.max_fee.0,
+            amount: request.amount,
+            max_fee: request.max_fee,
             // Every funding lock that arrives stays, so none is hedged.
             max_open_attempt_count: match subject {
                 SearchSubject::Payment(_) => MAX_PARALLEL_ATTEMPT_COUNT,
@@ -156,7 +156,7 @@ impl Pathfinder {
                 search_id,
                 request,
                 is_max,
-                released_cents,
+                released_cents.into_iter().map(|(hop, cents)| (hop, Amount(cents))).collect(),
                 radio,
             ),
             _ => self.router.start_search(radio.now, search_id, request, radio),
@@ -236,11 +236,11 @@ impl Pathfinder {
                 }
                 Output::StoreTable(bytes) => Some(Step::StoreTable(bytes)),
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),
-                Output::Send { destination, is_to_kiosk, is_upkeep, payload } => {
+                Output::Send { destination, is_to_kiosk, class, payload } => {
                     let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));
                     Some(Step::Send(meshpay_mesh::Message {
                         locator,
-                        ..pack_routing(destination, is_upkeep, &payload)
+                        ..pack_routing(destination, class == TrafficClass::Upkeep, &payload)
                     }))
                 }
             };

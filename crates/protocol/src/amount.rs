@@ -21,6 +21,11 @@ impl Amount {
         self.0.checked_add(other.0).map(Amount).filter(|sum| *sum <= Amount::MAX)
     }
 
+    /// The sum, saturating at `u64::MAX`. It suits comparisons but not a balance update.
+    pub fn saturating_add(self, other: Amount) -> Amount {
+        Amount(self.0.saturating_add(other.0))
+    }
+
     /// The difference, or `None` if it is negative.
     pub fn checked_sub(self, other: Amount) -> Option<Amount> {
         self.0.checked_sub(other.0).map(Amount)

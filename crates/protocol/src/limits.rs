@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use crate::channel::exceeds_share;
+
 const DAY_S: u64 = 24 * 60 * 60;
 
 /// Locks per direction of a channel, open or settled and not yet dropped.

@@ -18,9 +18,9 @@ pub struct SearchRequest<'a> {
     /// malformed, the search relies on the table and on queries.
     pub hints: &'a [u8],
     /// What the payee receives.
-    pub amount_cents: u64,
+    pub amount: Amount,
     /// The most that the relays of a route may charge together.
-    pub max_fee_cents: u64,
+    pub max_fee: Amount,
     /// When the search ends at the latest.
     pub deadline: Instant,
     /// Whether the payment is for an invoice, so that the payee waits for it.
@@ -37,11 +37,11 @@ pub struct ChannelInfo {
     /// The kind of the other end.
     pub peer_kind: NodeKind,
     /// What this node can lock toward `peer` now.
-    pub outbound_cents: u64,
+    pub outbound: Amount,
     /// What `peer` can lock toward this node now.
-    pub inbound_cents: u64,
+    pub inbound: Amount,
     /// The open locks of both ends, each of which may end in this node's balance.
-    pub locked_cents: u64,
+    pub locked: Amount,
     /// Whether a new lock can be signed: the channel is open, resumed and not closing.
     pub is_usable: bool,
     /// Whether the peer has not answered since the boot, so that the balances may be old.
@@ -78,6 +78,16 @@ pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
 
+    /// The standing queue delay that was last measured on the radio path to `destination`.
+    fn get_queue_delay(&self, _destination: Address) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether this node's radio, or a path that it used recently, has a standing queue.
+    fn is_congested(&self) -> bool {
+        false
+    }
+
     /// The age of the freshest news of `destination`, if there is any.
     fn get_news_age(&self, _destination: Address) -> Option<Duration> {
         None
@@ -103,6 +113,17 @@ pub struct Quote {
     pub fee: Amount,
     /// The number of routes that the payment needs.
     pub part_count: usize,
+}
+
+/// What a routing message serves, from the most to the least urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// A payment that somebody waits for, or a reply to any payer.
+    Interactive,
+    /// Any other payment.
+    Background,
+    /// The tables.
+    Upkeep,
 }
 
 /// An action for the node.
@@ -149,8 +170,8 @@ pub enum Output {
         destination: Address,
         /// Whether `destination` is known to be a kiosk, which the mesh reaches without a lookup.
         is_to_kiosk: bool,
-        /// True for table upkeep, false for discovery on behalf of a payment.
-        is_upkeep: bool,
+        /// How urgent the message is.
+        class: TrafficClass,
         /// The argument of the destination's `handle_message`.
         payload: Vec<u8>,
     },
@@ -162,9 +183,9 @@ impl ChannelInfo {
         self.is_usable || self.is_resuming
     }
 
-    /// Whether this node could sign a lock of `amount_cents`.
-    pub(crate) fn can_send(&self, amount_cents: u64) -> bool {
-        self.is_usable && self.outbound_cents >= amount_cents
+    /// Whether this node could sign a lock of `amount`.
+    pub(crate) fn can_send(&self, amount: Amount) -> bool {
+        self.is_usable && self.outbound >= amount
     }
 }
 

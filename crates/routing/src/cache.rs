@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
+use meshpay_protocol::Amount;
 
+use crate::fees::Part;
 use crate::graph::{Edge, Graph};
 use crate::units::Tick;
 
@@ -12,13 +14,18 @@ use crate::units::Tick;
 const OVERRIDE_DURATION: Duration = Duration::from_secs(120);
 /// How long an accept shows that its payee is reachable.
 const ACCEPT_LIFETIME: Duration = Duration::from_secs(1);
-const MAX_ACCEPT_COUNT: usize = 32;
+/// How long a payment follows the quote for the same payee and amount.
+const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
+/// The most accepts, and the most quotes, that are kept.
+const MAX_ENTRY_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct Cache {
     graph: Graph,
     /// The payees that accepted an attempt recently, and when, oldest first.
     accepts: VecDeque<(Address, Instant)>,
+    /// The payee, the time and the parts of recent quotes, oldest first.
+    quotes: VecDeque<(Address, Instant, Vec<Part>)>,
 }
 
 impl Cache {
@@ -46,7 +53,7 @@ impl Cache {
 
     pub fn record_accept(&mut self, now: Instant, payee: Address) {
         self.accepts.retain(|&(other, time)| other != payee && now - time < ACCEPT_LIFETIME);
-        if self.accepts.len() == MAX_ACCEPT_COUNT {
+        if self.accepts.len() == MAX_ENTRY_COUNT {
             self.accepts.pop_front();
         }
         self.accepts.push_back((payee, now));
@@ -54,6 +61,25 @@ impl Cache {
 
     pub fn has_recent_accept(&self, now: Instant, payee: Address) -> bool {
         self.accepts.iter().any(|&(other, time)| other == payee && now - time < ACCEPT_LIFETIME)
+    }
+
+    /// Replaces the quote for `payee`.
+    pub fn record_quote(&mut self, now: Instant, payee: Address, parts: Vec<Part>) {
+        self.remove_quote(payee);
+        if self.quotes.len() == MAX_ENTRY_COUNT {
+            self.quotes.pop_front();
+        }
+        self.quotes.push_back((payee, now, parts));
+    }
+
+    pub fn remove_quote(&mut self, payee: Address) {
+        self.quotes.retain(|(other, ..)| *other != payee);
+    }
+
+    pub fn find_quote(&self, now: Instant, payee: Address, amount: Amount) -> Option<&[Part]> {
+        let (_, time, parts) = self.quotes.iter().find(|(other, ..)| *other == payee)?;
+        let quoted: Amount = parts.iter().map(|part| part.amount).sum();
+        (quoted == amount && now - *time < QUOTE_LIFETIME).then_some(parts)
     }
 
     pub fn get_edge_count(&self) -> usize {

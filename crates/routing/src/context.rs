@@ -3,17 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind, TokenBucket};
+use meshpay_base::{Address, Instant, NodeKind};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::cache::Cache;
+use crate::cost::CostModel;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::wire::{Message, WireGraph, encode_value};
-use crate::{Output, Radio, RouterConfig};
+use crate::{Output, Radio, RouterConfig, TrafficClass};
 
 /// The router's state apart from its timers and searches.
 pub struct Shared {
@@ -22,10 +23,6 @@ pub struct Shared {
     pub table: Table,
     pub cache: Cache,
     pub fee_demands: FeeDemands,
-    /// Whether so many searches run that each can keep only the edges of one route.
-    pub is_crowded: bool,
-    /// Limits the edges that this node sends in queries.
-    pub query_budget: TokenBucket,
     pub random: ChaCha8Rng,
     pub outputs: VecDeque<Output>,
 }
@@ -41,14 +38,15 @@ impl Shared {
     }
 
     pub fn send_message(&mut self, destination: Address, message: &Message) {
-        let is_upkeep = matches!(
-            message,
-            Message::TableRequest { .. }
-                | Message::TableReply(_)
-                | Message::TableUpdate(_)
-                | Message::Report(_)
-                | Message::Sketch(_)
-        );
+        let class = match message {
+            Message::Query(query) if !query.is_interactive => TrafficClass::Background,
+            Message::Probe(probe) if !probe.is_interactive => TrafficClass::Background,
+            Message::Query(_)
+            | Message::Probe(_)
+            | Message::Answer { .. }
+            | Message::ProbeResult { .. } => TrafficClass::Interactive,
+            _ => TrafficClass::Upkeep,
+        };
         let graph = self.table.get_graph();
         let is_to_kiosk = graph
             .find_vertex(destination)
@@ -56,7 +54,7 @@ impl Shared {
         self.outputs.push_back(Output::Send {
             destination,
             is_to_kiosk,
-            is_upkeep,
+            class,
             payload: encode_value(message),
         });
     }
@@ -70,6 +68,17 @@ impl Shared {
         let tick = self.get_tick(now);
         let cached = self.cache.get_graph(self.table.get_graph(), tick);
         self.table.create_snapshot(&[&cached, overlay], tick, radio)
+    }
+
+    /// The prices of the hops of `graph` for a payment between the vertices `ends`.
+    pub fn create_cost_model(
+        &self,
+        graph: &Graph,
+        ends: Option<[usize; 2]>,
+        now: Instant,
+        radio: &dyn Radio,
+    ) -> CostModel {
+        CostModel::for_payment(graph, ends, &self.config, self.get_tick(now), radio)
     }
 
     /// The kiosks in radio range or, if those are too few, the ones that phones lead to.

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::Address;
+use meshpay_protocol::Amount;
 
-use crate::Radio;
 use crate::bridges::REPORT_LIFETIME;
-use crate::context::Shared;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::path::{BLOCKED, Costs, add_penalty, find_path};
 use crate::reach::{Reach, estimate_reaches};
 use crate::units::{Delay, Tick};
+use crate::{Radio, RouterConfig};
 
 /// Penalties are stated for a live route, and count once more per this much carry delay of the
 /// fastest route, since a retry takes that much longer.
@@ -67,22 +67,22 @@ impl CostModel {
         Self { now, own, scale: 1, reaches, live_hub_share: 1.0 }
     }
 
-    /// A model for a payment between the vertices `ends`, as the node of `shared` sees the radio.
+    /// A model for a payment between the vertices `ends`, as the node of `config` sees the radio.
     pub fn for_payment(
         graph: &Graph,
         ends: Option<[usize; 2]>,
-        shared: &Shared,
-        now: Instant,
+        config: &RouterConfig,
+        now: Tick,
         radio: &dyn Radio,
     ) -> Self {
-        let own = shared.config.address;
+        let own = config.address;
         let (reaches, live_hub_share) = estimate_reaches(graph, own, radio);
-        let mut model = Self { now: shared.get_tick(now), own, scale: 1, reaches, live_hub_share };
+        let mut model = Self { now, own, scale: 1, reaches, live_hub_share };
         if let Some(ends) = ends
             && !model.is_outage_rare()
         {
             let costs = model.compute_radio_costs(graph);
-            let path = find_path(graph, &costs, ends, shared.config.max_hop_count.into());
+            let path = find_path(graph, &costs, ends, config.max_hop_count.into());
             let edges = path.iter().flatten().map(|hop| &graph.get_edges()[hop.edge]);
             model.scale +=
                 edges.map(|edge| model.get_carry_ms(graph, edge) / CARRY_MS_PER_SCALE).sum::<u32>();
@@ -160,21 +160,20 @@ impl CostModel {
     }
 
     /// The cost of each hop of `graph` for one payment.
-    pub fn compute_payment_costs(&self, graph: &Graph, payee: Address, amount_cents: u64) -> Costs {
+    pub fn compute_payment_costs(&self, graph: &Graph, payee: Address, amount: Amount) -> Costs {
         let target = graph.find_vertex(payee).unwrap_or(usize::MAX);
         let compute_edge_costs = |edge: &Edge| {
             let radio_ms = self.compute_radio_cost(graph, edge);
             let age_seconds = self.get_age(graph, edge).as_secs_f32();
             let trust = HALF_TRUST_SECONDS / (HALF_TRUST_SECONDS + age_seconds);
             [0, 1].map(|side| {
-                let Some(liquidity_ms) = compute_liquidity_cost(edge, side, amount_cents, trust)
-                else {
+                let Some(liquidity_ms) = compute_liquidity_cost(edge, side, amount, trust) else {
                     return BLOCKED;
                 };
                 let mut cost = radio_ms;
                 self.add_penalty(&mut cost, liquidity_ms);
-                let balance_cents = edge.state.liquidity[side].get_max_cents().max(amount_cents);
-                let share = amount_cents as f32 / balance_cents.max(1) as f32;
+                let balance = edge.state.liquidity[side].get_max().max(amount);
+                let share = amount.0 as f32 / balance.0.max(1) as f32;
                 add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
                 if edge.get_ends()[1 - side] == target {
                     let delay_ms = self.get_delay_ms(graph, edge) as f32;
@@ -208,16 +207,15 @@ impl CostModel {
     }
 }
 
-/// `None` if the channel's total is below `amount_cents`.
-fn compute_liquidity_cost(edge: &Edge, side: usize, amount_cents: u64, trust: f32) -> Option<u32> {
-    let [own, other] = [side, 1 - side].map(|side| edge.state.liquidity[side]);
-    let capacity_cents = own.get_max_cents().saturating_add(other.get_max_cents());
-    if amount_cents > capacity_cents {
+/// `None` if the channel's total is below `amount`.
+fn compute_liquidity_cost(edge: &Edge, side: usize, amount: Amount, trust: f32) -> Option<u32> {
+    let [own, other] = [side, 1 - side].map(|side| edge.state.liquidity[side].get_max());
+    let (capacity, is_covered) = (own.saturating_add(other), amount <= own);
+    if amount > capacity {
         return None;
     }
-    let (amount, capacity) = (amount_cents as f32, capacity_cents as f32);
-    let balance = own.get_max_cents() as f32;
-    let success_probability = if amount_cents <= own.get_max_cents() {
+    let [amount, balance, capacity] = [amount, own, capacity].map(|amount| amount.0 as f32);
+    let success_probability = if is_covered {
         let risk = STALE_BALANCE_RISK - (STALE_BALANCE_RISK - FRESH_BALANCE_RISK) * trust;
         1.0 - risk * amount / balance.max(1.0)
     } else {
@@ -226,4 +224,26 @@ fn compute_liquidity_cost(edge: &Edge, side: usize, amount_cents: u64, trust: f3
     let remaining_share = ((balance - amount) / capacity).max(0.0);
     let imbalance = (1.0 - remaining_share).powi(2);
     Some((FAILURE_MS * (1.0 / success_probability - 1.0) + IMBALANCE_MS * imbalance) as u32)
+}
+
+/// The edges of up to `path_count` cheap paths that overlap little, best path first.
+pub fn find_diverse_edges(
+    graph: &Graph,
+    mut costs: Costs,
+    model: &CostModel,
+    ends: [usize; 2],
+    max_hop_count: usize,
+    path_count: usize,
+) -> Vec<usize> {
+    const OVERLAP_PENALTY_MS: u32 = 500;
+    let mut edges = Vec::new();
+    for _ in 0..path_count {
+        for hop in find_path(graph, &costs, ends, max_hop_count).unwrap_or_default() {
+            model.add_penalty(&mut costs[hop.edge][hop.side], OVERLAP_PENALTY_MS);
+            if !edges.contains(&hop.edge) {
+                edges.push(hop.edge);
+            }
+        }
+    }
+    edges
 }

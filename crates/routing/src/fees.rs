@@ -8,43 +8,12 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FeePolicy, Hop};
-use serde::{Deserialize, Serialize};
 
 use crate::graph::Graph;
 
 const MAX_DEMAND_COUNT: usize = 256;
 /// How long a policy from a release overrides the table. The relay may lower it meanwhile.
 const DEMAND_LIFETIME: Duration = Duration::from_secs(600);
-
-/// A [`FeePolicy`] in half the space. Larger values saturate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct AdvertisedFees {
-    base_cents: u32,
-    rate_ppm: u32,
-}
-
-impl AdvertisedFees {
-    /// A policy that charges no more than either of those that are known.
-    pub fn merge(first: Option<Self>, second: Option<Self>) -> Option<Self> {
-        first.into_iter().chain(second).reduce(|first, second| Self {
-            base_cents: first.base_cents.min(second.base_cents),
-            rate_ppm: first.rate_ppm.min(second.rate_ppm),
-        })
-    }
-}
-
-impl From<FeePolicy> for AdvertisedFees {
-    fn from(policy: FeePolicy) -> Self {
-        let narrow = |value| u32::try_from(value).unwrap_or(u32::MAX);
-        Self { base_cents: narrow(policy.base_cents), rate_ppm: narrow(policy.rate_ppm) }
-    }
-}
-
-impl From<AdvertisedFees> for FeePolicy {
-    fn from(fees: AdvertisedFees) -> Self {
-        Self { base_cents: fees.base_cents.into(), rate_ppm: fees.rate_ppm.into() }
-    }
-}
 
 /// The policies that relays named when they released a lock for its fee, oldest first.
 #[derive(Default)]
@@ -83,7 +52,7 @@ impl FeeDemands {
         let mut outgoing = amount;
         for index in (1..route.len()).rev() {
             hops[index].fee = self.get_policy(now, graph, route[index - 1]).compute_fee(outgoing);
-            outgoing = [outgoing, hops[index].fee].into_iter().sum();
+            outgoing = outgoing.saturating_add(hops[index].fee);
         }
         hops
     }
@@ -91,4 +60,33 @@ impl FeeDemands {
 
 pub fn sum_fees(hops: &[Hop]) -> Amount {
     hops.iter().map(|hop| hop.fee).sum()
+}
+
+pub fn list_nodes(hops: &[Hop]) -> Vec<Address> {
+    hops.iter().map(|hop| hop.node).collect()
+}
+
+/// An amount on a priced route.
+#[derive(Clone)]
+pub struct Part {
+    /// From the first hop to the payee, with the relays' fees.
+    pub hops: Vec<Hop>,
+    /// What the payee gets.
+    pub amount: Amount,
+}
+
+impl Part {
+    pub fn get_route(&self) -> Vec<Address> {
+        list_nodes(&self.hops)
+    }
+
+    /// The index of `hop`, whose sender is a relay.
+    pub fn find_hop(&self, hop: [Address; 2]) -> Option<usize> {
+        Some(1 + self.hops.windows(2).position(|pair| [pair[0].node, pair[1].node] == hop)?)
+    }
+
+    /// The amount of the lock on hop `index`.
+    pub fn get_lock_amount(&self, index: usize) -> Amount {
+        self.amount.saturating_add(sum_fees(&self.hops[index + 1..]))
+    }
 }

@@ -3,8 +3,7 @@
 use meshpay_base::{Address, NodeKind};
 use serde::{Deserialize, Serialize};
 
-use crate::fees::AdvertisedFees;
-use crate::units::{Delay, Liquidity, Tick};
+use crate::units::{AdvertisedFees, Delay, Liquidity, Tick};
 
 /// A report that repeats a state after this long is passed on as a change.
 const RENEWAL_SECONDS: u32 = 120;
@@ -164,6 +163,18 @@ impl Graph {
         Some((index, usize::from(from > to)))
     }
 
+    /// The indices here of the edges that have `indices` in `other`.
+    pub fn find_edges_of(
+        &self,
+        other: &Self,
+        indices: impl IntoIterator<Item = usize>,
+    ) -> impl Iterator<Item = usize> {
+        indices.into_iter().filter_map(|index| {
+            let [first, second] = other.get_edge_vertices(&other.edges[index]);
+            Some(self.find_edge(first.address, second.address)?.0)
+        })
+    }
+
     /// The number of edges that do not end at `address`.
     pub fn count_foreign_edges(&self, address: Address) -> usize {
         let vertex = self.find_vertex(address).unwrap_or(usize::MAX);
@@ -281,6 +292,12 @@ impl Graph {
         if let (Some(index), Some(source)) = (self.find_vertex(address), other.find_vertex(address))
         {
             self.vertices[index] = other.vertices[source];
+        }
+    }
+
+    pub fn set_fees(&mut self, address: Address, fees: AdvertisedFees) {
+        if let Some(index) = self.find_vertex(address) {
+            self.vertices[index].fees = Some(fees);
         }
     }
 

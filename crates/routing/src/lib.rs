@@ -27,9 +27,12 @@ mod sketch;
 mod table;
 mod units;
 mod upkeep;
+mod window;
 mod wire;
 
-pub use api::{ChannelInfo, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest};
+pub use api::{
+    ChannelInfo, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest, TrafficClass,
+};
 pub use config::{RouterConfig, RouterOptions};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;
@@ -43,4 +46,14 @@ fn create_proptest_config() -> proptest::test_runner::Config {
         failure_persistence: None,
         ..Default::default()
     }
+}
+
+pub(crate) fn knob(name: &str, default: u32) -> u32 {
+    static KNOBS: std::sync::OnceLock<Vec<(String, u32)>> = std::sync::OnceLock::new();
+    let knobs = KNOBS.get_or_init(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    knobs.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -74,9 +74,6 @@ impl Neighbors {
         self.round_at = now
             + shared.add_jitter(if is_kiosk { KIOSK_ROUND_INTERVAL } else { PHONE_ROUND_INTERVAL });
         shared.table.publish_own_channels(shared.get_tick(now), radio);
-        if !shared.config.options.refresh_from_neighbors {
-            return;
-        }
         let kiosks = shared.list_nearby_kiosks(radio);
         if is_kiosk {
             self.run_kiosk_round(shared, shared.get_tick(now), kiosks, radio);

@@ -1,6 +1,5 @@
 //! Cheapest paths under a hop limit.
 
-use crate::cost::CostModel;
 use crate::graph::Graph;
 
 /// The cost of a hop that cannot be used.
@@ -105,26 +104,4 @@ pub fn add_penalty(cost: &mut u32, penalty: u32) {
     if *cost != BLOCKED {
         *cost = cost.saturating_add(penalty).min(BLOCKED / 16);
     }
-}
-
-/// The edges of up to `path_count` cheap paths that overlap little, best path first.
-pub fn find_diverse_edges(
-    graph: &Graph,
-    mut costs: Costs,
-    model: &CostModel,
-    ends: [usize; 2],
-    max_hop_count: usize,
-    path_count: usize,
-) -> Vec<usize> {
-    const OVERLAP_PENALTY_MS: u32 = 500;
-    let mut edges = Vec::new();
-    for _ in 0..path_count {
-        for hop in find_path(graph, &costs, ends, max_hop_count).unwrap_or_default() {
-            model.add_penalty(&mut costs[hop.edge][hop.side], OVERLAP_PENALTY_MS);
-            if !edges.contains(&hop.edge) {
-                edges.push(hop.edge);
-            }
-        }
-    }
-    edges
 }

@@ -1,6 +1,6 @@
 //! The relays' side of a probe.
 
-use meshpay_protocol::ReleaseCause;
+use meshpay_protocol::{Amount, ReleaseCause};
 
 use crate::context::Shared;
 use crate::wire::{Message, Probe, RelayReport};
@@ -9,11 +9,11 @@ use crate::{ChannelInfo, Radio};
 /// Whether `channel` could take a lock now.
 fn check_channel(
     channel: Option<&ChannelInfo>,
-    amount_cents: u64,
+    amount: Amount,
     radio: &dyn Radio,
 ) -> Result<(), ReleaseCause> {
     let channel = channel.filter(|channel| channel.is_open()).ok_or(ReleaseCause::UnknownPeer)?;
-    if channel.outbound_cents < amount_cents {
+    if channel.outbound < amount {
         return Err(ReleaseCause::NoLiquidity);
     }
     let is_live = channel.is_usable && radio.estimate_path(channel.peer).may_be_live();
@@ -48,10 +48,20 @@ pub fn forward_probe(shared: &mut Shared, mut probe: Probe, radio: &dyn Radio) {
     let channel = shared.table.get_own_channels().get(&next);
     if let Some((reports, channel)) = probe.reports.as_mut().zip(channel) {
         reports.truncate(position.saturating_sub(1));
-        reports
-            .push(RelayReport { outbound_cents: channel.outbound_cents, fees: shared.config.fees });
+        reports.push(RelayReport { outbound: channel.outbound, fees: shared.config.fees });
     }
-    match check_channel(channel, probe.amount_cents, radio) {
+    let limit_ms =
+        if probe.is_interactive { crate::knob("ILIM", 1000000) } else { crate::knob("BLIM", 200) };
+    match check_channel(channel, probe.amount, radio) {
+        Ok(())
+            if radio
+                .get_queue_delay(next)
+                .max(radio.get_queue_delay(probe.path[position.saturating_sub(1)]))
+                .as_millis()
+                > limit_ms.into() =>
+        {
+            send_result(shared, &probe, Some((position as u8, ReleaseCause::TooManyLocks)))
+        }
         Ok(()) => shared.send_message(next, &Message::Probe(probe)),
         Err(cause) => send_result(shared, &probe, Some((position as u8, cause))),
     }

@@ -1,25 +1,23 @@
 //! Hints, and answers to the queries of payers whose own tables do not suffice.
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::Amount;
+use meshpay_protocol::limits::MAX_PART_COUNT;
 
 use crate::Radio;
 use crate::bridges::estimate_phone_delays;
 use crate::context::Shared;
-use crate::cost::CostModel;
+use crate::cost::find_diverse_edges;
 use crate::graph::Graph;
-use crate::path::{BLOCKED, find_diverse_edges};
+use crate::path::BLOCKED;
 use crate::selection::select_vicinity;
 use crate::wire::{DecodeError, Message, Query, encode_value};
 
 /// The most edges in a payee's hints.
 const MAX_HINT_EDGE_COUNT: usize = 12;
-const ANSWER_PATH_COUNT: usize = 3;
-/// A query with this many edges holds the path tree of a payer whose known paths are poor.
-const MIN_TREE_EDGE_COUNT: usize = 32;
-const TREE_ANSWER_PATH_COUNT: usize = 8;
-/// The responder's own ways in or out that an answer adds, to meet the payer's table.
-const ANSWER_VICINITY_EDGE_COUNT: usize = 8;
-pub const MAX_EXCLUDED_HOP_COUNT: usize = 8;
+/// The outbound edges, and the inbound edges, that a query names or a responder adds of its own.
+pub const QUERY_EDGE_COUNT: usize = 8;
+pub const MAX_EXCLUDED_HOP_COUNT: usize = MAX_PART_COUNT;
 
 /// Whether a payment ends or starts at a node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,32 +31,31 @@ pub fn select_access_edges(
     graph: &Graph,
     address: Address,
     direction: Direction,
-    amount_cents: u64,
+    amount: Amount,
     edge_count: usize,
 ) -> Vec<usize> {
     let Some(root) = graph.find_vertex(address) else { return Vec::new() };
     select_vicinity(graph, root, edge_count, |edge, near_side| {
         let side = if direction == Direction::Outbound { near_side } else { 1 - near_side };
-        graph.get_edges()[edge].state.liquidity[side].get_max_cents() >= amount_cents
+        graph.get_edges()[edge].state.liquidity[side].get_max() >= amount
     })
 }
 
-/// This node's best ways in that fit into `max_byte_count` bytes.
+/// This node's best inbound edges that fit into `max_byte_count` bytes.
 pub fn encode_hints(
     shared: &Shared,
     now: Instant,
     max_byte_count: usize,
-    amount_cents: u64,
+    amount: Amount,
     radio: &dyn Radio,
 ) -> Vec<u8> {
     let graph = shared.create_snapshot(&Graph::default(), now, radio);
     let address = shared.config.address;
     // An amount that fits no channel arrives in parts, on any of them.
-    let fits =
-        shared.table.get_own_channels().values().any(|own| own.inbound_cents >= amount_cents);
-    let amount_cents = if fits { amount_cents } else { 1 };
+    let fits = shared.table.get_own_channels().values().any(|own| own.inbound >= amount);
+    let amount = if fits { amount } else { Amount(1) };
     let edges =
-        select_access_edges(&graph, address, Direction::Inbound, amount_cents, MAX_HINT_EDGE_COUNT);
+        select_access_edges(&graph, address, Direction::Inbound, amount, MAX_HINT_EDGE_COUNT);
     let all = graph.select_edges(edges.iter().copied());
     // `all` keeps the order of `graph`, so an edge's new index is the number of lower indices.
     let get_new_index = |edge: &usize| edges.iter().filter(|other| *other < edge).count();
@@ -76,20 +73,19 @@ pub fn answer_query(
     now: Instant,
     payer: Address,
     query: &Query,
-    is_burst: bool,
+    is_congested: bool,
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
     let known = query.graph.to_graph(tick)?;
-    let has_tree = known.get_edge_count() >= MIN_TREE_EDGE_COUNT;
-    let path_count = if has_tree { TREE_ANSWER_PATH_COUNT } else { ANSWER_PATH_COUNT };
+    let path_count = MAX_PART_COUNT.min(query.path_count.into());
     let mut graph = shared.create_snapshot(&known, now, radio);
     if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
         estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
     }
     let ends = graph.find_vertex(payer).zip(graph.find_vertex(query.payee)).map(Into::into);
-    let model = CostModel::for_payment(&graph, ends, shared, now, radio);
-    let mut costs = model.compute_payment_costs(&graph, query.payee, query.amount_cents);
+    let model = shared.create_cost_model(&graph, ends, now, radio);
+    let mut costs = model.compute_payment_costs(&graph, query.payee, query.amount);
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
             costs[edge][side] = BLOCKED;
@@ -102,10 +98,10 @@ pub fn answer_query(
     let address = shared.config.address;
     let direction = if address == query.payee { Direction::Inbound } else { Direction::Outbound };
     if edges.is_empty() {
-        let count = ANSWER_VICINITY_EDGE_COUNT;
-        edges.extend(select_access_edges(&graph, address, direction, query.amount_cents, count));
+        let count = QUERY_EDGE_COUNT;
+        edges.extend(select_access_edges(&graph, address, direction, query.amount, count));
     }
     let graph = shared.encode_graph(&graph.select_edges(edges), now);
-    shared.send_message(payer, &Message::Answer { search: query.search, graph, is_burst });
+    shared.send_message(payer, &Message::Answer { search: query.search, graph, is_congested });
     Ok(())
 }

@@ -11,18 +11,18 @@ use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
 use crate::checkpoint::{Checkpointer, restore_table};
 use crate::context::Shared;
-use crate::fees::FeeDemands;
+use crate::fees::{FeeDemands, sum_fees};
 use crate::graph::Graph;
 use crate::neighbors::Neighbors;
 use crate::pacing::Pacer;
 use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
-use crate::search::{Search, estimate_max_sendable};
+use crate::search::{Event, Search, estimate_max_sendable};
 use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::upkeep::Upkeep;
-use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_hints, decode_value};
+use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
 use crate::{ChannelInfo, Output, Radio, RouterConfig, SearchId, SearchRequest};
 
 const QUERY_RATE: Rate = Rate::per_second(50, 200);
@@ -32,8 +32,6 @@ const EXPORTED_EDGE_RATE: Rate = Rate::per_second(1000, 8000);
 const TABLE_REQUEST_EDGE_COUNT: usize = 20;
 /// The edges that take as many bytes as a sketch.
 const SKETCH_EDGE_COUNT: usize = 16;
-/// The edges that a search may keep after an update, however many others are running.
-const MIN_OVERLAY_EDGE_COUNT: usize = 16;
 
 /// Finds channel paths and decides when to try them.
 ///
@@ -58,8 +56,6 @@ impl Router {
             table: Table::new(&config),
             cache: Cache::default(),
             fee_demands: FeeDemands::default(),
-            is_crowded: false,
-            query_budget: TokenBucket::default(),
             random: ChaCha8Rng::from_seed(seed),
             outputs: VecDeque::new(),
             config,
@@ -84,10 +80,12 @@ impl Router {
 
     /// Advertises `fees` from now on, and tells the channel peers.
     pub fn set_fees(&mut self, now: Instant, fees: meshpay_protocol::FeePolicy) {
-        self.shared.table.fees = fees.into();
+        self.shared.config.fees = fees;
+        self.shared.table.set_fees(fees.into());
         for (peer, _) in Vec::from_iter(self.shared.table.list_peers()) {
             self.upkeep.reset_peer(&mut self.shared, now, peer);
         }
+        self.upkeep.announce_fees();
     }
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
@@ -96,14 +94,13 @@ impl Router {
         if previous.is_none() {
             self.upkeep.reset_peer(&mut self.shared, now, channel.peer);
         }
-        let get_usable_cents =
-            |own: ChannelInfo| if own.is_usable { own.outbound_cents } else { 0 };
-        let usable_cents = [previous.map_or(0, get_usable_cents), get_usable_cents(channel)];
+        let get_balance =
+            |own: ChannelInfo| if own.is_usable { own.outbound } else { Amount::ZERO };
+        let balances = [previous.map_or(Amount::ZERO, get_balance), get_balance(channel)];
         let has_resumed =
             previous.is_some_and(|previous| previous.is_resuming) && !channel.is_resuming;
-        if has_resumed || usable_cents[0] < usable_cents[1] {
-            self.searches
-                .wake_blocked(now, |search| has_resumed || search.is_helped_by(usable_cents));
+        if has_resumed || balances[0] < balances[1] {
+            self.searches.wake_blocked(now, |search| has_resumed || search.is_helped_by(balances));
         }
     }
 
@@ -146,29 +143,29 @@ impl Router {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
             Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
-                let is_burst = query.is_deferrable && self.pacer.add_payer(now, source);
-                answer_query(&mut self.shared, now, source, &query, is_burst, radio)?;
+                let is_congested = crate::knob("PACER", 1) > 0
+                    && !query.is_interactive
+                    && query.excluded_hops.is_empty()
+                    && query.path_count < 4
+                    && self.pacer.add_payer(now, source)
+                    || crate::knob("ANS", 1) > 0 && radio.is_congested();
+                answer_query(&mut self.shared, now, source, &query, is_congested, radio)?;
             }
-            Message::Answer { search, graph, is_burst } => {
+            Message::Answer { search, graph, is_congested } => {
                 let graph = graph.to_graph(tick)?;
-                self.update_search(now, SearchId(search), radio, |search, shared| {
-                    search.handle_answer(shared, now, &graph, is_burst)
-                });
+                let event = Event::Answer { graph: &graph, is_congested };
+                self.update_search(now, SearchId(search), radio, event);
             }
             Message::Probe(probe)
                 if is_peer && self.probe_limit.try_consume(now, PROBE_RATE, 1) =>
             {
                 forward_probe(&mut self.shared, probe, radio);
             }
-            Message::ProbeResult { search, route, failed_hop, reports: Some(reports) } => {
-                self.update_search(now, SearchId(search), radio, |search, shared| {
-                    search.handle_survey(shared, now, (&route, failed_hop), &reports, radio);
-                });
-            }
-            Message::ProbeResult { search, route, failed_hop, reports: None } => {
-                self.update_search(now, SearchId(search), radio, |search, shared| {
-                    search.handle_probe_result(shared, now, route, failed_hop, radio);
-                });
+            Message::ProbeResult { search, route, failed_hop, reports } => {
+                let failure = failed_hop.map(|(index, cause)| (index.into(), cause));
+                let event =
+                    Event::ProbeResult { route: &route, failure, reports: reports.as_deref() };
+                self.update_search(now, SearchId(search), radio, event);
             }
             Message::Sketch(sketch) if is_peer => {
                 self.upkeep.handle_sketch(&mut self.shared, now, &sketch)
@@ -211,6 +208,12 @@ impl Router {
         let tick = self.shared.get_tick(now);
         let graph = graph.to_graph(tick)?;
         self.prepare_import(tick, radio);
+        if graph.find_vertex(source).is_some_and(|index| graph.get_vertices()[index].fees.is_some())
+            && self.shared.table.get_own_channels().contains_key(&source)
+            && !is_reply
+        {
+            self.shared.fee_demands.remove_policy(source);
+        }
         if !(is_reply && self.neighbors.handle_reply(&mut self.shared, tick, source, &graph, radio))
         {
             self.upkeep.handle_table(&mut self.shared, now, source, &graph);
@@ -241,7 +244,10 @@ impl Router {
         self.neighbors.handle_timeout(&mut self.shared, now, radio);
         self.checkpointer.handle_timeout(&mut self.shared, now);
         for id in self.searches.list_due_ids(now) {
-            self.update_search(now, id, radio, |_, _| {});
+            self.update_search(now, id, radio, Event::Timeout);
+        }
+        while let Some(id) = self.searches.find_admissible_id(now) {
+            self.update_search(now, id, radio, Event::Timeout);
         }
     }
 
@@ -260,7 +266,7 @@ impl Router {
         self.shared.outputs.pop_front()
     }
 
-    /// Encodes this node's ways in, in at most `max_byte_count` bytes. `amount_cents` is `None`
+    /// Encodes this node's inbound edges in at most `max_byte_count` bytes. `amount_cents` is `None`
     /// for a static address.
     pub fn get_hints(
         &self,
@@ -269,7 +275,7 @@ impl Router {
         amount_cents: Option<u64>,
         radio: &dyn Radio,
     ) -> Vec<u8> {
-        encode_hints(&self.shared, now, max_byte_count, amount_cents.unwrap_or(0), radio)
+        encode_hints(&self.shared, now, max_byte_count, Amount(amount_cents.unwrap_or(0)), radio)
     }
 
     /// Starts the attempts of one payment.
@@ -280,28 +286,39 @@ impl Router {
         request: SearchRequest<'_>,
         radio: &dyn Radio,
     ) {
-        let tick = self.shared.get_tick(now);
-        let hints = decode_hints(request.hints, tick).unwrap_or_default();
-        self.searches.insert(search, Search::new(search, request, hints, now));
-        self.update_search(now, search, radio, |_, _| {});
+        // A search that cannot split is for a funding lock, which has no quote.
+        let cache = &mut self.shared.cache;
+        let parts = (cache.find_quote(now, request.payee, request.amount))
+            .filter(|_| request.max_open_attempt_count > 1)
+            .map(Vec::from);
+        if parts.is_some() {
+            cache.remove_quote(request.payee);
+        }
+        self.searches.insert(search, Box::new(Search::new(search, request, parts, now)));
+        self.update_search(now, search, radio, Event::Timeout);
+    }
+
+    /// The fee of the recent quote that the next payment of `amount` to `payee` follows.
+    pub fn find_quoted_fee(&self, now: Instant, payee: Address, amount: Amount) -> Option<Amount> {
+        let parts = self.shared.cache.find_quote(now, payee, amount)?;
+        Some(parts.iter().map(|part| sum_fees(&part.hops)).sum())
     }
 
     /// Finds out what a payment would cost, and locks nothing. With `is_max`, the amount of
     /// `request` is only a limit, and the quote is for the most that can be sent.
-    /// `released_cents` is what the payment would first return to each hop.
+    /// `released` is what the payment would first return to each hop.
     pub fn start_quote(
         &mut self,
         now: Instant,
         id: SearchId,
         request: SearchRequest<'_>,
         is_max: bool,
-        released_cents: BTreeMap<[Address; 2], u64>,
+        released: BTreeMap<[Address; 2], Amount>,
         radio: &dyn Radio,
     ) {
-        let hints = decode_hints(request.hints, self.shared.get_tick(now)).unwrap_or_default();
-        self.searches
-            .insert(id, Search::new(id, request, hints, now).into_quote(is_max, released_cents));
-        self.update_search(now, id, radio, |_, _| {});
+        let search = Search::new(id, request, None, now).into_quote(is_max, released);
+        self.searches.insert(id, Box::new(search));
+        self.update_search(now, id, radio, Event::Timeout);
     }
 
     /// As [`Self::handle_attempt_failed`], for the [`Output::Part`] with `route` and `amount`.
@@ -313,9 +330,8 @@ impl Router {
         failure: (usize, ReleaseCause),
         radio: &dyn Radio,
     ) {
-        self.update_search(now, search, radio, |search, shared| {
-            search.handle_part_failed(shared, now, (route, amount), failure, radio);
-        });
+        let event = Event::Release { route, amount: Some(amount), failure };
+        self.update_search(now, search, radio, event);
     }
 
     /// The most that this node's channels can deliver in one payment, after the fees of their peers.
@@ -335,36 +351,38 @@ impl Router {
         cause: ReleaseCause,
         radio: &dyn Radio,
     ) {
-        self.update_search(now, search, radio, |search, shared| {
-            search.handle_attempt_failed(shared, now, route, failed_hop_index, cause, radio);
-        });
+        let event = Event::Release { route, amount: None, failure: (failed_hop_index, cause) };
+        self.update_search(now, search, radio, event);
     }
 
     /// Ends a search, with the route that the payee accepted, if any.
     pub fn finish_search(&mut self, now: Instant, search: SearchId, route: Option<&[Address]>) {
         if let (Some(search), Some(route)) = (self.searches.remove(search), route) {
             search.cache_route(&mut self.shared, now, route);
+            if self.searches.has_queue() {
+                self.searches.window.handle_accept(now);
+            }
         }
     }
 
-    /// Applies `update` to a search, if it is running, and lets the search act on it.
-    fn update_search(
-        &mut self,
-        now: Instant,
-        id: SearchId,
-        radio: &dyn Radio,
-        update: impl FnOnce(&mut Search, &mut Shared),
-    ) {
+    /// Gives `event` to a search, if it is running.
+    fn update_search(&mut self, now: Instant, id: SearchId, radio: &dyn Radio, event: Event<'_>) {
         let Some(mut search) = self.searches.remove(id) else { return };
-        update(&mut search, &mut self.shared);
+        if event.reports_congestion() || radio.is_congested() && crate::knob("WOWN", 1) > 0 {
+            self.searches.window.handle_congestion(now);
+        }
         // Searches may take a third of the limit, and the table gives way to them.
         let max_edge_count = self.shared.table.get_channel_limit() / 3;
-        let share = (max_edge_count / (self.searches.get_count() + 1)).max(MIN_OVERLAY_EDGE_COUNT);
-        self.shared.is_crowded = share * self.searches.get_count() > max_edge_count;
-        let free_count = max_edge_count.saturating_sub(self.searches.get_overlay_edge_count());
-        match search.advance(&mut self.shared, now, free_count.max(share), radio) {
+        let allowance = self.searches.compute_allowance(now, &search, max_edge_count);
+        match search.handle_event(&mut self.shared, (now, radio), event, allowance) {
             Ok(()) => {
-                self.searches.shrink_overlays(max_edge_count - search.get_overlay_edge_count());
+                // A queued search evicts no running one.
+                let held_count =
+                    if search.is_queued() { self.searches.get_overlay_edge_count() } else { 0 };
+                if held_count + search.get_overlay_edge_count() > max_edge_count {
+                    search.clear_overlay();
+                }
+                self.searches.evict_overlays(max_edge_count - search.get_overlay_edge_count());
                 self.searches.insert(id, search);
             }
             Err(reason) => self.shared.outputs.push_back(Output::GiveUp { search: id, reason }),

@@ -1,4 +1,5 @@
-//! The running searches, indexed so that one payer can run thousands.
+//! The running searches, indexed so that one payer can run thousands, and what each may use of the
+//! congestion window and of the limit on known channels.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,34 +7,47 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Instant;
 
 use crate::SearchId;
-use crate::search::Search;
+use crate::search::{Allowance, INTERACTIVE_DURATION, Search};
+use crate::window::Window;
+
+/// The edges that a search keeps from hints and answers: at least, while it runs, and at most.
+const OVERLAY_EDGE_COUNTS: [usize; 2] = [16, 52];
 
 #[derive(Default)]
 pub struct SearchSet {
-    searches: BTreeMap<SearchId, Search>,
+    searches: BTreeMap<SearchId, Box<Search>>,
     by_deadline: BTreeSet<(Instant, SearchId)>,
     /// The largest overlay comes first, and of equal ones the oldest.
     by_overlay_size: BTreeSet<(Reverse<usize>, SearchId)>,
     /// The searches that have no usable route.
     blocked_ids: BTreeSet<SearchId>,
+    /// The searches that occupy the window, and until when.
+    in_flight: BTreeSet<(Instant, SearchId)>,
+    /// The searches that wait for the window: by the turns that they have had, so that
+    /// repeats cannot starve new payments, then by the time at which they give up.
+    queue: BTreeSet<(u32, Instant, SearchId)>,
     overlay_edge_count: usize,
+    pub window: Window,
 }
 
 impl SearchSet {
-    pub fn get_count(&self) -> usize {
-        self.searches.len()
-    }
-
     pub fn get_overlay_edge_count(&self) -> usize {
         self.overlay_edge_count
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.searches.values().map(Search::get_size_bytes).sum()
+        self.searches.values().map(|search| search.get_size_bytes()).sum()
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.by_deadline.first().map(|&(deadline, _)| deadline)
+        let is_full = self.in_flight.len() >= self.window.get_size();
+        let room_at = self.in_flight.first().filter(|_| is_full).map(|&(time, _)| time);
+        let dequeue_at = self.has_queue().then(|| room_at.unwrap_or_default());
+        self.by_deadline.first().map(|&(time, _)| time).into_iter().chain(dequeue_at).min()
     }
 
     pub fn list_due_ids(&self, now: Instant) -> Vec<SearchId> {
@@ -41,23 +55,57 @@ impl SearchSet {
         due.map(|&(_, id)| id).collect()
     }
 
-    pub fn insert(&mut self, id: SearchId, search: Search) {
+    fn has_room(&mut self, now: Instant) -> bool {
+        while self.in_flight.first().is_some_and(|&(until, _)| until <= now) {
+            self.in_flight.pop_first();
+        }
+        self.in_flight.len() < self.window.get_size()
+    }
+
+    /// If the window has room, the most urgent queued search that has time to finish.
+    pub fn find_admissible_id(&mut self, now: Instant) -> Option<SearchId> {
+        let has_room = self.has_room(now);
+        let viable =
+            self.queue.iter().find(|&&(_, give_up_at, _)| give_up_at > now + INTERACTIVE_DURATION);
+        viable.or(self.queue.last()).filter(|_| has_room).map(|&(.., id)| id)
+    }
+
+    /// What the searches in the set leave to `search`, if all share `max_edge_count` edges.
+    pub fn compute_allowance(
+        &mut self,
+        now: Instant,
+        search: &Search,
+        max_edge_count: usize,
+    ) -> Allowance {
+        let share = max_edge_count / (self.searches.len() + 1);
+        let free_count = max_edge_count.saturating_sub(self.overlay_edge_count);
+        let [min_count, max_count] = OVERLAY_EDGE_COUNTS;
+        let max_edge_count = share.max(free_count).clamp(min_count, max_count);
+        let may_send = self.has_room(now) && (search.is_queued() || !self.has_queue());
+        Allowance { may_send, max_edge_count }
+    }
+
+    pub fn insert(&mut self, id: SearchId, search: Box<Search>) {
         self.remove(id);
-        self.by_deadline.insert((search.get_next_deadline(), id));
+        let timers = search.get_timers();
+        self.by_deadline.insert((timers.wake_at, id));
+        self.in_flight.insert((timers.in_flight_until, id));
         self.by_overlay_size.insert((Reverse(search.get_overlay_edge_count()), id));
         self.overlay_edge_count += search.get_overlay_edge_count();
-        if search.is_blocked() {
-            self.blocked_ids.insert(id);
-        }
+        self.blocked_ids.extend(timers.replan_from.map(|_| id));
+        self.queue.extend(search.is_queued().then_some((timers.turn_count, timers.wake_at, id)));
         self.searches.insert(id, search);
     }
 
-    pub fn remove(&mut self, id: SearchId) -> Option<Search> {
+    pub fn remove(&mut self, id: SearchId) -> Option<Box<Search>> {
         let search = self.searches.remove(&id)?;
-        self.by_deadline.remove(&(search.get_next_deadline(), id));
+        let timers = search.get_timers();
+        self.by_deadline.remove(&(timers.wake_at, id));
+        self.in_flight.remove(&(timers.in_flight_until, id));
         self.by_overlay_size.remove(&(Reverse(search.get_overlay_edge_count()), id));
         self.overlay_edge_count -= search.get_overlay_edge_count();
         self.blocked_ids.remove(&id);
+        self.queue.remove(&(timers.turn_count, timers.wake_at, id));
         Some(search)
     }
 
@@ -68,12 +116,12 @@ impl SearchSet {
         ids.into_iter().for_each(|id| self.update(id, |search| search.unblock(now)));
     }
 
-    /// Shrinks the largest overlays until all together hold at most `max_edge_count` edges.
-    pub fn shrink_overlays(&mut self, max_edge_count: usize) {
+    /// Clears the largest overlays until all together hold at most `max_edge_count` edges.
+    pub fn evict_overlays(&mut self, max_edge_count: usize) {
         while self.overlay_edge_count > max_edge_count
             && let Some(&(_, id)) = self.by_overlay_size.first()
         {
-            self.update(id, Search::shrink_overlay);
+            self.update(id, Search::clear_overlay);
         }
     }
 

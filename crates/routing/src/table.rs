@@ -7,12 +7,11 @@ use meshpay_base::{Address, NodeKind};
 
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::cost::CostModel;
-use crate::fees::AdvertisedFees;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
 use crate::sketch::Sketch;
-use crate::units::{Delay, Liquidity, Tick};
+use crate::units::{AdvertisedFees, Delay, Liquidity, Tick};
 use crate::wire::Scope;
 use crate::{ChannelInfo, PathEstimate, Radio, RouterConfig};
 
@@ -24,6 +23,8 @@ const SEARCH_RESERVE_COUNT: usize = 72;
 const MAX_OWN_CHANNEL_COUNT: usize = 16_384;
 /// The shortest time between two reports about one backbone channel.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// The share of a kiosk's channel limit that holds reports of settled phones.
+const BRIDGE_PERCENT: usize = 30;
 const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
 /// Added to a pending channel's carry delay: its peer is often not where it was last heard.
 const PENDING_DELAY: Duration = Duration::from_secs(60);
@@ -33,7 +34,7 @@ const VICINITY_EDGE_COUNT: usize = 8;
 pub struct Table {
     address: Address,
     kind: NodeKind,
-    pub fees: AdvertisedFees,
+    fees: AdvertisedFees,
     max_hop_count: usize,
     max_channel_limit: usize,
     own_channels: BTreeMap<Address, ChannelInfo>,
@@ -41,7 +42,6 @@ pub struct Table {
     unpublished_peers: Vec<(Address, NodeKind)>,
     graph: Graph,
     bridges: Bridges,
-    bridge_percent: usize,
     /// The census shares of this node's phone peers.
     delegated_shares: BTreeMap<Address, u16>,
     /// The edges of `graph` that are not this node's own.
@@ -65,7 +65,6 @@ impl Table {
             unpublished_peers: Vec::new(),
             graph: Graph::default(),
             bridges: Bridges::default(),
-            bridge_percent: config.options.bridge_percent.min(60),
             delegated_shares: BTreeMap::new(),
             foreign_edge_count: 0,
             town_channel_count: 0,
@@ -76,6 +75,12 @@ impl Table {
 
     pub fn get_graph(&self) -> &Graph {
         &self.graph
+    }
+
+    pub fn set_fees(&mut self, fees: AdvertisedFees) {
+        self.fees = fees;
+        self.graph.set_fees(self.address, fees);
+        self.unpublished_peers.extend(self.own_channels.values().map(|it| (it.peer, it.peer_kind)));
     }
 
     pub fn get_own_channels(&self) -> &BTreeMap<Address, ChannelInfo> {
@@ -149,7 +154,7 @@ impl Table {
         if previous.is_none() && self.own_channels.len() >= MAX_OWN_CHANNEL_COUNT {
             return Some(channel);
         }
-        if previous.is_none_or(|previous| previous.outbound_cents | previous.inbound_cents == 0) {
+        if previous.is_none_or(|previous| previous.outbound.0 | previous.inbound.0 == 0) {
             self.unpublished_peers.push((channel.peer, channel.peer_kind));
         }
         self.own_channels.insert(channel.peer, channel)
@@ -192,8 +197,7 @@ impl Table {
     ) -> Graph {
         let measure_channel = |(peer, kind): (Address, NodeKind)| {
             let state = self.own_channels.get(&peer).map(|channel| EdgeState {
-                liquidity: [channel.outbound_cents, channel.inbound_cents]
-                    .map(Liquidity::from_cents),
+                liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
                 delay: estimate_lock_delay(channel, radio),
             });
             (Vertex::new(peer, kind), state.unwrap_or_default())
@@ -309,7 +313,7 @@ impl Table {
         self.bridges.import_edges(
             self.address,
             offered,
-            free_count * self.bridge_percent / 100,
+            free_count * BRIDGE_PERCENT / 100,
             now,
             radio,
         );
@@ -321,11 +325,10 @@ impl Table {
         let mut channels: Vec<_> = (self.own_channels.values())
             .filter(|channel| channel.is_usable && channel.peer_kind == NodeKind::Kiosk)
             .collect();
-        channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound_cents));
+        channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound));
         let peers =
             channels.iter().take(MAX_REPORT_EDGE_COUNT).map(|own| (own.peer, own.peer_kind));
-        (channels.len() >= 2 && self.bridge_percent > 0)
-            .then(|| self.measure_channels(peers, now, radio))
+        (channels.len() >= 2).then(|| self.measure_channels(peers, now, radio))
     }
 
     /// The edges of `scope` that changed at or after `since`, for `receiver`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::Instant;
+use meshpay_protocol::{Amount, FeePolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::PathEstimate;
@@ -15,27 +16,57 @@ impl Liquidity {
     /// The class of `u64::MAX`.
     const MAX_CLASS: u8 = 251;
 
-    pub fn from_cents(cents: u64) -> Self {
+    pub fn from_amount(Amount(cents): Amount) -> Self {
         let exponent = cents.max(4).ilog2() - 2;
         Self((4 * u64::from(exponent) + (cents >> exponent)) as u8)
     }
 
     /// The smallest balance of this class.
-    pub fn get_min_cents(self) -> u64 {
-        match self.0.min(Self::MAX_CLASS) {
+    pub fn get_min(self) -> Amount {
+        Amount(match self.0.min(Self::MAX_CLASS) {
             class @ 0..8 => u64::from(class),
             class => u64::from(4 + class % 4) << (class / 4 - 1),
-        }
+        })
     }
 
     /// The largest balance of this class.
-    pub fn get_max_cents(self) -> u64 {
-        if self.0 >= Self::MAX_CLASS { u64::MAX } else { Self(self.0 + 1).get_min_cents() - 1 }
+    pub fn get_max(self) -> Amount {
+        Amount(if self.0 >= Self::MAX_CLASS { u64::MAX } else { Self(self.0 + 1).get_min().0 - 1 })
     }
 
     /// Whether one of the two balances is at least about twice the other.
     pub fn is_far_from(self, other: Self) -> bool {
         self.0.abs_diff(other.0) >= 4
+    }
+}
+
+/// A [`FeePolicy`] in half the space. Larger values saturate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdvertisedFees {
+    base_cents: u32,
+    rate_ppm: u32,
+}
+
+impl AdvertisedFees {
+    /// A policy that charges no more than either of those that are known.
+    pub fn merge(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        first.into_iter().chain(second).reduce(|first, second| Self {
+            base_cents: first.base_cents.min(second.base_cents),
+            rate_ppm: first.rate_ppm.min(second.rate_ppm),
+        })
+    }
+}
+
+impl From<FeePolicy> for AdvertisedFees {
+    fn from(policy: FeePolicy) -> Self {
+        let narrow = |value| u32::try_from(value).unwrap_or(u32::MAX);
+        Self { base_cents: narrow(policy.base_cents), rate_ppm: narrow(policy.rate_ppm) }
+    }
+}
+
+impl From<AdvertisedFees> for FeePolicy {
+    fn from(fees: AdvertisedFees) -> Self {
+        Self { base_cents: fees.base_cents.into(), rate_ppm: fees.rate_ppm.into() }
     }
 }
 
@@ -144,16 +175,16 @@ mod tests {
         #[test]
         fn liquidity_class_brackets_the_balance(bits in any::<u64>(), shift in 0..64u32) {
             let cents = bits >> shift;
-            let class = Liquidity::from_cents(cents);
-            prop_assert!((class.get_min_cents()..=class.get_max_cents()).contains(&cents));
-            prop_assert!(cents - class.get_min_cents() <= cents / 5);
+            let class = Liquidity::from_amount(Amount(cents));
+            prop_assert!((class.get_min().0..=class.get_max().0).contains(&cents));
+            prop_assert!(cents - class.get_min().0 <= cents / 5);
         }
     }
 
     #[test]
     fn every_liquidity_byte_is_a_range() {
         for class in (0..=u8::MAX).map(Liquidity) {
-            assert!(class.get_min_cents() <= class.get_max_cents());
+            assert!(class.get_min().0 <= class.get_max().0);
         }
     }
 }

@@ -40,6 +40,8 @@ struct Cursor {
 pub struct Upkeep {
     peers: BTreeMap<Address, Cursor>,
     push_at: Option<Instant>,
+    /// Whether the next push also goes over the radio, with only the shared channel.
+    has_new_fees: bool,
     pull_at: Instant,
     pull_interval: Duration,
 }
@@ -49,6 +51,7 @@ impl Upkeep {
         Self {
             peers: BTreeMap::new(),
             push_at: None,
+            has_new_fees: false,
             pull_at: now + shared.add_jitter(2 * MIN_PULL_INTERVAL),
             pull_interval: MIN_PULL_INTERVAL,
         }
@@ -71,6 +74,10 @@ impl Upkeep {
             self.pull_interval = MIN_PULL_INTERVAL;
             self.pull_at = self.pull_at.min(now + shared.add_jitter(2 * MIN_PULL_INTERVAL));
         }
+    }
+
+    pub fn announce_fees(&mut self) {
+        self.has_new_fees = true;
     }
 
     pub fn remove_peer(&mut self, shared: &Shared, now: Instant, peer: Address) {
@@ -98,10 +105,20 @@ impl Upkeep {
         let tick = shared.get_tick(now);
         let sketch = *shared.table.get_sketch();
         let sketch_version = sketch.get_version();
+        let has_new_fees = std::mem::take(&mut self.has_new_fees);
         // Peers that are equally up to date get the same bytes.
         let mut previous: Option<((Tick, bool), Option<Message>)> = None;
         for (&peer, cursor) in &mut self.peers {
-            if radio.estimate_path(peer) != PathEstimate::Internet {
+            let estimate = radio.estimate_path(peer);
+            if estimate != PathEstimate::Internet {
+                let graph = shared.table.get_graph();
+                if has_new_fees
+                    && estimate.may_be_live()
+                    && let Some((edge, _)) = graph.find_edge(shared.config.address, peer)
+                {
+                    let channel = shared.encode_graph(&graph.select_edges([edge]), now);
+                    shared.send_message(peer, &Message::TableUpdate(channel));
+                }
                 continue;
             }
             if std::mem::replace(&mut cursor.pushed_sketch_version, sketch_version)

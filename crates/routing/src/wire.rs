@@ -1,14 +1,13 @@
 //! The encoding of routing messages and hints: one version byte, then postcard.
 
 use meshpay_base::{Address, NodeKind};
-use meshpay_protocol::{FeePolicy, ReleaseCause};
+use meshpay_protocol::{Amount, FeePolicy, ReleaseCause};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fees::AdvertisedFees;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::sketch::Sketch;
-use crate::units::Tick;
+use crate::units::{AdvertisedFees, Tick};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -38,7 +37,7 @@ pub enum DecodeError {
 /// The part of a table that is requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The responder's few best ways toward the rest of the town.
+    /// The responder's few best edges toward the rest of the town.
     Vicinity,
     /// Channels between kiosks.
     Backbone,
@@ -53,10 +52,11 @@ pub enum Scope {
 pub struct Query {
     pub search: u64,
     pub payee: Address,
-    pub amount_cents: u64,
-    /// Whether the payment has time to wait for a burst to pass.
-    pub is_deferrable: bool,
-    /// The payer's ways out and the payee's ways in.
+    pub amount: Amount,
+    pub is_interactive: bool,
+    /// The number of paths that the payer asks for.
+    pub path_count: u8,
+    /// The payer's outbound edges and the payee's inbound edges.
     pub graph: WireGraph,
     /// Hops that have failed.
     pub excluded_hops: Vec<[Address; 2]>,
@@ -66,7 +66,8 @@ pub struct Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
     pub search: u64,
-    pub amount_cents: u64,
+    pub amount: Amount,
+    pub is_interactive: bool,
     /// From the payer to the payee.
     pub path: Vec<Address>,
     /// Present if the payer wants to split: what each relay so far has reported.
@@ -77,7 +78,7 @@ pub struct Probe {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayReport {
     /// What the relay can lock toward the next node.
-    pub outbound_cents: u64,
+    pub outbound: Amount,
     pub fees: FeePolicy,
 }
 
@@ -98,7 +99,7 @@ pub enum Message {
     Answer {
         search: u64,
         graph: WireGraph,
-        is_burst: bool,
+        is_congested: bool,
     },
     Probe(Probe),
     /// Ends a `Probe`. `failed_hop` holds the index in `route` that a lock would not reach.

@@ -48,6 +48,7 @@ impl Mesh {
         let location = self.peers.get(now, destination);
         if !self.config.options.relay
             || location.is_unreachable(now)
+            || self.is_departing(now, destination)
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;

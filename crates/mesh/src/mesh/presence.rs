@@ -73,6 +73,12 @@ impl Mesh {
             && self.is_connected()
     }
 
+    /// Whether this kiosk has just lost its path to `phone`, and has not yet reported a departure.
+    pub(super) fn is_departing(&self, now: Instant, phone: Address) -> bool {
+        self.presence.departures.iter().any(|entry| entry.1 == phone)
+            && self.find_host_link(now, phone).is_none()
+    }
+
     /// Whether this node has a route to a kiosk. Otherwise silence proves nothing.
     fn is_connected(&self) -> bool {
         self.get_kiosk_hop_count().is_some()

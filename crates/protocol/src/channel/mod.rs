@@ -15,7 +15,7 @@ pub(crate) use closing::adds_funding_lock;
 pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
 use meshpay_base::{Address, Instant, Timestamp};
-pub(crate) use queue::exceeds_share;
+pub use queue::exceeds_share;
 pub use replica::UpdateError;
 pub(crate) use replica::{Merge, Replica, ReplicaRecord};
 use serde::{Deserialize, Serialize};

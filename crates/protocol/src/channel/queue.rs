@@ -111,6 +111,6 @@ impl Channel {
 
 /// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets
 /// three quarters of what the others leave, and more only as a single lock.
-pub(crate) fn exceeds_share(held: u64, requested: u64, free: u64) -> bool {
+pub fn exceeds_share(held: u64, requested: u64, free: u64) -> bool {
     held > 0 && 4 * (held + requested) > 3 * (held + free)
 }

@@ -1,144 +1,138 @@
 //! Why a search cannot succeed, and at which node.
 
-use std::time::Duration;
+use meshpay_base::Address;
+use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
-use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
-
+use super::attempts::Attempt;
+use super::failures::Failures;
+use super::flow::Flow;
 use super::plan::Plan;
-use super::{Search, iter_hops};
-use crate::ChannelInfo;
-use crate::context::Shared;
+use super::step::{Step, iter_hops};
+use crate::fees::sum_fees;
 use crate::path::BLOCKED;
 
-/// How long a payment above the payer's balance waits for a resume, which may raise that balance.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
-
-fn iter_open_channels(shared: &Shared) -> impl Iterator<Item = &ChannelInfo> {
-    shared.table.get_own_channels().values().filter(|channel| channel.is_open())
+/// The reason why no own channel covers the amount now, if none does.
+pub fn diagnose_own_channels(step: &Step<'_>) -> Option<FailureReason> {
+    let Some(channel_balance) = step.iter_open_channels().map(|own| own.outbound).max() else {
+        return Some(FailureReason::NoChannel);
+    };
+    let (fee, balance) = (Amount::ZERO, step.sum_balances());
+    (channel_balance < step.order.amount).then_some(FailureReason::InsufficientFunds {
+        fee,
+        balance,
+        channel_balance,
+    })
 }
 
-pub fn sum_balances(shared: &Shared) -> Amount {
-    iter_open_channels(shared).map(|channel| Amount(channel.outbound_cents)).sum()
+/// Names the first hop of `attempts` if no first hop of one has countersigned.
+pub fn diagnose_open_attempts(step: &Step<'_>, attempts: &[Attempt]) -> FailureReason {
+    let channels = step.shared.table.get_own_channels();
+    let is_silent = |it: &Attempt| channels.get(&it.route[0]).is_some_and(|own| own.is_pending);
+    match attempts.first().filter(|_| attempts.iter().all(is_silent)) {
+        Some(attempt) => step
+            .describe_hop_failure([step.get_payer(), attempt.route[0]], ReleaseCause::Unreachable),
+        None => FailureReason::Timeout,
+    }
 }
 
-impl Search {
-    /// The reason why no own channel covers the amount now, if none does.
-    pub(super) fn diagnose_own_channels(&self, shared: &Shared) -> Option<FailureReason> {
-        let Some(max_cents) = iter_open_channels(shared).map(|own| own.outbound_cents).max() else {
-            return Some(FailureReason::NoChannel);
-        };
-        (max_cents < self.amount_cents).then(|| FailureReason::InsufficientFunds {
-            fee: Amount::ZERO,
-            balance: sum_balances(shared),
-            channel_balance: Amount(max_cents),
-        })
+/// Why no route of `plan` carried the whole amount.
+pub fn diagnose_routes(step: &Step<'_>, plan: &Plan, failures: &Failures) -> FailureReason {
+    let full_hop = find_full_payee_channel(step, plan, failures);
+    let failed_hop = (full_hop.map(|hop| (hop, ReleaseCause::NoLiquidity)))
+        .or_else(|| failures.iter_hops().next())
+        .or_else(|| find_blocked_hop(step, plan));
+    match failed_hop {
+        Some((hop, cause)) => step.describe_hop_failure(hop, cause),
+        None if plan.is_connected() => FailureReason::Timeout,
+        None => FailureReason::NoRoute,
     }
+}
 
-    /// Ends a new search if no own channel can cover the amount, however its open locks resolve.
-    pub(super) fn check_own_channels(
-        &mut self,
-        shared: &Shared,
-        now: Instant,
-    ) -> Result<(), FailureReason> {
-        let may_cover =
-            |own: &ChannelInfo| own.outbound_cents + own.locked_cents >= self.amount_cents;
-        if self.attempt_count > 0 || iter_open_channels(shared).any(may_cover) {
-            return Ok(());
-        }
-        let resume_deadline = self.started_at + RESUME_TIMEOUT;
-        if now < resume_deadline && iter_open_channels(shared).any(|own| own.is_resuming) {
-            self.schedule_wake(now, [Some(resume_deadline)]);
-            return Ok(());
-        }
-        self.diagnose_own_channels(shared).map_or(Ok(()), Err)
-    }
+/// A hop into the payee, if a report or a release shows each of them short of the amount.
+pub fn find_full_payee_channel(
+    step: &Step<'_>,
+    plan: &Plan,
+    failures: &Failures,
+) -> Option<[Address; 2]> {
+    plan.iter_last_hops().try_fold(None, |_, hop| {
+        let ends = plan.get_hop_ends(hop);
+        let is_full = plan.get_max_balance(hop) < step.order.amount
+            || failures.iter_hops().any(|failed| failed == (ends, ReleaseCause::NoLiquidity));
+        is_full.then_some(Some(ends))
+    })?
+}
 
-    pub(super) fn diagnose_failure(&self, shared: &Shared, plan: &Plan) -> FailureReason {
-        if self.open_attempts.is_empty() {
-            // The lock that a relay has just released may still be deducted from the balance.
-            let is_relay_at_fault =
-                self.failures.iter_hops().any(|([from, _], _)| from != shared.config.address);
-            let own_reason = self.diagnose_own_channels(shared).filter(|_| !is_relay_at_fault);
-            if let Some(reason) = own_reason.or(self.unaffordable.map(|rejected| rejected.reason)) {
-                return reason;
-            }
-        }
-        if !self.has_had_link {
-            return FailureReason::NoLink;
-        }
-        let failed_hop = if self.open_attempts.is_empty() {
-            (self.find_full_payee_channel(plan).map(|hop| (hop, ReleaseCause::NoLiquidity)))
-                .or_else(|| self.failures.iter_hops().next())
-                .or_else(|| self.find_blocked_hop(shared, plan))
-        } else {
-            self.find_silent_first_hop(shared).map(|hop| (hop, ReleaseCause::Unreachable))
-        };
-        let get_party = |address| match address {
-            _ if address == shared.config.address => Party::Payer,
-            _ if address == self.payee => Party::Payee,
-            _ => Party::Relay(address),
-        };
-        match failed_hop {
-            Some((hop, cause)) => {
-                let [sender, receiver] = hop.map(get_party);
-                FailureReason::HopFailed { sender, receiver, cause }
-            }
-            None if plan.is_connected() || !self.open_attempts.is_empty() => FailureReason::Timeout,
-            None => FailureReason::NoRoute,
-        }
+/// The hop that rules out the best path.
+fn find_blocked_hop(step: &Step<'_>, plan: &Plan) -> Option<([Address; 2], ReleaseCause)> {
+    let payer = step.get_payer();
+    let mut channels = step.iter_open_channels();
+    if let Some(own) = channels.find(|own| own.is_resuming && own.outbound >= plan.amount) {
+        return Some(([payer, own.peer], ReleaseCause::Unreachable));
     }
+    if let Some(path) = plan.find_path(&plan.costs) {
+        let hop = path[plan.find_carried_hop(&path)?];
+        return Some((plan.get_hop_ends(hop), ReleaseCause::Unreachable));
+    }
+    let path = plan.find_unfunded_path()?;
+    let index = path.iter().position(|hop| plan.costs[hop.edge][hop.side] == BLOCKED)?;
+    let hop = plan.get_hop_ends(path[index]);
+    let is_open = index > 0 || step.iter_open_channels().any(|own| own.peer == hop[1]);
+    Some((hop, if is_open { ReleaseCause::NoLiquidity } else { ReleaseCause::UnknownPeer }))
+}
 
-    /// The first hop of an open attempt, if no first hop of one has countersigned.
-    fn find_silent_first_hop(&self, shared: &Shared) -> Option<[Address; 2]> {
-        let mut peers = self.open_attempts.iter().map(|attempt| attempt.route[0]);
-        let first = peers.clone().next()?;
-        let channels = shared.table.get_own_channels();
-        (peers.all(|peer| channels.get(&peer).is_some_and(|own| own.is_pending)))
-            .then_some([shared.config.address, first])
+/// Why `flow` cannot carry `missing` more.
+pub fn diagnose_shortfall(
+    step: &Step<'_>,
+    plan: &Plan,
+    failures: &Failures,
+    (flow, missing): (&Flow, Amount),
+) -> FailureReason {
+    if step.iter_open_channels().next().is_none() {
+        return FailureReason::NoChannel;
     }
+    if let Some(fee) = find_unaffordable_fee(step, plan, flow, missing) {
+        let balance = step.sum_balances();
+        return FailureReason::InsufficientFunds { fee, balance, channel_balance: balance };
+    }
+    if !plan.is_connected() {
+        return FailureReason::NoRoute;
+    }
+    let inbound = plan.iter_last_hops().map(|hop| flow.residual[hop.edge][hop.side]);
+    let is_payee_full = inbound.sum::<Amount>() < missing && plan.has_all_last_hops();
+    let last_route = flow.parts.last().map(|part| part.get_route()).unwrap_or_default();
+    let full_hop = (iter_hops(step.get_payer(), &last_route).last())
+        .or_else(|| Some(plan.get_hop_ends(plan.iter_last_hops().next()?)));
+    let is_blocked = |[from, to]: [Address; 2]| {
+        plan.graph.find_edge(from, to).is_some_and(|(edge, side)| plan.costs[edge][side] == BLOCKED)
+    };
+    (full_hop.filter(|_| is_payee_full).map(|hop| (hop, ReleaseCause::NoLiquidity)))
+        .or_else(|| failures.iter_hops().find(|(hop, _)| is_blocked(*hop)))
+        .or_else(|| find_blocked_hop(step, plan))
+        .map_or(FailureReason::NoLiquidity, |(hop, cause)| step.describe_hop_failure(hop, cause))
+}
 
-    /// A hop into the payee, if a report or a release shows each of them short of the amount.
-    pub(super) fn find_full_payee_channel(&self, plan: &Plan) -> Option<[Address; 2]> {
-        let (graph, payee) = (&plan.graph, plan.graph.find_vertex(self.payee)?);
-        let mut full_hop = None;
-        for edge in graph.get_edges().iter().filter(|edge| !edge.state.is_closed()) {
-            let Some(side) = edge.find_side(payee) else { continue };
-            let hop = [graph.get_edge_vertices(edge)[1 - side].address, self.payee];
-            if edge.state.liquidity[1 - side].get_max_cents() >= self.amount_cents
-                && !self
-                    .failures
-                    .iter_hops()
-                    .any(|failed| failed == (hop, ReleaseCause::NoLiquidity))
-            {
-                return None;
-            }
-            full_hop = Some(hop);
+/// The fees of spending every own channel, if they leave less than `missing` beside `flow`.
+fn find_unaffordable_fee(
+    step: &Step<'_>,
+    plan: &Plan,
+    flow: &Flow,
+    missing: Amount,
+) -> Option<Amount> {
+    let (mut fee, mut deliverable) = (flow.sum_fees(), Amount::ZERO);
+    for channel in step.iter_open_channels() {
+        let (edge, side) = plan.graph.find_edge(step.get_payer(), channel.peer)?;
+        let residual = if channel.is_usable { flow.residual[edge][side] } else { channel.outbound };
+        if residual == Amount::ZERO {
+            continue;
         }
-        full_hop
+        let path = plan.find_path_through(edge, |hop| flow.residual[hop.edge][hop.side].0 > 0);
+        let path = path.or_else(|| plan.find_path_through(edge, |_| true)).unwrap_or_default();
+        let next_fee = sum_fees(&plan.price_path(step, &path, missing.min(residual)));
+        fee = fee.saturating_add(next_fee.min(residual));
+        deliverable = deliverable.saturating_add(residual.saturating_sub(next_fee));
+        if deliverable >= missing {
+            return None;
+        }
     }
-
-    /// The hop that rules out the best path.
-    fn find_blocked_hop(
-        &self,
-        shared: &Shared,
-        plan: &Plan,
-    ) -> Option<([Address; 2], ReleaseCause)> {
-        let payer = shared.config.address;
-        if let Some(own) = iter_open_channels(shared)
-            .find(|own| own.is_resuming && own.outbound_cents >= self.amount_cents)
-        {
-            return Some(([payer, own.peer], ReleaseCause::Unreachable));
-        }
-        if let Some(path) = plan.find_path(&plan.costs) {
-            let hop =
-                iter_hops(payer, &plan.get_route(&path)).nth(plan.find_carried_hop(&path)?)?;
-            return Some((hop, ReleaseCause::Unreachable));
-        }
-        let path = plan.find_path(&plan.model.compute_radio_costs(&plan.graph))?;
-        let index = path.iter().position(|hop| plan.costs[hop.edge][hop.side] == BLOCKED)?;
-        let hop = iter_hops(payer, &plan.get_route(&path)).nth(index)?;
-        let is_open = index > 0 || iter_open_channels(shared).any(|own| own.peer == hop[1]);
-        Some((hop, if is_open { ReleaseCause::NoLiquidity } else { ReleaseCause::UnknownPeer }))
-    }
+    Some(fee)
 }

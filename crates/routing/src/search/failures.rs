@@ -5,11 +5,9 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::ReleaseCause;
 
-use super::iter_hops;
-use crate::cost::CostModel;
-use crate::graph::Graph;
-use crate::path::{BLOCKED, Costs};
-use crate::query::MAX_EXCLUDED_HOP_COUNT;
+use super::plan::Plan;
+use super::step::iter_hops;
+use crate::path::BLOCKED;
 
 /// Added to a hop for each of its failures, once its exclusion has ended.
 const HOP_PENALTY_MS: u32 = 2500;
@@ -56,28 +54,18 @@ impl Failures {
         self.entries.push(Failure { hop, cause, count, excluded_until });
     }
 
-    pub fn apply_penalties(
-        &self,
-        graph: &Graph,
-        costs: &mut Costs,
-        model: &CostModel,
-        now: Instant,
-    ) {
+    pub fn apply_penalties(&self, plan: &mut Plan, now: Instant) {
         for failure in &self.entries {
             let [from, to] = failure.hop;
-            if let Some((edge, side)) = graph.find_edge(from, to) {
-                model.add_penalty(&mut costs[edge][side], HOP_PENALTY_MS * failure.count);
+            if let Some((edge, side)) = plan.graph.find_edge(from, to) {
+                plan.model.add_penalty(&mut plan.costs[edge][side], HOP_PENALTY_MS * failure.count);
                 if now < failure.excluded_until {
-                    costs[edge][side] = BLOCKED;
+                    plan.costs[edge][side] = BLOCKED;
                 }
             }
             match failure.cause {
-                ReleaseCause::Unreachable => {
-                    penalize_vertex(graph, costs, model, to, RELAY_PENALTY_MS)
-                }
-                ReleaseCause::DeadlineTooFar => {
-                    penalize_vertex(graph, costs, model, from, 10 * RELAY_PENALTY_MS)
-                }
+                ReleaseCause::Unreachable => plan.penalize_node(to, RELAY_PENALTY_MS),
+                ReleaseCause::DeadlineTooFar => plan.penalize_node(from, 10 * RELAY_PENALTY_MS),
                 _ => {}
             }
         }
@@ -110,10 +98,6 @@ impl Failures {
         self.entries.iter().map(|entry| entry.excluded_until).filter(|&until| until > now).min()
     }
 
-    pub fn get_recent_hops(&self) -> Vec<[Address; 2]> {
-        self.entries.iter().rev().take(MAX_EXCLUDED_HOP_COUNT).map(|entry| entry.hop).collect()
-    }
-
     /// The failed hops with their causes, newest first.
     pub fn iter_hops(&self) -> impl Iterator<Item = ([Address; 2], ReleaseCause)> {
         self.entries.iter().rev().map(|entry| (entry.hop, entry.cause))
@@ -121,21 +105,5 @@ impl Failures {
 
     pub fn get_size_bytes(&self) -> usize {
         size_of_val(self.entries.as_slice())
-    }
-}
-
-/// Adds `penalty` to every hop into the vertex at `address`.
-pub fn penalize_vertex(
-    graph: &Graph,
-    costs: &mut Costs,
-    model: &CostModel,
-    address: Address,
-    penalty: u32,
-) {
-    let Some(vertex) = graph.find_vertex(address) else { return };
-    for (edge, cost) in graph.get_edges().iter().zip(costs) {
-        if let Some(side) = edge.find_side(vertex) {
-            model.add_penalty(&mut cost[1 - side], penalty);
-        }
     }
 }

@@ -1,41 +1,33 @@
 //! Divides an amount among routes, by what each hop can carry after the relays' fees.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::limits::MAX_PART_COUNT;
-use meshpay_protocol::{Amount, Hop};
+use meshpay_protocol::Amount;
+use meshpay_protocol::limits::{MAX_PART_COUNT, exceeds_share};
 
+use super::attempts::MAX_REJECTED_PATH_COUNT;
 use super::plan::Plan;
+use super::step::Step;
 use crate::context::Shared;
-use crate::fees::sum_fees;
+use crate::fees::{Part, sum_fees};
 use crate::path::{self, BLOCKED, Costs};
 
 /// Added to every hop. A part on a longer route pays more fees and takes funds from other parts.
 const HOP_PENALTY_MS: u32 = 2000;
-/// The most paths that one division rejects because their fees take all that they carry.
-const MAX_REJECTED_PATH_COUNT: usize = 8;
 
-/// For each edge, the cents that each of its two ends can send.
-pub type Capacities = Vec<[u64; 2]>;
+/// For each edge, what each of its two ends can send.
+pub type Capacities = Vec<[Amount; 2]>;
 
-#[derive(Clone)]
-pub struct Part {
-    /// From the first hop to the payee, with the relays' fees.
-    pub hops: Vec<Hop>,
-    /// What the payee gets.
+/// The inputs of a division.
+pub struct Division<'a> {
+    pub step: &'a Step<'a>,
+    pub plan: &'a Plan,
+    /// The parts that are locked already, and deducted from the capacities.
+    pub open_parts: &'a [Part],
+    /// The most that the new parts carry together.
     pub amount: Amount,
-}
-
-impl Part {
-    pub fn get_route(&self) -> Vec<Address> {
-        self.hops.iter().map(|hop| hop.node).collect()
-    }
-
-    /// The amount of the lock on hop `index`.
-    pub fn get_lock_cents(&self, index: usize) -> u64 {
-        self.amount.0.saturating_add(sum_fees(&self.hops[index + 1..]).0)
-    }
 }
 
 /// Parts that fit the capacities together.
@@ -46,121 +38,121 @@ pub struct Flow {
 }
 
 impl Flow {
-    /// Divides up to `amount_cents` among at most `max_part_count` routes. Neither of two greedy
-    /// orders always wins: the widest routes first need fewer parts, the shortest first less funds.
-    pub fn compute(
-        pricer: &Pricer<'_>,
-        capacities: &Capacities,
-        amount_cents: u64,
-        max_part_count: usize,
-    ) -> Self {
-        let [widest, shortest] = [true, false].map(|is_widest_first| {
+    /// Neither of two greedy orders always wins: the widest routes first need fewer parts, the
+    /// shortest first less funds.
+    pub fn compute(division: &Division<'_>, capacities: &Capacities) -> Self {
+        let [widest, shortest] = [division.amount, Amount(1)].map(|min_capacity| {
             let mut flow = Self { parts: Vec::new(), residual: capacities.clone() };
-            flow.add_parts(pricer, amount_cents, max_part_count, is_widest_first);
+            flow.add_parts(division, min_capacity);
             flow
         });
-        let get_rank = |flow: &Self| (flow.sum_cents(), Reverse(flow.sum_fees()));
+        let get_rank = |flow: &Self| (flow.sum_amounts(), Reverse(flow.sum_fees()));
         if get_rank(&shortest) > get_rank(&widest) { shortest } else { widest }
     }
 
-    pub fn sum_cents(&self) -> u64 {
-        self.parts.iter().map(|part| part.amount.0).sum()
+    pub fn sum_amounts(&self) -> Amount {
+        self.parts.iter().map(|part| part.amount).sum()
     }
 
     pub fn sum_fees(&self) -> Amount {
         self.parts.iter().map(|part| sum_fees(&part.hops)).sum()
     }
 
-    fn add_parts(
-        &mut self,
-        pricer: &Pricer<'_>,
-        amount_cents: u64,
-        max_part_count: usize,
-        is_widest_first: bool,
-    ) {
-        let (mut costs, mut rejected_count) = (pricer.plan.costs.clone(), 0);
+    /// Adds the cheapest paths whose hops have `min_capacity`, which halves whenever none is left.
+    fn add_parts(&mut self, division: &Division<'_>, mut min_capacity: Amount) {
+        let Division { step, plan, open_parts, amount } = *division;
+        let (mut costs, mut rejected_count) = (plan.costs.clone(), 0);
         costs.iter_mut().flatten().for_each(|cost| path::add_penalty(cost, HOP_PENALTY_MS));
-        let mut min_cents = if is_widest_first { amount_cents } else { 1 };
-        while self.parts.len() < max_part_count && rejected_count < MAX_REJECTED_PATH_COUNT {
-            let remaining_cents = amount_cents - self.sum_cents();
-            min_cents = min_cents.min(remaining_cents);
-            if min_cents == 0 {
+        while open_parts.len() + self.parts.len() < MAX_PART_COUNT
+            && rejected_count < MAX_REJECTED_PATH_COUNT
+        {
+            let remaining = amount.saturating_sub(self.sum_amounts());
+            min_capacity = min_capacity.min(remaining);
+            if min_capacity == Amount::ZERO {
                 return;
             }
-            let Some(path) = pricer.plan.find_path(&self.block_narrow_hops(&costs, min_cents))
-            else {
-                min_cents /= 2;
+            let Some(path) = plan.find_path(&self.block_narrow_hops(&costs, min_capacity)) else {
+                min_capacity.0 /= 2;
                 continue;
             };
-            let get_cents = |hop: &path::Hop| self.residual[hop.edge][hop.side];
-            let hop_cents = Vec::from_iter(path.iter().map(get_cents));
-            match pricer.fit_part(&pricer.plan.get_route(&path), &hop_cents, remaining_cents) {
-                Some(part) => {
-                    for (index, hop) in path.iter().enumerate() {
-                        self.residual[hop.edge][hop.side] -= part.get_lock_cents(index);
-                    }
-                    self.parts.push(part);
-                }
-                None => {
-                    let narrowest = path.iter().copied().min_by_key(get_cents);
-                    narrowest.into_iter().for_each(|hop| costs[hop.edge][hop.side] = BLOCKED);
-                    rejected_count += 1;
-                }
+            let price = |amount| Part { hops: plan.price_path(step, &path, amount), amount };
+            if let Some(hop) = self.find_full_hop(division, &path, &price(Amount(1))) {
+                costs[hop.edge][hop.side] = BLOCKED;
+                rejected_count += 1;
+                continue;
             }
+            let fits = |amount| self.find_full_hop(division, &path, &price(amount)).is_none();
+            let part = price(find_max_amount(remaining, fits));
+            for (index, hop) in path.iter().enumerate() {
+                let residual = &mut self.residual[hop.edge][hop.side];
+                *residual = (residual.checked_sub(part.get_lock_amount(index)))
+                    .expect("a part fits the residual capacity of each hop");
+            }
+            self.parts.push(part);
         }
     }
 
-    fn block_narrow_hops(&self, costs: &Costs, min_cents: u64) -> Costs {
-        let block = |(costs, cents): (&[u32; 2], &[u64; 2])| {
-            [0, 1].map(|side| if cents[side] < min_cents { BLOCKED } else { costs[side] })
+    /// A hop of `path` that would refuse `part`, in some order of arrival of the parts.
+    fn find_full_hop(
+        &self,
+        division: &Division<'_>,
+        path: &[path::Hop],
+        part: &Part,
+    ) -> Option<path::Hop> {
+        let is_full = |&(index, hop): &(usize, &path::Hop)| {
+            let free = self.residual[hop.edge][hop.side].checked_sub(part.get_lock_amount(index));
+            let (Some(free), 1..) = (free, index) else { return free.is_none() };
+            let ends = [part.hops[index - 1].node, part.hops[index].node];
+            let parts = division.open_parts.iter().chain(&self.parts).chain([part]);
+            !division.plan.graph.is_phone(ends[0]) && exceeds_kiosk_share(parts, ends, free)
+        };
+        path.iter().enumerate().find(is_full).map(|(_, hop)| *hop)
+    }
+
+    fn block_narrow_hops(&self, costs: &Costs, min_capacity: Amount) -> Costs {
+        let block = |(costs, residual): (&[u32; 2], &[Amount; 2])| {
+            [0, 1].map(|side| if residual[side] < min_capacity { BLOCKED } else { costs[side] })
         };
         costs.iter().zip(&self.residual).map(block).collect()
     }
 }
 
-/// Prices the routes of `plan` by what the node knows `now`.
-pub struct Pricer<'a> {
-    pub shared: &'a Shared,
-    pub plan: &'a Plan,
-    pub now: Instant,
+/// Whether the kiosk that sends on `hop`, where `parts` leave `free`, would refuse the last part
+/// from one of its incoming channels.
+fn exceeds_kiosk_share<'a>(
+    parts: impl Iterator<Item = &'a Part>,
+    hop: [Address; 2],
+    free: Amount,
+) -> bool {
+    let mut held_by_source = BTreeMap::<Option<Address>, Amount>::new();
+    parts.filter_map(|part| Some((part, part.find_hop(hop)?))).any(|(part, index)| {
+        let source = index.checked_sub(2).map(|index| part.hops[index].node);
+        let (held, requested) =
+            (held_by_source.entry(source).or_default(), part.get_lock_amount(index));
+        let held = std::mem::replace(held, held.saturating_add(requested));
+        exceeds_share(held.0, requested.0, free.min(Amount::MAX).0 + requested.0)
+    })
 }
 
-impl Pricer<'_> {
-    /// The largest part of at most `max_cents` on `route`, whose hops can carry `hop_cents`.
-    fn fit_part(&self, route: &[Address], hop_cents: &[u64], max_cents: u64) -> Option<Part> {
-        let price = |cents| {
-            let (demands, amount) = (&self.shared.fee_demands, Amount(cents));
-            Part { hops: demands.price_route(self.now, &self.plan.graph, route, amount), amount }
-        };
-        let fits = |cents| {
-            let part = price(cents);
-            hop_cents.iter().enumerate().all(|(index, max)| part.get_lock_cents(index) <= *max)
-        };
-        Some(find_max_cents(max_cents.min(hop_cents[0]), fits))
-            .filter(|cents| *cents > 0)
-            .map(price)
-    }
-}
-
-/// The largest amount up to `max_cents` that `fits`, or zero. Every smaller amount must fit too.
-fn find_max_cents(max_cents: u64, fits: impl Fn(u64) -> bool) -> u64 {
-    let (mut low, mut high) = (0, max_cents);
+/// The largest amount up to `max_amount` that `fits`, or zero. Every smaller amount must fit too.
+fn find_max_amount(max_amount: Amount, fits: impl Fn(Amount) -> bool) -> Amount {
+    let (mut low, mut high) = (0, max_amount.0);
     while low < high {
         let middle = high - (high - low) / 2;
-        if fits(middle) { low = middle } else { high = middle - 1 }
+        if fits(Amount(middle)) { low = middle } else { high = middle - 1 }
     }
-    low
+    Amount(low)
 }
 
 /// The most that the own channels can deliver in one payment, after the fees of their peers.
 pub fn estimate_max_sendable(shared: &Shared, now: Instant) -> Amount {
     let mut channels = Vec::from_iter(shared.table.get_own_channels().values());
     channels.retain(|channel| channel.is_usable);
-    channels.sort_by_key(|channel| Reverse(channel.outbound_cents));
+    channels.sort_by_key(|channel| Reverse(channel.outbound));
     let amounts = channels.iter().take(MAX_PART_COUNT).map(|channel| {
         let fees = shared.fee_demands.get_policy(now, shared.table.get_graph(), channel.peer);
-        let fits = |cents| cents + fees.compute_fee(Amount(cents)).0 <= channel.outbound_cents;
-        Amount(find_max_cents(channel.outbound_cents, fits))
+        let fits = |amount| fees.compute_fee(amount).saturating_add(amount) <= channel.outbound;
+        find_max_amount(channel.outbound, fits)
     });
     amounts.sum()
 }

@@ -1,445 +1,482 @@
-//! One payment's attempts: which route to try, and when to retry, hedge, ask or give up.
+//! One payment's search for routes. `Search` dispatches events, chooses between paying on one
+//! route ([`whole`]) and in parts ([`split`]), and decides when to give up.
 
+mod attempts;
 mod diagnosis;
 mod discovery;
 mod failures;
 mod flow;
+mod knowledge;
 mod plan;
-mod pricing;
 mod probing;
-mod releases;
 mod schedule;
 mod split;
+mod step;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, Hop};
-use rand::RngExt;
+use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
-use self::discovery::Discovery;
+use self::attempts::HEDGE_DELAY_FACTOR;
+use self::diagnosis::{
+    diagnose_open_attempts, diagnose_own_channels, diagnose_routes, find_full_payee_channel,
+};
 use self::failures::Failures;
 pub use self::flow::estimate_max_sendable;
+use self::knowledge::Knowledge;
 use self::plan::Plan;
-use self::pricing::Unaffordable;
-use self::probing::Probes;
-pub use self::schedule::MAX_INTERACTIVE_TIMEOUT;
-use self::schedule::Schedule;
-use self::split::Split;
+use self::schedule::ANSWER_TIMEOUT;
+pub use self::schedule::{INTERACTIVE_DURATION, MAX_INTERACTIVE_TIMEOUT};
+use self::split::{Purpose, Split};
+pub use self::step::Timers;
+use self::step::{Order, Step};
+use self::whole::WholePayment;
 use crate::context::Shared;
-use crate::fees::sum_fees;
+use crate::fees::Part;
 use crate::graph::Graph;
-use crate::path;
-use crate::{Output, Radio, SearchId, SearchRequest};
+use crate::wire::RelayReport;
+use crate::{Radio, SearchId, SearchRequest};
 
-const MAX_ATTEMPT_COUNT: u32 = 24;
-/// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
-const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
-/// A faster route is not worth the round trip to a kiosk.
-const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
-/// The most edges that a search keeps from hints and answers.
-const MAX_OVERLAY_EDGE_COUNT: usize = 52;
-/// An attempt starts only if this share of its route's expected delay remains until the deadline.
-/// Carry delays have a long tail, so many locks take far less than expected.
-const MIN_DELAY_FACTOR: f32 = 0.15;
-/// The hedge delay starts after this multiple of the route's expected delay.
-const HEDGE_DELAY_FACTOR: f32 = 1.5;
-/// How long a search whose routes are all too dear waits for an answer with a cheaper one.
-const UNAFFORDABLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A carried hedge takes bytes and channel turns from every other payment.
-const CARRIED_HEDGE_DELAY_FACTOR: f32 = 2.0;
-const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
+/// A deadline that another node finds expired this long before its time shows a wrong clock.
+const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
+/// How long a payment above the payer's balance waits for a resume, which may raise that balance.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The nodes from the first hop to the payee.
-type Route = Vec<Address>;
+/// An input of a search. A failure names the index in `route` that a lock did not reach, and why.
+pub enum Event<'a> {
+    Timeout,
+    Answer {
+        graph: &'a Graph,
+        is_congested: bool,
+    },
+    ProbeResult {
+        route: &'a [Address],
+        failure: Option<(usize, ReleaseCause)>,
+        reports: Option<&'a [RelayReport]>,
+    },
+    /// The release of an attempt, or of the part with `amount`.
+    Release {
+        route: &'a [Address],
+        amount: Option<Amount>,
+        failure: (usize, ReleaseCause),
+    },
+}
 
-struct Attempt {
-    route: Route,
-    fee: Amount,
-    /// The time that the lock is expected to take to the payee.
-    delay: Duration,
+impl Event<'_> {
+    pub fn reports_congestion(&self) -> bool {
+        matches!(
+            self,
+            Self::Answer { is_congested: true, .. }
+                | Self::ProbeResult { failure: Some((_, ReleaseCause::TooManyLocks)), .. }
+        )
+    }
+}
+
+/// What the other searches leave to one search.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// Whether the congestion window has room.
+    pub may_send: bool,
+    pub max_edge_count: usize,
 }
 
 pub struct Search {
-    id: SearchId,
-    payee: Address,
-    /// What one route has to carry: the amount, unless the search is splitting it.
-    amount_cents: u64,
-    max_fee: Amount,
-    /// What a quote adds to each hop. It is empty for a payment.
-    released_cents: BTreeMap<[Address; 2], u64>,
-    is_invoice: bool,
-    started_at: Instant,
-    timeout: Duration,
-    schedule: Schedule,
-    give_up_at: Instant,
-    /// The edges from the payee's hints and from answers.
-    overlay: Graph,
-    /// Whether `overlay` gave way to other searches since the last answer.
-    has_lost_hints: bool,
-    open_attempts: Vec<Attempt>,
-    max_open_attempt_count: usize,
-    attempt_count: u32,
-    /// Whether a probe confirmed the route of the newest attempt.
-    is_last_attempt_confirmed: bool,
-    refusal_count: u32,
-    /// The reason to give up at the next step, which the payee's release has supplied.
-    final_reason: Option<FailureReason>,
-    /// The cheapest route of the last step, if none was affordable.
-    unaffordable: Option<Unaffordable>,
-    has_had_link: bool,
-    /// Whether the payment is not urgent, and a kiosk or this node has seen many like it.
-    is_in_burst: bool,
-    /// The route that the search chose last, and its expected carry delay.
-    last_route: Route,
-    carry_delay: Duration,
-    /// From when a change in the mesh or in a channel makes a search without a usable route look again.
-    replan_from: Option<Instant>,
-    failures: Failures,
-    discovery: Discovery,
-    probes: Probes,
-    split: Option<Box<Split>>,
-    /// No split starts before this time.
-    next_split_at: Instant,
-    /// The hops that the planned parts fill, which a query for further routes excludes.
-    saturated_hops: Vec<[Address; 2]>,
-    /// When an attempt may start beside the open ones.
-    hedge_at: Instant,
-    /// Since when no attempt has been open.
-    idle_since: Instant,
-    /// No attempt starts before this time, which spreads a burst.
-    deferred_until: Instant,
-    wake_at: Instant,
+    order: Order,
+    timers: Timers,
+    /// Since when the search has waited for room in the congestion window.
+    queued_at: Option<Instant>,
+    strategy: Strategy,
 }
 
 impl Search {
-    pub fn new(id: SearchId, request: SearchRequest<'_>, hints: Graph, now: Instant) -> Self {
-        let SearchRequest { payee, amount_cents, deadline, is_invoice, .. } = request;
-        let timeout = deadline - now;
-        let schedule = Schedule::new(timeout, Duration::ZERO, is_invoice);
-        Self {
+    /// The search of a payment, which first tries `quoted_parts`.
+    pub fn new(
+        id: SearchId,
+        request: SearchRequest<'_>,
+        quoted_parts: Option<Vec<Part>>,
+        now: Instant,
+    ) -> Self {
+        let order = Order {
             id,
-            payee,
-            amount_cents,
-            max_fee: Amount(request.max_fee_cents),
-            released_cents: BTreeMap::new(),
-            is_invoice,
-            started_at: now,
-            timeout,
-            schedule,
-            give_up_at: now + schedule.give_up_delay,
-            overlay: hints,
-            has_lost_hints: false,
-            open_attempts: Vec::new(),
+            payee: request.payee,
+            amount: request.amount,
+            max_fee: request.max_fee,
+            is_invoice: request.is_invoice,
             max_open_attempt_count: request.max_open_attempt_count,
-            attempt_count: 0,
-            is_last_attempt_confirmed: false,
-            refusal_count: 0,
-            final_reason: None,
-            unaffordable: None,
-            has_had_link: false,
-            is_in_burst: false,
-            last_route: Route::new(),
-            carry_delay: Duration::ZERO,
-            replan_from: None,
-            failures: Failures::default(),
-            discovery: Discovery::default(),
-            probes: Probes::default(),
-            split: None,
-            next_split_at: now,
-            saturated_hops: Vec::new(),
-            hedge_at: now,
-            idle_since: now,
-            deferred_until: now,
-            wake_at: now,
-        }
+            started_at: now,
+            timeout: request.deadline - now,
+            released: BTreeMap::new(),
+        };
+        let strategy = Strategy {
+            knowledge: Knowledge::new(request.hints),
+            whole: WholePayment::new(now),
+            split: quoted_parts.map(|parts| Split::new(Purpose::Payment, parts)),
+            ..Strategy::default()
+        };
+        Self { order, timers: Timers::default(), queued_at: None, strategy }
     }
 
-    pub fn get_next_deadline(&self) -> Instant {
-        self.wake_at
+    /// Makes the search end with an [`Output::Quote`](crate::Output::Quote) instead of attempts.
+    pub fn into_quote(mut self, is_max: bool, released: BTreeMap<[Address; 2], Amount>) -> Self {
+        let purpose = if is_max { Purpose::MaxQuote } else { Purpose::Quote };
+        (self.order.released, self.strategy.split) =
+            (released, Some(Split::new(purpose, Vec::new())));
+        self
+    }
+
+    pub fn get_timers(&self) -> Timers {
+        self.timers
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.queued_at.is_some()
     }
 
     pub fn get_overlay_edge_count(&self) -> usize {
-        self.overlay.get_edge_count()
+        self.strategy.knowledge.get_edge_count()
+    }
+
+    pub fn clear_overlay(&mut self) {
+        self.strategy.knowledge.clear_overlay();
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let routes = self.open_attempts.iter().map(|attempt| size_of_val(attempt.route.as_slice()));
-        size_of::<Self>()
-            + self.overlay.get_size_bytes()
-            + self.failures.get_size_bytes()
-            + self.probes.get_size_bytes()
-            + routes.sum::<usize>()
+        let attempts = self.strategy.whole.get_attempts().get_open().iter();
+        let route_bytes: usize = attempts.map(|attempt| size_of_val(&attempt.route[..])).sum();
+        size_of::<Self>() + self.strategy.knowledge.get_size_bytes() + route_bytes
     }
 
-    /// Whether the search has no usable route, and has not been told of a change since.
-    pub fn is_blocked(&self) -> bool {
-        self.replan_from.is_some()
+    /// Whether an own channel whose balance rose from `old` to `new` can now be used.
+    pub fn is_helped_by(&self, [old, new]: [Amount; 2]) -> bool {
+        let lacks_fee = self.strategy.whole.get_unaffordable_reason().is_some();
+        self.strategy.split.is_some()
+            || (old < self.order.amount || lacks_fee) && self.order.amount <= new
     }
 
-    /// Whether an own channel whose balance rose from `old_cents` to `new_cents` can now be used.
-    pub fn is_helped_by(&self, [old_cents, new_cents]: [u64; 2]) -> bool {
-        (old_cents < self.amount_cents || self.unaffordable.is_some())
-            && self.amount_cents <= new_cents
-    }
-
-    /// Makes a blocked search look again, unless it has just done so.
+    /// Makes a search without a usable route look again, unless it has just done so.
     pub fn unblock(&mut self, now: Instant) {
-        if let Some(time) = self.replan_from.take() {
-            self.wake_at = self.wake_at.min(time.max(now));
+        if let Some(time) = self.timers.replan_from.take() {
+            self.timers.wake_at = self.timers.wake_at.min(time.max(now));
         }
     }
 
-    /// Whether this is the first word from another node about a payment that is not urgent.
-    fn is_deferrable(&self) -> bool {
-        !self.is_invoice
-            && self.timeout > MAX_INTERACTIVE_TIMEOUT
-            && self.attempt_count == 0
-            && !self.discovery.has_answer
-    }
-
-    pub fn handle_answer(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        answer: &Graph,
-        is_burst: bool,
-    ) {
-        self.is_in_burst |= is_burst && self.is_deferrable();
-        if is_burst && self.is_deferrable() && !shared.is_crowded {
-            let spread = Duration::from_secs(shared.config.options.burst_spread_seconds)
-                .min((self.give_up_at - now) / 4);
-            self.deferred_until = now + spread.mul_f64(shared.random.random());
-            self.idle_since = self.deferred_until;
-        }
-        self.overlay.merge(answer);
-        self.has_lost_hints = false;
-        self.discovery.handle_answer();
-    }
-
-    /// Records the accept, and keeps the edges of its `route` that came from hints or answers.
+    /// Records that the payee accepted the attempt on `route`.
     pub fn cache_route(&self, shared: &mut Shared, now: Instant, route: &[Address]) {
-        shared.cache.record_accept(now, self.payee);
-        let hops = route
-            .windows(2)
-            .filter(|hop| shared.table.get_graph().find_edge(hop[0], hop[1]).is_none());
-        let edges = hops.filter_map(|hop| Some(self.overlay.find_edge(hop[0], hop[1])?.0));
-        let learned = self.overlay.select_edges(edges);
-        shared.cache.insert_edges(&learned);
+        shared.cache.record_accept(now, self.order.payee);
+        self.strategy.knowledge.cache_route(shared, route);
     }
 
-    /// Does what is due. Afterwards the search holds at most `max_edge_count` edges. An error ends
-    /// the search.
-    pub fn advance(
+    /// Handles `event` and does what is due. An error ends the search.
+    pub fn handle_event(
         &mut self,
         shared: &mut Shared,
-        now: Instant,
-        max_edge_count: usize,
-        radio: &dyn Radio,
+        (now, radio): (Instant, &dyn Radio),
+        event: Event<'_>,
+        allowance: Allowance,
     ) -> Result<(), FailureReason> {
-        self.final_reason.map_or(Ok(()), Err)?;
-        self.wake_at = self.give_up_at;
-        if self.advance_split(shared, now, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT), radio)? {
-            return Ok(());
-        }
-        self.check_own_channels(shared, now)?;
-        let mut peers = shared.table.get_own_channels().keys();
-        let has_link = !radio.get_neighbors().is_empty()
-            || peers.any(|&peer| radio.estimate_path(peer).may_be_live());
-        self.has_had_link |= has_link;
-        self.is_in_burst |= shared.is_crowded && self.is_deferrable();
-        self.replan_from = None;
-        let elapsed = now - self.started_at;
-        self.schedule = Schedule::new(self.timeout, elapsed, self.is_invoice);
-        let mut plan = self.create_plan(shared, now, radio);
-        if now >= self.give_up_at || self.payee == shared.config.address {
-            return Err(self.diagnose_failure(shared, &plan));
-        }
-        if self.start_split_for_other_channels(shared, now, &plan) {
-            return self.advance(shared, now, max_edge_count, radio);
-        }
-        self.watch_carried_attempts(now, &plan);
-        if now < self.deferred_until {
-            self.wake_at = self.wake_at.min(self.deferred_until);
-        } else if !has_link {
-            // Nobody could take a lock away, and a route that is chosen later is chosen better.
-            self.schedule_replan(now);
-        } else if self.is_attempt_allowed(now) {
-            self.try_next_route(shared, now, &mut plan, radio);
-        }
-        self.send_probes(shared, now, &plan);
-        if self.open_attempts.is_empty() {
-            let has_locks =
-                shared.table.get_own_channels().values().any(|own| own.locked_cents > 0);
-            let idle_until = match self.unaffordable {
-                Some(rejected)
-                    if !has_locks
-                        || matches!(rejected.reason, FailureReason::FeeAboveLimit { .. }) =>
-                {
-                    self.idle_since + self.schedule.idle_timeout.min(UNAFFORDABLE_TIMEOUT)
-                }
-                _ => self.idle_since + self.schedule.idle_timeout,
-            };
-            if now >= idle_until || self.attempt_count >= MAX_ATTEMPT_COUNT {
-                return Err(self.diagnose_failure(shared, &plan));
+        let Self { order, timers, queued_at, strategy } = self;
+        let (schedule, give_up_at) = (order.get_schedule(now), order.get_give_up_time());
+        let may_send =
+            allowance.may_send || schedule.is_interactive || now < timers.in_flight_until;
+        (timers.wake_at, timers.replan_from) = (give_up_at, None);
+        let step = &mut Step { shared, radio, order, now, schedule, timers };
+        strategy.knowledge.load_hints(step);
+        strategy.handle_event(step, event)?;
+        if let Some(queued_at) = queued_at.take() {
+            if now >= give_up_at {
+                return Err(FailureReason::Timeout);
             }
-            self.wake_at = self.wake_at.min(idle_until);
-        } else if self.hedge_at > now && self.is_attempt_allowed(self.hedge_at) {
-            self.wake_at = self.wake_at.min(self.hedge_at);
+            strategy.whole.postpone_idle_timeout(now - queued_at);
         }
-        self.trim_overlay(&plan, max_edge_count.min(MAX_OVERLAY_EDGE_COUNT));
+        let has_confirmation =
+            strategy.knowledge.probes.iter_current(now).any(|probe| probe.round_trip.is_some());
+        if may_send || has_confirmation || now >= give_up_at {
+            return strategy.advance(step, allowance.max_edge_count);
+        }
+        *queued_at = Some(now);
         Ok(())
-    }
-
-    /// Brings the hedge of carried attempts forward once a live path has appeared.
-    fn watch_carried_attempts(&mut self, now: Instant, plan: &Plan) {
-        if self.open_attempts.is_empty() || self.carry_delay.is_zero() || self.hedge_at <= now {
-            return;
-        }
-        match plan.find_path(&plan.costs).filter(|path| plan.get_carry_delay(path).is_zero()) {
-            Some(path) => {
-                self.carry_delay = Duration::ZERO;
-                self.hedge_at =
-                    self.hedge_at.min(now + plan.get_delay(&path) + self.schedule.hedge_delay);
-            }
-            None => self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]),
-        }
-    }
-
-    fn is_attempt_open(&self, route: &[Address]) -> bool {
-        self.open_attempts.iter().any(|attempt| attempt.route == route)
-    }
-
-    fn is_attempt_allowed(&self, now: Instant) -> bool {
-        let extra_count =
-            CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(self.probes.has_confirmed_route(now));
-        let max_count =
-            self.max_open_attempt_count.min(self.schedule.max_parallel_count + extra_count);
-        self.attempt_count < MAX_ATTEMPT_COUNT
-            && self.open_attempts.len() < max_count
-            && (self.open_attempts.is_empty() || now >= self.hedge_at)
-    }
-
-    fn try_next_route(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        plan: &mut Plan,
-        radio: &dyn Radio,
-    ) {
-        if let Some((hops, delay)) = self.take_confirmed_route(shared, now, plan) {
-            self.carry_delay = Duration::ZERO;
-            self.start_attempt(shared, now, hops, delay, HEDGE_DELAY_FACTOR);
-            self.is_last_attempt_confirmed = true;
-            return self.probes.schedule_round(self.hedge_at);
-        }
-        if self.open_attempts.len() >= self.schedule.max_parallel_count {
-            return;
-        }
-        let (path, hops) = self.select_path(shared, now, plan).unwrap_or_default();
-        let delay = plan.get_delay(&path);
-        let route = plan.get_route(&path);
-        if !route.is_empty() {
-            self.last_route.clone_from(&route);
-        }
-        let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
-        if can_improve && let Some(time) = self.wait_for_neighbor(shared, now, plan, &path, radio) {
-            return self.schedule_wake(now, [Some(time)]);
-        }
-        let is_new = !route.is_empty() && !self.is_attempt_open(&route);
-        let is_doubtful =
-            plan.is_doubtful(&path) || self.probes.iter_overdue_routes(now).nth(1).is_some();
-        if !is_new || is_doubtful || (self.attempt_count > 0 && self.schedule.is_interactive) {
-            self.send_queries(shared, now, plan, &path, radio);
-        }
-        if !is_new {
-            self.schedule_replan(now);
-            return self.schedule_wake(
-                now,
-                [self.discovery.get_next_round(), self.failures.get_next_expiry(now)],
-            );
-        }
-        self.carry_delay = plan.get_carry_delay(&path);
-        if let Some(time) = self.wait_for_probes(shared, now, plan, &path) {
-            if self.is_in_burst {
-                self.idle_since = now;
-            }
-            self.schedule_wake(now, [Some(time)]);
-        } else {
-            let is_urgent =
-                self.schedule.is_interactive && self.carry_delay.is_zero() && plan.is_poor(&path);
-            let hedge_factor = match () {
-                () if !self.carry_delay.is_zero() => CARRIED_HEDGE_DELAY_FACTOR,
-                () if is_urgent => POOR_PATH_HEDGE_DELAY_FACTOR,
-                () => HEDGE_DELAY_FACTOR,
-            };
-            plan.penalize_route(&route);
-            self.start_attempt(shared, now, hops, delay, hedge_factor);
-        }
-    }
-
-    /// The cheapest path if it can arrive in time, and otherwise the cheapest that may be live.
-    fn select_path(
-        &mut self,
-        shared: &Shared,
-        now: Instant,
-        plan: &mut Plan,
-    ) -> Option<(Vec<path::Hop>, Vec<Hop>)> {
-        let (path, hops) = self.find_affordable_path(shared, now, plan)?;
-        let min_delay = plan.get_carry_delay(&path).mul_f32(MIN_DELAY_FACTOR);
-        let is_stuck = self.timeout <= MAX_INTERACTIVE_TIMEOUT
-            && plan.model.is_outage_rare()
-            && plan.find_carried_hop(&path) == Some(0);
-        if !is_stuck && now + min_delay < self.give_up_at {
-            return Some((path, hops));
-        }
-        // The mesh may not know of a live path that exists.
-        if self.schedule.is_interactive {
-            self.probes.start_rounds(now);
-        }
-        let mut costs = plan.costs.clone();
-        plan.block_vertices(&mut costs, |reach| !reach.may_be_live());
-        let path = plan.find_path(&costs)?;
-        let hops = self.price_route(shared, now, &plan.graph, &plan.get_route(&path)).ok()?;
-        Some((path, hops))
-    }
-
-    fn schedule_replan(&mut self, now: Instant) {
-        self.replan_from = Some(now + self.schedule.replan_interval / 8);
-        self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]);
-    }
-
-    /// Makes the search due at the first of `times` that is after `now`.
-    fn schedule_wake(&mut self, now: Instant, times: impl IntoIterator<Item = Option<Instant>>) {
-        let times = times.into_iter().flatten().filter(|&time| time > now);
-        self.wake_at = times.fold(self.wake_at, Instant::min);
-    }
-
-    fn start_attempt(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        hops: Vec<Hop>,
-        delay: Duration,
-        hedge_factor: f32,
-    ) {
-        let route = hops.iter().map(|hop| hop.node).collect();
-        self.open_attempts.push(Attempt { route, fee: sum_fees(&hops), delay });
-        shared.outputs.push_back(Output::Attempt { search: self.id, route: hops });
-        self.probes.handle_attempt_started(now + delay.saturating_sub(self.carry_delay));
-        self.attempt_count += 1;
-        self.is_last_attempt_confirmed = false;
-        if !self.carry_delay.is_zero() {
-            self.schedule_wake(now, [Some(now + self.schedule.replan_interval)]);
-        }
-        self.hedge_at = now
-            + delay.mul_f32(hedge_factor)
-            + self.schedule.get_hedge_delay(self.open_attempts.len());
     }
 }
 
-/// The sender and the receiver of each hop of `route`.
-fn iter_hops(payer: Address, route: &[Address]) -> impl Iterator<Item = [Address; 2]> {
-    route.iter().scan(payer, |from, &to| Some([std::mem::replace(from, to), to]))
+#[derive(Default)]
+struct Strategy {
+    knowledge: Knowledge,
+    whole: WholePayment,
+    /// While it is present, `whole` is suspended.
+    split: Option<Box<Split>>,
+    /// The failures of the whole amount while a split runs, since parts may pass the same hops.
+    suspended_failures: Failures,
+    /// Why the last split failed, and when the next may start.
+    failed_split: Option<(FailureReason, Instant)>,
+    /// The payee may refuse one lock because of what a relay did to it.
+    has_payee_refused: bool,
+    has_had_link: bool,
+}
+
+impl Strategy {
+    fn handle_event(&mut self, step: &mut Step<'_>, event: Event<'_>) -> Result<(), FailureReason> {
+        // After the first backoff, only a probe of the route itself decides.
+        let is_repeat = matches!(event, Event::Answer { .. })
+            && self.knowledge.discovery.has_answer()
+            && crate::knob("REPEAT", 0) == 0;
+        if event.reports_congestion() && !is_repeat {
+            self.whole.handle_congestion(step);
+        }
+        match event {
+            Event::Timeout => {}
+            Event::Answer { graph, .. } => self.knowledge.handle_answer(graph),
+            Event::ProbeResult { route, failure, reports } => {
+                self.handle_probe_result(step, route, failure, reports);
+            }
+            Event::Release { route, amount, failure } => {
+                return self.handle_release(step, route, amount, failure);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_probe_result(
+        &mut self,
+        step: &mut Step<'_>,
+        route: &[Address],
+        failure: Option<(usize, ReleaseCause)>,
+        reports: Option<&[RelayReport]>,
+    ) {
+        let Self { knowledge, whole, split, .. } = self;
+        if !knowledge.probes.handle_result(step.now, route, failure.is_none() && reports.is_none())
+        {
+            return;
+        }
+        if let Some((split, reports)) = split.as_mut().zip(reports) {
+            split.handle_reports(step, route, reports);
+        }
+        match (failure.map(|(index, cause)| (index.min(route.len() - 1), cause)), reports) {
+            (None, None) => whole.handle_confirmation(step.now),
+            (Some(failure), Some(_)) => {
+                knowledge.record_failure(step, (route, Amount::ZERO), failure, Duration::ZERO);
+            }
+            (Some((_, ReleaseCause::TooManyLocks)), None) | (None, Some(_)) => {}
+            // A part may fit where the whole amount does not.
+            (Some((_, ReleaseCause::NoLiquidity)), None) if split.is_some() => {}
+            (Some(failure), None) => whole.handle_probe_refusal(step, knowledge, route, failure),
+        }
+    }
+
+    fn handle_release(
+        &mut self,
+        step: &mut Step<'_>,
+        route: &[Address],
+        amount: Option<Amount>,
+        (index, cause): (usize, ReleaseCause),
+    ) -> Result<(), FailureReason> {
+        let Self { knowledge, whole, split, .. } = self;
+        let is_from_payee = index >= route.len();
+        // The last relay may have altered a lock that the payee refuses, so another is preferred.
+        let failure = match route.len().checked_sub(1) {
+            Some(last_index) if is_from_payee => (last_index, ReleaseCause::InvalidTerms),
+            _ => (index, cause),
+        };
+        let was_open = match (split, amount) {
+            (Some(split), Some(amount)) => {
+                split.handle_release(step, knowledge, (route, amount), failure)
+            }
+            _ => whole.handle_release(step, knowledge, route, failure),
+        };
+        let time_left = step.order.started_at + step.order.timeout - step.now;
+        if was_open && cause == ReleaseCause::Expired && time_left <= CLOCK_ERROR_MARGIN {
+            let is_last = whole.get_attempts().get_open().is_empty();
+            return if is_last { Err(FailureReason::Timeout) } else { Ok(()) };
+        }
+        if !was_open || !is_from_payee {
+            return Ok(());
+        }
+        FailureReason::from_payee_cause(cause).map_or(Ok(()), Err)?;
+        match cause {
+            _ if !std::mem::replace(&mut self.has_payee_refused, true) => Ok(()),
+            ReleaseCause::DeadlineTooFar => Err(FailureReason::Clock),
+            ReleaseCause::Restarted | ReleaseCause::Expired => Ok(()),
+            _ => Err(FailureReason::Refused),
+        }
+    }
+
+    /// Does what is due. Afterwards the overlay holds at most `max_edge_count` edges.
+    fn advance(&mut self, step: &mut Step<'_>, max_edge_count: usize) -> Result<(), FailureReason> {
+        let mut peers = step.shared.table.get_own_channels().keys();
+        let has_link = !step.radio.get_neighbors().is_empty()
+            || peers.any(|&peer| step.radio.estimate_path(peer).may_be_live());
+        self.has_had_link |= has_link;
+        if step.shared.table.get_own_channels().is_empty() {
+            return Err(FailureReason::NoChannel);
+        }
+        if self.may_start_split(step) && self.lacks_own_channel(step) {
+            self.start_split();
+        }
+        self.advance_split(step, max_edge_count)?;
+        if self.split.is_some() {
+            return Ok(());
+        }
+        self.check_own_channels(step)?;
+        let mut plan = self.knowledge.create_plan(step, step.order.amount);
+        for attempt in self.whole.get_attempts().get_open() {
+            plan.penalize_route(&attempt.route);
+        }
+        if step.now >= step.order.get_give_up_time() || step.order.payee == step.get_payer() {
+            return Err(self.diagnose_failure(step, &plan));
+        }
+        if self.may_start_split(step) && self.lacks_wide_route(step, &plan) {
+            self.start_split();
+            return self.advance(step, max_edge_count);
+        }
+        if has_link {
+            self.whole.advance(step, &mut self.knowledge, &mut plan);
+        } else {
+            // Nobody could take a lock away, and a route that is chosen later is chosen better.
+            step.schedule_replan();
+        }
+        // The probes of a split also show whether a fee that was too high has been lowered.
+        if self.may_start_split(step) && self.whole.get_unaffordable_reason().is_some() {
+            self.start_split();
+            return self.advance(step, max_edge_count);
+        }
+        let attempts = self.whole.get_attempts();
+        if attempts.get_open().is_empty() {
+            let idle_until = self.whole.get_idle_start() + self.get_idle_timeout(step);
+            if step.now >= idle_until || attempts.is_exhausted() {
+                return Err(self.diagnose_failure(step, &plan));
+            }
+            step.schedule_wake(idle_until);
+            step.schedule_wake(self.failed_split.map(|(_, retry_at)| retry_at));
+        }
+        self.knowledge.trim_overlay(step, &plan, max_edge_count);
+        Ok(())
+    }
+
+    /// A search whose routes are all too expensive waits only for an answer with a cheaper one.
+    fn get_idle_timeout(&self, step: &Step<'_>) -> Duration {
+        match self.whole.get_unaffordable_reason() {
+            None => step.schedule.idle_timeout,
+            Some(FailureReason::InsufficientFunds { .. }) if step.has_own_locks() => {
+                step.schedule.idle_timeout
+            }
+            Some(_) => step.schedule.idle_timeout.min(ANSWER_TIMEOUT),
+        }
+    }
+
+    /// Ends the search if no own channel can cover the amount, however its open locks resolve.
+    fn check_own_channels(&self, step: &mut Step<'_>) -> Result<(), FailureReason> {
+        let attempts = self.whole.get_attempts();
+        let funds = step.iter_open_channels().map(|own| own.outbound.saturating_add(own.locked));
+        // A released attempt may be followed by a split.
+        let limit = if attempts.has_started() { Some(funds.sum()) } else { funds.max() };
+        if !attempts.get_open().is_empty() || limit >= Some(step.order.amount) {
+            return Ok(());
+        }
+        let resume_deadline = step.order.started_at + RESUME_TIMEOUT;
+        if step.now < resume_deadline && step.iter_open_channels().any(|own| own.is_resuming) {
+            step.schedule_wake(resume_deadline);
+            return Ok(());
+        }
+        diagnose_own_channels(step).map_or(Ok(()), Err)
+    }
+
+    fn diagnose_failure(&self, step: &Step<'_>, plan: &Plan) -> FailureReason {
+        let (open_attempts, failures) =
+            (self.whole.get_attempts().get_open(), &self.knowledge.failures);
+        if open_attempts.is_empty() {
+            // The lock that a relay has just released may still be deducted from the balance.
+            let is_relay_at_fault =
+                failures.iter_hops().any(|([from, _], _)| from != step.get_payer());
+            // A split has exact balances, and has judged all routes together.
+            let split_reason = (self.failed_split.map(|(reason, _)| reason)).filter(|reason| {
+                !matches!(reason, FailureReason::Timeout | FailureReason::NoLiquidity)
+            });
+            let own_reason = diagnose_own_channels(step).filter(|_| !is_relay_at_fault);
+            if let Some(reason) =
+                split_reason.or(own_reason).or(self.whole.get_unaffordable_reason())
+            {
+                return reason;
+            }
+        }
+        match open_attempts {
+            _ if !self.has_had_link => FailureReason::NoLink,
+            [] => diagnose_routes(step, plan, failures),
+            _ => diagnose_open_attempts(step, open_attempts),
+        }
+    }
+
+    fn may_start_split(&self, step: &Step<'_>) -> bool {
+        self.split.is_none()
+            && step.order.max_open_attempt_count > 1
+            && self.whole.get_attempts().get_open().is_empty()
+            && self.failed_split.is_none_or(|(_, retry_at)| retry_at <= step.now)
+            && step.order.amount <= step.sum_balances()
+    }
+
+    /// Whether no own channel covers the amount, with the fees if those are known.
+    fn lacks_own_channel(&self, step: &Step<'_>) -> bool {
+        let reason = self.whole.get_unaffordable_reason();
+        matches!(reason, Some(FailureReason::InsufficientFunds { .. }))
+            || diagnose_own_channels(step).is_some()
+    }
+
+    /// Whether the channels of the payee or of relays are too small for the best path of `plan`,
+    /// and could carry the amount together.
+    fn lacks_wide_route(&self, step: &Step<'_>, plan: &Plan) -> bool {
+        let (amount, failures) = (step.order.amount, &self.knowledge.failures);
+        let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
+        if inbound < amount && plan.has_all_last_hops() {
+            return false;
+        }
+        // An answer may still bring a wide route around a relay's channel, but not around the payee's.
+        let is_needed = find_full_payee_channel(step, plan, failures).is_some()
+            || self.knowledge.discovery.has_asked()
+                && match plan.find_path(&plan.costs) {
+                    Some(path) => path.iter().any(|&hop| plan.get_max_balance(hop) < amount),
+                    None => failures.iter_hops().all(|(_, it)| it == ReleaseCause::NoLiquidity),
+                };
+        // Every part of a carried set would have to arrive in time, on balances that nobody can check.
+        is_needed && plan.find_unfunded_path().is_some_and(|it| plan.get_carry_delay(&it).is_zero())
+    }
+
+    fn start_split(&mut self) {
+        self.split = Some(Split::new(Purpose::Payment, Vec::new()));
+        self.suspended_failures = self.knowledge.failures.clone();
+        self.knowledge.failures.remove_liquidity_failures();
+    }
+
+    /// Does what is due in the split, and ends it if one route suffices, or may once balances change.
+    fn advance_split(
+        &mut self,
+        step: &mut Step<'_>,
+        max_edge_count: usize,
+    ) -> Result<(), FailureReason> {
+        let Some(mut split) = self.split.take() else { return Ok(()) };
+        let mut plan = self.knowledge.create_plan(step, Amount(1));
+        let result = if step.now < step.order.get_give_up_time() {
+            split.advance(step, &mut self.knowledge, &mut plan)
+        } else {
+            Err(FailureReason::Timeout)
+        };
+        self.knowledge.trim_overlay(step, &plan, max_edge_count);
+        let is_needed = self.lacks_own_channel(step) && !step.has_own_locks();
+        let reason = match result {
+            Ok(None) => {
+                self.split = Some(split);
+                return Ok(());
+            }
+            Ok(Some(part)) => {
+                let delay = plan.get_delay(&plan.find_route(&part.get_route()));
+                self.whole.start_attempt(step, part.hops, delay, HEDGE_DELAY_FACTOR);
+                FailureReason::Timeout
+            }
+            Err(reason) if is_needed || !split.can_be_abandoned() => return Err(reason),
+            Err(reason) => reason,
+        };
+        self.knowledge.failures = std::mem::take(&mut self.suspended_failures);
+        self.failed_split = Some((reason, step.now + ANSWER_TIMEOUT.max(step.order.timeout / 8)));
+        Ok(())
+    }
 }

@@ -2,37 +2,30 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::Address;
+use meshpay_protocol::Amount;
+use meshpay_protocol::limits::MAX_PART_COUNT;
 
-use super::failures::penalize_vertex;
-use super::{Search, iter_hops};
-use crate::Radio;
-use crate::context::Shared;
-use crate::cost::CostModel;
-use crate::graph::{Edge, EdgeState, Graph, Vertex};
-use crate::path::{BLOCKED, Costs, Hop, PathTree, find_diverse_edges, find_path};
-use crate::query::{Direction, select_access_edges};
+use super::step::{Step, iter_hops};
+use crate::cost::{CostModel, find_diverse_edges};
+use crate::graph::{Edge, Graph};
+use crate::path::{BLOCKED, Costs, Hop, PathTree, find_path};
 use crate::reach::Reach;
-use crate::units::{Delay, Liquidity, Tick};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
-/// Added to each phone on the route of a probe that has not returned in time.
-const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
-/// Added to the hops that no answer names, since the responder may know better why not.
-const UNCONFIRMED_PENALTY_MS: u32 = 100;
-/// The same for the last hop to the payee of a new invoice, which omits its depleted channels.
-const UNCONFIRMED_LAST_HOP_PENALTY_MS: u32 = 1000;
-/// With fewer edges left, a search asks its payee for them again before it asks anyone else.
-const MIN_HINT_EDGE_COUNT: usize = 3;
 const POOR_PATH_RELAY_COUNT: usize = 2;
-/// The paths whose edges a search prefers to keep.
-const KEPT_PATH_COUNT: usize = 8;
+/// The paths that a search asks for and keeps if it needs alternatives.
+pub const ALTERNATIVE_PATH_COUNT: usize = 8;
 
 pub struct Plan {
     pub graph: Graph,
     pub model: CostModel,
     pub costs: Costs,
+    /// The amount that `costs` are for.
+    pub amount: Amount,
+    /// The edges of the parts that a split means to send.
+    pub used_edges: Vec<usize>,
     payer: Address,
     /// The payer and the payee, if `graph` has both.
     ends: Option<[usize; 2]>,
@@ -40,13 +33,98 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub fn new(step: &Step<'_>, graph: Graph, amount: Amount) -> Self {
+        let (payer, payee) = (step.get_payer(), step.order.payee);
+        let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
+        let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
+        let mut costs = model.compute_payment_costs(&graph, payee, amount);
+        for channel in step.shared.table.get_own_channels().values() {
+            let is_refunded =
+                channel.is_usable && step.order.released.contains_key(&[payer, channel.peer]);
+            if !is_refunded
+                && !channel.can_send(amount)
+                && let Some((edge, side)) = graph.find_edge(payer, channel.peer)
+            {
+                costs[edge][side] = BLOCKED;
+            }
+        }
+        let max_hop_count = step.shared.config.max_hop_count.into();
+        Self { graph, model, costs, amount, used_edges: Vec::new(), payer, ends, max_hop_count }
+    }
+
     pub fn find_path(&self, costs: &Costs) -> Option<Vec<Hop>> {
         find_path(&self.graph, costs, self.ends?, self.max_hop_count)
     }
 
+    /// The fastest path, whatever its balances.
+    pub fn find_unfunded_path(&self) -> Option<Vec<Hop>> {
+        self.find_path(&self.model.compute_radio_costs(&self.graph))
+    }
+
+    /// The path of the fewest hops that starts with `first_edge`, of those that are `is_usable`.
+    pub fn find_path_through(
+        &self,
+        first_edge: usize,
+        is_usable: impl Fn(Hop) -> bool,
+    ) -> Option<Vec<Hop>> {
+        let get_cost = |hop: Hop| match self.get_hop_ends(hop) {
+            [from, _] if from == self.payer && hop.edge != first_edge => BLOCKED,
+            _ if is_usable(hop) => 1,
+            _ => BLOCKED,
+        };
+        let get_costs = |edge| [0, 1].map(|side| get_cost(Hop { edge, side }));
+        self.find_path(&(0..self.costs.len()).map(get_costs).collect())
+    }
+
     /// Whether a path to the payee is known, funded or not.
     pub fn is_connected(&self) -> bool {
-        self.find_path(&self.model.compute_radio_costs(&self.graph)).is_some()
+        self.find_unfunded_path().is_some()
+    }
+
+    /// Whether a lock on the cheapest path is expected to be carried.
+    pub fn is_carried(&self) -> bool {
+        self.find_path(&self.costs).is_some_and(|path| !self.get_carry_delay(&path).is_zero())
+    }
+
+    /// The hops of `route` that the graph has.
+    pub fn find_route(&self, route: &[Address]) -> Vec<Hop> {
+        let edges =
+            iter_hops(self.payer, route).filter_map(|[from, to]| self.graph.find_edge(from, to));
+        edges.map(|(edge, side)| Hop { edge, side }).collect()
+    }
+
+    /// The nodes of `path` with the relays' fees for `amount`.
+    pub fn price_path(
+        &self,
+        step: &Step<'_>,
+        path: &[Hop],
+        amount: Amount,
+    ) -> Vec<meshpay_protocol::Hop> {
+        step.shared.fee_demands.price_route(step.now, &self.graph, &self.get_route(path), amount)
+    }
+
+    /// The sender and the receiver of `hop`.
+    pub fn get_hop_ends(&self, hop: Hop) -> [Address; 2] {
+        let vertices = self.graph.get_edge_vertices(&self.graph.get_edges()[hop.edge]);
+        [vertices[hop.side].address, vertices[1 - hop.side].address]
+    }
+
+    pub fn get_max_balance(&self, hop: Hop) -> Amount {
+        self.graph.get_edges()[hop.edge].state.liquidity[hop.side].get_max()
+    }
+
+    /// The hops into the payee on channels that are not closed.
+    pub fn iter_last_hops(&self) -> impl Iterator<Item = Hop> {
+        let edges = self.graph.get_edges().iter().enumerate();
+        edges.filter(|(_, edge)| !edge.state.is_closed()).filter_map(|(index, edge)| {
+            Some(Hop { edge: index, side: 1 - edge.find_side(self.ends?[1])? })
+        })
+    }
+
+    /// Whether the graph has every channel of the payee, or as many as one payment can use.
+    pub fn has_all_last_hops(&self) -> bool {
+        let degree = self.ends.map_or(0, |[_, payee]| self.graph.get_vertices()[payee].degree);
+        self.iter_last_hops().count() >= MAX_PART_COUNT.min(degree.into())
     }
 
     pub fn get_route(&self, path: &[Hop]) -> Vec<Address> {
@@ -67,7 +145,23 @@ impl Plan {
             if let Some((edge, side)) = self.graph.find_edge(from, to) {
                 self.model.add_penalty(&mut costs[edge][side], OPEN_ATTEMPT_PENALTY_MS);
             }
-            penalize_vertex(&self.graph, costs, &self.model, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+            self.add_node_penalty(costs, to, OPEN_ATTEMPT_PENALTY_MS / 2);
+        }
+    }
+
+    /// Adds `penalty_ms` to every hop into the node at `address`.
+    pub fn penalize_node(&mut self, address: Address, penalty_ms: u32) {
+        let mut costs = std::mem::take(&mut self.costs);
+        self.add_node_penalty(&mut costs, address, penalty_ms);
+        self.costs = costs;
+    }
+
+    fn add_node_penalty(&self, costs: &mut Costs, address: Address, penalty_ms: u32) {
+        let Some(vertex) = self.graph.find_vertex(address) else { return };
+        for (edge, cost) in self.graph.get_edges().iter().zip(costs) {
+            if let Some(side) = edge.find_side(vertex) {
+                self.model.add_penalty(&mut cost[1 - side], penalty_ms);
+            }
         }
     }
 
@@ -95,6 +189,21 @@ impl Plan {
         path.iter().any(|hop| self.model.is_doubtful(self.costs[hop.edge][hop.side]))
     }
 
+    /// The edges of the cheapest paths that overlap little, best path first.
+    pub fn list_alternative_edges(&self) -> Vec<usize> {
+        let Self { graph, costs, model, ends, max_hop_count, .. } = self;
+        ends.map_or_else(Vec::new, |ends| {
+            find_diverse_edges(
+                graph,
+                costs.clone(),
+                model,
+                ends,
+                *max_hop_count,
+                ALTERNATIVE_PATH_COUNT,
+            )
+        })
+    }
+
     /// Up to `edge_count` edges of the payer's shortest funded paths, nearest first.
     pub fn list_tree_edges(&self, edge_count: usize) -> Vec<usize> {
         let Some(root) = self.graph.find_vertex(self.payer) else { return Vec::new() };
@@ -110,15 +219,13 @@ impl Plan {
         hops.into_iter().take(edge_count).map(|(_, edge)| edge).collect()
     }
 
-    /// Blocks every hop into a vertex whose reach satisfies `predicate`.
-    pub fn block_vertices(&self, costs: &mut Costs, predicate: impl Fn(Reach) -> bool) {
-        for (edge, cost) in self.graph.get_edges().iter().zip(costs) {
-            for (side, end) in edge.get_ends().into_iter().enumerate() {
-                if predicate(self.model.get_reach(end)) {
-                    cost[1 - side] = BLOCKED;
-                }
-            }
-        }
+    /// The costs without the hops into the nodes whose reach satisfies `predicate`.
+    pub fn block_nodes(&self, predicate: impl Fn(Reach) -> bool) -> Costs {
+        let block = |(edge, costs): (&Edge, &[u32; 2])| {
+            let is_blocked = edge.get_ends().map(|end| predicate(self.model.get_reach(end)));
+            [0, 1].map(|side| if is_blocked[1 - side] { BLOCKED } else { costs[side] })
+        };
+        self.graph.get_edges().iter().zip(&self.costs).map(block).collect()
     }
 
     /// The index of the first hop of `path` into a node that has no live radio path.
@@ -156,114 +263,5 @@ impl Plan {
         Duration::from_millis(
             edges.map(|edge| u64::from(get_ms(&self.model, &self.graph, edge))).sum(),
         )
-    }
-}
-
-impl Search {
-    pub(super) fn create_plan(&self, shared: &Shared, now: Instant, radio: &dyn Radio) -> Plan {
-        let address = shared.config.address;
-        let mut graph = shared.create_snapshot(&self.overlay, now, radio);
-        self.add_last_route(&mut graph, shared.get_tick(now));
-        let ends = graph.find_vertex(address).zip(graph.find_vertex(self.payee)).map(Into::into);
-        let model = CostModel::for_payment(&graph, ends, shared, now, radio);
-        let mut costs = model.compute_payment_costs(&graph, self.payee, self.amount_cents);
-        for channel in shared.table.get_own_channels().values() {
-            let is_refunded =
-                channel.is_usable && self.released_cents.contains_key(&[address, channel.peer]);
-            if !is_refunded
-                && !channel.can_send(self.amount_cents)
-                && let Some((edge, side)) = graph.find_edge(address, channel.peer)
-            {
-                costs[edge][side] = BLOCKED;
-            }
-        }
-        if self.discovery.has_answer {
-            self.prefer_overlay(&graph, &mut costs, &model);
-        }
-        self.failures.apply_penalties(&graph, &mut costs, &model, now);
-        for &relay in self.probes.iter_overdue_routes(now).flatten() {
-            if relay != self.payee && graph.is_phone(relay) {
-                penalize_vertex(&graph, &mut costs, &model, relay, OVERDUE_PROBE_PENALTY_MS);
-            }
-        }
-        let max_hop_count = shared.config.max_hop_count.into();
-        let mut plan = Plan { graph, model, costs, payer: address, ends, max_hop_count };
-        self.open_attempts.iter().for_each(|attempt| plan.penalize_route(&attempt.route));
-        plan
-    }
-
-    fn prefer_overlay(&self, graph: &Graph, costs: &mut Costs, model: &CostModel) {
-        let mut is_confirmed = vec![false; costs.len()];
-        for edge in self.overlay.get_edges() {
-            let [first, second] = self.overlay.get_edge_vertices(edge);
-            if let Some((index, _)) = graph.find_edge(first.address, second.address) {
-                is_confirmed[index] = true;
-            }
-        }
-        let payee = graph.find_vertex(self.payee).filter(|_| self.schedule.is_interactive);
-        for (index, edge) in graph.get_edges().iter().enumerate() {
-            let penalty_ms = match payee.and_then(|payee| edge.find_side(payee)) {
-                _ if is_confirmed[index] => continue,
-                Some(_) => UNCONFIRMED_LAST_HOP_PENALTY_MS,
-                None => UNCONFIRMED_PENALTY_MS,
-            };
-            costs[index].iter_mut().for_each(|cost| model.add_penalty(cost, penalty_ms));
-        }
-    }
-
-    /// Drops what exceeds `max_edge_count`, keeping the best paths and then the ways in.
-    pub(super) fn trim_overlay(&mut self, plan: &Plan, max_edge_count: usize) {
-        if self.overlay.get_edge_count() <= max_edge_count {
-            return;
-        }
-        let graph = &plan.graph;
-        let find_edges = |ends| {
-            find_diverse_edges(
-                graph,
-                plan.costs.clone(),
-                &plan.model,
-                ends,
-                plan.max_hop_count,
-                KEPT_PATH_COUNT,
-            )
-        };
-        let ways_in = select_access_edges(
-            graph,
-            self.payee,
-            Direction::Inbound,
-            self.amount_cents,
-            max_edge_count,
-        );
-        let kept = plan.ends.into_iter().flat_map(find_edges).chain(ways_in).filter_map(|edge| {
-            let [first, second] = graph.get_edge_vertices(&graph.get_edges()[edge]);
-            Some(self.overlay.find_edge(first.address, second.address)?.0)
-        });
-        self.overlay = self.overlay.select_edges(kept.take(max_edge_count));
-    }
-
-    /// Drops at least a quarter of the overlay, keeping the payee's best ways in.
-    pub fn shrink_overlay(&mut self) {
-        let edge_count = 3 * self.overlay.get_edge_count() / 4;
-        let ways_in = select_access_edges(
-            &self.overlay,
-            self.payee,
-            Direction::Inbound,
-            self.amount_cents,
-            edge_count,
-        );
-        self.has_lost_hints = ways_in.len() < MIN_HINT_EDGE_COUNT;
-        self.overlay = self.overlay.select_edges(ways_in);
-    }
-
-    /// Adds the hops of the chosen route that `graph` has lost, as just able to carry the amount.
-    fn add_last_route(&self, graph: &mut Graph, now: Tick) {
-        let liquidity = [Liquidity::from_cents(self.amount_cents); 2];
-        for hop in self.last_route.windows(2) {
-            if graph.find_edge(hop[0], hop[1]).is_none() {
-                let [from, to] = [0, 1].map(|side| Vertex::new(hop[side], NodeKind::Phone));
-                let state = EdgeState { liquidity, delay: Delay::UNKNOWN };
-                graph.merge(&Graph::from_star(from, vec![(to, state)], now));
-            }
-        }
     }
 }

@@ -9,7 +9,8 @@ const INTERACTIVE_GIVE_UP_DELAY: Duration = Duration::from_secs(14);
 /// How long the payee of an invoice is expected to wait.
 pub const INTERACTIVE_DURATION: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(700);
-const MIN_QUERY_DELAY: Duration = Duration::from_millis(600);
+/// How long a search whose routes are too expensive or too narrow waits for answers with others.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
@@ -45,7 +46,7 @@ impl Schedule {
                 hedge_delay: MIN_RETRY_DELAY,
                 retry_delay: MIN_RETRY_DELAY,
                 replan_interval: Duration::from_millis(400),
-                query_delay: MIN_QUERY_DELAY,
+                query_delay: MIN_RETRY_DELAY,
                 idle_timeout: INTERACTIVE_DURATION,
                 max_parallel_count: 4,
             };
@@ -56,7 +57,7 @@ impl Schedule {
             hedge_delay: (timeout / 20).clamp(MIN_RETRY_DELAY, Duration::from_secs(6)),
             retry_delay: (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(10)),
             replan_interval: (timeout / 50).clamp(MIN_RETRY_DELAY, Duration::from_secs(30)),
-            query_delay: (timeout / 100).clamp(MIN_QUERY_DELAY, Duration::from_secs(5)),
+            query_delay: (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(5)),
             idle_timeout: timeout / 2,
             max_parallel_count: 3,
         }

@@ -1,37 +1,27 @@
-//! Splits a payment that no single route can carry (`journal/split-payments.md`).
+//! Splits a payment that no single route can carry, and quotes (`journal/split-payments.md`).
 //!
 //! Tables round balances by up to a fifth, and the parts must add up exactly. So the payer first
-//! *surveys* the routes that it means to use, with probes that collect exact balances and fees.
-
-mod shortfall;
-mod survey;
+//! probes the routes that it means to use for their exact balances and fees.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
-use super::diagnosis::sum_balances;
-use super::failures::Failures;
-use super::flow::{Capacities, Flow, Part, Pricer};
+use super::attempts::MAX_ATTEMPT_COUNT;
+use super::diagnosis::diagnose_shortfall;
+use super::flow::{Capacities, Division, Flow};
+use super::knowledge::Knowledge;
 use super::plan::Plan;
-use super::schedule::Schedule;
-use super::{HEDGE_DELAY_FACTOR, MAX_ATTEMPT_COUNT, Route, Search};
-use crate::context::Shared;
-use crate::fees::sum_fees;
-use crate::{Output, Quote, Radio};
-
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
-const MAX_SURVEY_ROUND_COUNT: u32 = 12;
-/// The unanswered rounds after which the payer goes by its table.
-const MAX_SILENT_ROUND_COUNT: u32 = 2;
-/// How long a split waits for answers with further routes, unless its timeout is long.
-const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+use super::schedule::ANSWER_TIMEOUT;
+use super::step::{Step, iter_hops};
+use crate::fees::{Part, sum_fees};
+use crate::wire::RelayReport;
+use crate::{Output, Quote};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
+pub enum Purpose {
     Payment,
     Quote,
     /// A quote for the most that can be sent.
@@ -50,318 +40,320 @@ enum Estimate {
 
 pub struct Split {
     purpose: Purpose,
-    amount_cents: u64,
-    /// What the search knew of the whole amount, for when it goes on without the split.
-    whole_failures: Failures,
+    /// The parts of a recent quote, which a payment tries first.
+    quoted_parts: Vec<Part>,
     open_parts: Vec<Part>,
+    started_count: u32,
     /// The balance of each reported hop, as it would be without `open_parts`.
-    reported_cents: BTreeMap<[Address; 2], u64>,
-    /// The routes whose survey is outstanding, and until when it is awaited.
-    surveys: (Vec<Route>, Instant),
-    silent_routes: Vec<Route>,
-    round_count: u32,
-    silent_round_count: u32,
-    /// Since when no set of routes has been known.
-    short_since: Option<Instant>,
+    reported: BTreeMap<[Address; 2], Amount>,
+    /// Since when probes have been sent and none has returned.
+    silent_since: Option<Instant>,
+    /// The most that the known routes have carried while they fall short, and since when.
+    shortfall: Option<(Amount, Instant)>,
 }
 
 impl Split {
-    fn new(purpose: Purpose, amount_cents: u64) -> Box<Self> {
+    pub fn new(purpose: Purpose, quoted_parts: Vec<Part>) -> Box<Self> {
         Box::new(Self {
             purpose,
-            amount_cents,
-            whole_failures: Failures::default(),
+            quoted_parts,
             open_parts: Vec::new(),
-            reported_cents: BTreeMap::new(),
-            surveys: Default::default(),
-            silent_routes: Vec::new(),
-            round_count: 0,
-            silent_round_count: 0,
-            short_since: None,
+            started_count: 0,
+            reported: BTreeMap::new(),
+            silent_since: None,
+            shortfall: None,
         })
     }
 
-    fn get_remaining_cents(&self) -> u64 {
-        self.amount_cents - self.open_parts.iter().map(|part| part.amount.0).sum::<u64>()
+    /// Whether the search may still pay the whole amount on one route instead.
+    pub fn can_be_abandoned(&self) -> bool {
+        self.purpose == Purpose::Payment && self.open_parts.is_empty()
     }
 
     /// What the open parts lock on `hop`, which is not the payer's.
-    fn sum_locked_cents(&self, hop: [Address; 2]) -> u64 {
-        let get_cents = |part: &Part| {
-            let index =
-                part.hops.windows(2).position(|pair| [pair[0].node, pair[1].node] == hop)?;
-            Some(part.get_lock_cents(index + 1))
+    fn sum_locked(&self, hop: [Address; 2]) -> Amount {
+        let get_amount = |part: &Part| Some(part.get_lock_amount(part.find_hop(hop)?));
+        self.open_parts.iter().filter_map(get_amount).sum()
+    }
+
+    /// Takes the `reports` of the relays of `route`, up to the hop that failed.
+    pub fn handle_reports(
+        &mut self,
+        step: &mut Step<'_>,
+        route: &[Address],
+        reports: &[RelayReport],
+    ) {
+        self.silent_since = None;
+        for (hop, report) in route.windows(2).map(|hop| [hop[0], hop[1]]).zip(reports) {
+            self.reported.insert(hop, report.outbound.saturating_add(self.sum_locked(hop)));
+            step.shared.fee_demands.insert_policy(step.now, hop[0], report.fees);
+        }
+    }
+
+    /// Handles the release of the part with `route` and `amount`. Returns whether it was open.
+    pub fn handle_release(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        (route, amount): (&[Address], Amount),
+        failure: (usize, ReleaseCause),
+    ) -> bool {
+        let is_released = |part: &Part| part.amount == amount && part.get_route() == route;
+        let Some(position) = self.open_parts.iter().position(is_released) else { return false };
+        self.open_parts.remove(position);
+        match failure {
+            (index @ 1.., ReleaseCause::Fee(policy)) => {
+                step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
+            }
+            // The report is out of date, so the next step asks again.
+            (index @ 1.., ReleaseCause::NoLiquidity)
+                if self.reported.remove(&[route[index - 1], route[index]]).is_some() => {}
+            _ => knowledge.record_failure(step, (route, amount), failure, Duration::ZERO),
+        }
+        true
+    }
+
+    /// Does what is due. Returns a part that carries the whole amount, which is left to the caller.
+    pub fn advance(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        plan: &mut Plan,
+    ) -> Result<Option<Part>, FailureReason> {
+        let locked = self.open_parts.iter().map(|part| part.amount).sum();
+        let remaining = step.order.amount.saturating_sub(locked);
+        if remaining == Amount::ZERO {
+            return Ok(None);
+        }
+        let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
+        if silence >= step.schedule.idle_timeout {
+            return Err(FailureReason::Timeout);
+        }
+        if silence > ANSWER_TIMEOUT || !self.are_quoted_parts_usable(step, knowledge) {
+            self.quoted_parts.clear();
+        }
+        let parts = match self.quoted_parts.clone() {
+            quoted if quoted.is_empty() => self.divide_amount(step, knowledge, plan, remaining)?,
+            quoted if step.schedule.is_interactive || plan.is_carried() => quoted,
+            quoted if self.wait_for_reports(step, knowledge, plan, &quoted) => Vec::new(),
+            quoted => quoted,
         };
-        self.open_parts.iter().filter_map(get_cents).sum()
+        if parts.is_empty() { Ok(None) } else { self.start_parts(step, parts) }
+    }
+
+    fn are_quoted_parts_usable(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
+        let mut needed = BTreeMap::<[Address; 2], Amount>::new();
+        for part in &self.quoted_parts {
+            for (index, hop) in iter_hops(step.get_payer(), &part.get_route()).enumerate() {
+                let sum = needed.entry(hop).or_default();
+                *sum = sum.saturating_add(part.get_lock_amount(index));
+            }
+        }
+        needed.into_iter().all(|(hop, amount)| {
+            let own = step.shared.table.get_own_channels().get(&hop[1]);
+            !knowledge.failures.is_excluded(step.now, hop)
+                && self.reported.get(&hop).is_none_or(|&balance| amount <= balance)
+                && (hop[0] != step.get_payer() || own.is_some_and(|own| own.can_send(amount)))
+        })
+    }
+
+    /// The parts for `amount`, or none while the split waits for reports or routes.
+    fn divide_amount(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        plan: &mut Plan,
+        amount: Amount,
+    ) -> Result<Vec<Part>, FailureReason> {
+        knowledge.probes.iter_overdue_routes(step.now).for_each(|route| plan.penalize_route(route));
+        // A probe is not carried.
+        let can_probe = !plan.is_carried();
+        let estimate = if can_probe { Estimate::High } else { Estimate::Low };
+        let flow = self.compute_flow(step, plan, amount, estimate);
+        let missing = amount.saturating_sub(flow.sum_amounts());
+        let mut candidates = flow.parts.clone();
+        if can_probe && missing > Amount::ZERO {
+            candidates.extend(self.compute_flow(step, plan, amount, Estimate::Total).parts);
+        }
+        let paths = candidates.iter().flat_map(|part| plan.find_route(&part.get_route()));
+        plan.used_edges = paths.map(|hop| hop.edge).collect();
+        if can_probe && self.wait_for_reports(step, knowledge, plan, &candidates) {
+            return Ok(Vec::new());
+        }
+        if missing > Amount::ZERO {
+            let is_max = self.purpose == Purpose::MaxQuote;
+            let needed = if is_max { Amount(1) } else { missing };
+            let reason = diagnose_shortfall(step, plan, &knowledge.failures, (&flow, needed));
+            if self.wait_for_routes(step, knowledge, (&flow, needed), reason) {
+                ask_for_routes(step, knowledge, plan, &flow, missing);
+                return Ok(Vec::new());
+            }
+            if !is_max || flow.parts.is_empty() {
+                return Err(self.include_open_parts(reason));
+            }
+        }
+        Ok(flow.parts)
+    }
+
+    /// Adds the open parts, which a failure refunds, to the amounts of `reason`.
+    fn include_open_parts(&self, mut reason: FailureReason) -> FailureReason {
+        if let FailureReason::InsufficientFunds { fee, balance, channel_balance } = &mut reason {
+            for part in &self.open_parts {
+                *fee = fee.saturating_add(sum_fees(&part.hops));
+                *balance = balance.saturating_add(part.get_lock_amount(0));
+            }
+            *channel_balance = *balance;
+        }
+        reason
     }
 
     fn compute_flow(
         &self,
-        pricer: &Pricer<'_>,
-        released_cents: &BTreeMap<[Address; 2], u64>,
+        step: &Step<'_>,
+        plan: &Plan,
+        amount: Amount,
         estimate: Estimate,
     ) -> Flow {
-        let (shared, graph) = (pricer.shared, &pricer.plan.graph);
-        let own_channels = shared.table.get_own_channels();
-        let capacities = graph.get_edges().iter().map(|edge| {
-            let ends = graph.get_edge_vertices(edge).map(|vertex| vertex.address);
+        let capacities = plan.graph.get_edges().iter().map(|edge| {
+            let ends = plan.graph.get_edge_vertices(edge).map(|vertex| vertex.address);
             [0, 1].map(|side| {
                 let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
-                let released_cents = released_cents.get(&hop).copied().unwrap_or(0);
-                if hop[0] == shared.config.address {
-                    let own = own_channels.get(&hop[1]).filter(|own| own.is_usable);
-                    return own.map_or(0, |own| own.outbound_cents + released_cents);
+                let released = step.order.released.get(&hop).copied().unwrap_or_default();
+                if hop[0] == step.get_payer() {
+                    let own = step.shared.table.get_own_channels().get(&hop[1]);
+                    let own = own.filter(|own| own.is_usable);
+                    return own.map_or(Amount::ZERO, |own| own.outbound.saturating_add(released));
                 }
-                let [own, other] = [side, 1 - side].map(|side| liquidity[side].get_max_cents());
-                let cents = self.reported_cents.get(&hop).copied().unwrap_or(match estimate {
-                    Estimate::Low => liquidity[side].get_min_cents(),
-                    Estimate::High => own,
-                    Estimate::Total => own.saturating_add(other),
+                let balance = self.reported.get(&hop).copied().unwrap_or(match estimate {
+                    Estimate::Low => liquidity[side].get_min(),
+                    Estimate::High => liquidity[side].get_max(),
+                    Estimate::Total => liquidity.iter().map(|class| class.get_max()).sum(),
                 });
-                cents.saturating_add(released_cents).saturating_sub(self.sum_locked_cents(hop))
+                balance.saturating_add(released).saturating_sub(self.sum_locked(hop))
             })
         });
-        let max_part_count = MAX_PART_COUNT - self.open_parts.len();
-        let capacities = Capacities::from_iter(capacities);
-        Flow::compute(pricer, &capacities, self.get_remaining_cents(), max_part_count)
+        let division = Division { step, plan, open_parts: &self.open_parts, amount };
+        Flow::compute(&division, &Capacities::from_iter(capacities))
     }
 
-    /// The routes of `flow` with a hop that has no report.
-    fn list_unsurveyed(&self, flow: &Flow) -> Vec<Route> {
-        let is_reported = |hop: &[Address]| self.reported_cents.contains_key(&[hop[0], hop[1]]);
-        let routes = flow.parts.iter().map(Part::get_route);
-        routes.filter(|route| !route.windows(2).all(is_reported)).collect()
-    }
-}
-
-impl Search {
-    /// Makes the search end with an [`Output::Quote`] instead of attempts.
-    pub fn into_quote(mut self, is_max: bool, released_cents: BTreeMap<[Address; 2], u64>) -> Self {
-        self.released_cents = released_cents;
-        let purpose = if is_max { Purpose::MaxQuote } else { Purpose::Quote };
-        self.split = Some(Split::new(purpose, self.amount_cents));
-        self
-    }
-
-    fn may_start_split(&self, shared: &Shared, now: Instant) -> bool {
-        self.split.is_none()
-            && self.max_open_attempt_count > 1
-            && self.open_attempts.is_empty()
-            && self.next_split_at <= now
-            && self.amount_cents <= sum_balances(shared).0
-    }
-
-    /// Whether no own channel covers `amount_cents`, with the fees if those are known.
-    fn lacks_own_channel(&self, shared: &Shared, amount_cents: u64) -> bool {
-        let is_short_of_fee = self.unaffordable.is_some_and(|rejected| {
-            matches!(rejected.reason, FailureReason::InsufficientFunds { .. })
-        });
-        let mut channels = shared.table.get_own_channels().values();
-        is_short_of_fee || !channels.any(|own| own.is_open() && own.outbound_cents >= amount_cents)
-    }
-
-    fn start_split(&mut self) {
-        let split = self.split.insert(Split::new(Purpose::Payment, self.amount_cents));
-        split.whole_failures = self.failures.clone();
-        self.failures.remove_liquidity_failures();
-    }
-
-    /// Starts a split if the channels of the payee or of relays are too small for the best path of
-    /// `plan`, and could carry the amount together. Returns whether it did.
-    pub(super) fn start_split_for_other_channels(
+    /// Probes those of `parts` that have a hop without a report. Returns whether there is any.
+    fn wait_for_reports(
         &mut self,
-        shared: &Shared,
-        now: Instant,
+        step: &mut Step<'_>,
+        Knowledge { probes, .. }: &mut Knowledge,
         plan: &Plan,
+        parts: &[Part],
     ) -> bool {
-        let graph = &plan.graph;
-        let Some(payee) = graph.find_vertex(self.payee) else { return false };
-        let inbound = graph.get_edges().iter().filter_map(|edge| {
-            Some(Amount(edge.state.liquidity[1 - edge.find_side(payee)?].get_max_cents()))
-        });
-        if !self.may_start_split(shared, now) || inbound.sum::<Amount>().0 < self.amount_cents {
+        let is_reported = |hop: &[Address]| self.reported.contains_key(&[hop[0], hop[1]]);
+        let mut unreported = BTreeMap::from_iter(parts.iter().map(|part| (part.get_route(), part)));
+        unreported.retain(|route, _| !route.windows(2).all(is_reported));
+        if unreported.is_empty() {
+            self.silent_since = None;
             return false;
         }
-        let is_short = |hop: &crate::path::Hop| {
-            graph.get_edges()[hop.edge].state.liquidity[hop.side].get_max_cents()
-                < self.amount_cents
-        };
-        // An answer may still bring a wide route around a relay's channel, but not around the payee's.
-        let has_asked = self.discovery.has_answer || self.discovery.round_count > 1;
-        let is_needed = self.find_full_payee_channel(plan).is_some()
-            || has_asked
-                && match plan.find_path(&plan.costs) {
-                    Some(path) => path.iter().any(is_short),
-                    None => {
-                        self.failures.iter_hops().all(|(_, it)| it == ReleaseCause::NoLiquidity)
-                    }
-                };
-        // Every part of a carried set would have to arrive in time, on balances that nobody can check.
-        let is_live = || {
-            let path = plan.find_path(&plan.model.compute_radio_costs(graph));
-            path.is_some_and(|path| plan.get_carry_delay(&path).is_zero())
-        };
-        let is_started = is_needed && is_live();
-        if is_started {
-            self.start_split();
+        if probes.get_reply_deadline(step.now).is_none() {
+            let backoff = (step.now - *self.silent_since.get_or_insert(step.now)) / 8;
+            for (route, part) in unreported {
+                let delay = plan.get_live_delay(&plan.find_route(&route)) + backoff;
+                probes.send_probe(step, part.hops.clone(), delay, None);
+            }
         }
-        is_started
+        step.schedule_wake(probes.get_reply_deadline(step.now));
+        true
     }
 
-    /// Does what is due in a split, and starts one if no own channel covers the amount. Returns
-    /// whether the split has taken over the search.
-    pub(super) fn advance_split(
+    /// Returns whether the split, whose `flow` lacks `missing` for `reason`, waits for more routes
+    /// or for a hop to recover. The wait starts again whenever the flow grows.
+    fn wait_for_routes(
         &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        max_edge_count: usize,
-        radio: &dyn Radio,
-    ) -> Result<bool, FailureReason> {
-        if self.may_start_split(shared, now) && self.lacks_own_channel(shared, self.amount_cents) {
-            self.start_split();
-        }
-        let Some(mut split) = self.split.take() else { return Ok(false) };
-        self.schedule = Schedule::new(self.timeout, now - self.started_at, self.is_invoice);
-        self.amount_cents = 1;
-        let mut plan = self.create_plan(shared, now, radio);
-        let result = if now < self.give_up_at {
-            self.take_split_step(&mut split, shared, now, &mut plan, radio)
-        } else {
-            Err(FailureReason::Timeout)
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        (flow, missing): (&Flow, Amount),
+        reason: FailureReason,
+    ) -> bool {
+        let retry_at = knowledge.failures.get_next_expiry(step.now);
+        let is_resuming = step.iter_open_channels().any(|own| own.is_resuming);
+        // The lock of a released part is deducted until its release is countersigned.
+        let locked: Amount = step.iter_open_channels().map(|own| own.locked).sum();
+        let in_parts = self.open_parts.iter().map(|part| part.get_lock_amount(0)).sum();
+        let expects_refund = self.started_count > 0 && locked.saturating_sub(in_parts) >= missing;
+        let timeout = match reason {
+            FailureReason::NoChannel => return false,
+            FailureReason::InsufficientFunds { .. } if !is_resuming && !expects_refund => {
+                return false;
+            }
+            FailureReason::NoRoute => step.schedule.idle_timeout,
+            _ if is_resuming || retry_at.is_some() => step.schedule.idle_timeout,
+            _ => ANSWER_TIMEOUT.min(step.schedule.idle_timeout),
         };
-        self.trim_overlay(&plan, max_edge_count);
-        let is_needed = split.purpose != Purpose::Payment
-            || !split.open_parts.is_empty()
-            || self.lacks_own_channel(shared, split.amount_cents) && !has_own_locks(shared);
-        match result {
-            Err(reason) if is_needed => Err(reason),
-            Ok(()) if self.open_attempts.is_empty() => {
-                self.split = Some(split);
-                Ok(true)
-            }
-            // One route suffices after all, or may once balances have changed.
-            _ => {
-                (self.amount_cents, self.failures) = (split.amount_cents, split.whole_failures);
-                self.next_split_at = now + DISCOVERY_TIMEOUT.max(self.timeout / 8);
-                self.schedule_wake(now, [Some(self.next_split_at)]);
-                Ok(false)
-            }
+        if self.shortfall.is_none_or(|(best, _)| best < flow.sum_amounts()) {
+            self.shortfall = None;
+            knowledge.discovery.restart_rounds();
         }
+        let (_, since) = *self.shortfall.get_or_insert((flow.sum_amounts(), step.now));
+        // A result in time is better than a timeout.
+        let last_step_at = step.order.started_at + step.schedule.give_up_delay * 7 / 8;
+        let until = (since + timeout).min(last_step_at);
+        step.schedule_replan();
+        step.schedule_wake(until);
+        step.schedule_wake(retry_at);
+        step.now < until
     }
 
-    fn take_split_step(
+    fn start_parts(
         &mut self,
-        split: &mut Split,
-        shared: &mut Shared,
-        now: Instant,
-        plan: &mut Plan,
-        radio: &dyn Radio,
-    ) -> Result<(), FailureReason> {
-        let (routes, timeout_at) = &mut split.surveys;
-        if !routes.is_empty() && now < *timeout_at {
-            self.schedule_wake(now, [Some(*timeout_at)]);
-            return Ok(());
+        step: &mut Step<'_>,
+        mut parts: Vec<Part>,
+    ) -> Result<Option<Part>, FailureReason> {
+        let (search, max_fee) = (step.order.id, step.order.max_fee);
+        (self.shortfall, self.quoted_parts) = (None, Vec::new());
+        let fee = self.open_parts.iter().chain(&parts).map(|part| sum_fees(&part.hops)).sum();
+        if fee > max_fee {
+            return Err(FailureReason::FeeAboveLimit { fee, max_fee });
         }
-        split.silent_round_count += u32::from(!routes.is_empty());
-        split.silent_routes.append(routes);
-        let remaining_cents = split.get_remaining_cents();
-        if remaining_cents == 0 {
-            return Ok(());
+        if self.purpose != Purpose::Payment {
+            let amount = parts.iter().map(|part| part.amount).sum();
+            let quote = Quote { amount, fee, part_count: parts.len() };
+            step.shared.outputs.push_back(Output::Quote { search, quote });
+            step.shared.cache.record_quote(step.now, step.order.payee, parts);
+            return Ok(None);
         }
-        split.silent_routes.iter().for_each(|route| plan.penalize_route(route));
-        let is_carried =
-            plan.find_path(&plan.costs).is_some_and(|path| !plan.get_carry_delay(&path).is_zero());
-        // The table understates the most that can be sent, so that quote waits for the reports.
-        let can_survey = !is_carried
-            && (split.purpose == Purpose::MaxQuote
-                || split.silent_round_count < MAX_SILENT_ROUND_COUNT)
-            && split.round_count < MAX_SURVEY_ROUND_COUNT;
-        let pricer = Pricer { shared, plan, now };
-        let mut flow = split.compute_flow(
-            &pricer,
-            &self.released_cents,
-            if can_survey { Estimate::High } else { Estimate::Low },
-        );
-        if can_survey {
-            let mut routes = split.list_unsurveyed(&flow);
-            if flow.sum_cents() < remaining_cents {
-                routes.extend(split.list_unsurveyed(&split.compute_flow(
-                    &pricer,
-                    &self.released_cents,
-                    Estimate::Total,
-                )));
-            }
-            if !routes.is_empty() {
-                self.send_surveys(split, shared, now, routes);
-                return Ok(());
-            }
-        }
-        if flow.sum_cents() < remaining_cents {
-            let reason = self.diagnose_shortfall(split, shared, plan, &flow);
-            if self.wait_for_routes(split, shared, now, reason) {
-                self.ask_for_routes(shared, now, (plan, &flow), remaining_cents, radio);
-                return Ok(());
-            }
-            if split.purpose != Purpose::MaxQuote || flow.parts.is_empty() {
-                return Err(reason);
-            }
-        }
-        split.short_since = None;
-        if split.purpose != Purpose::Payment {
-            let (amount, fee) = (Amount(flow.sum_cents()), flow.sum_fees());
-            let quote = Quote { amount, fee, part_count: flow.parts.len() };
-            shared.outputs.push_back(Output::Quote { search: self.id, quote });
-            return Ok(());
-        }
-        let open_fees = split.open_parts.iter().map(|part| sum_fees(&part.hops));
-        let fee = open_fees.chain([flow.sum_fees()]).sum();
-        if fee > self.max_fee {
-            return Err(FailureReason::FeeAboveLimit { fee, max_fee: self.max_fee });
-        }
-        if self.attempt_count >= MAX_ATTEMPT_COUNT {
+        if self.started_count >= MAX_ATTEMPT_COUNT {
             return Err(FailureReason::NoLiquidity);
         }
-        if let Some(whole) = flow.parts.pop_if(|part| part.amount.0 == split.amount_cents) {
-            self.start_attempt(shared, now, whole.hops, SURVEY_TIMEOUT / 2, HEDGE_DELAY_FACTOR);
-        }
-        for part in flow.parts {
+        let whole = parts.pop_if(|part| part.amount == step.order.amount);
+        for part in parts {
             let Part { hops: route, amount } = part.clone();
-            shared.outputs.push_back(Output::Part { search: self.id, route, amount });
-            split.open_parts.push(part);
-            self.attempt_count += 1;
+            step.shared.outputs.push_back(Output::Part { search, route, amount });
+            self.open_parts.push(part);
+            self.started_count += 1;
         }
-        Ok(())
-    }
-
-    /// Handles the release of a part by the node before `route[index]`.
-    pub fn handle_part_failed(
-        &mut self,
-        shared: &mut Shared,
-        now: Instant,
-        (route, amount): (&[Address], Amount),
-        (index, cause): (usize, ReleaseCause),
-        radio: &dyn Radio,
-    ) {
-        let Some(split) = &mut self.split else { return };
-        let is_failed = |part: &Part| part.amount == amount && part.get_route() == route;
-        let Some(position) = split.open_parts.iter().position(is_failed) else { return };
-        split.open_parts.remove(position);
-        match (cause, index) {
-            _ if index >= route.len() => {
-                self.handle_payee_release(shared, now, route, cause, radio)
-            }
-            (ReleaseCause::Fee(policy), 1..) => {
-                shared.fee_demands.insert_policy(now, route[index - 1], policy);
-            }
-            // The report is out of date, so the next plan asks again.
-            (ReleaseCause::NoLiquidity, 1..)
-                if split.reported_cents.remove(&[route[index - 1], route[index]]).is_some() => {}
-            _ => self.record_failure(shared, now, route, index, cause, radio),
-        }
+        Ok(whole)
     }
 }
 
-/// Whether an open lock may still raise the balance of an own channel.
-fn has_own_locks(shared: &Shared) -> bool {
-    shared.table.get_own_channels().values().any(|own| own.locked_cents > 0)
+/// Asks for routes that carry a quarter of what is `missing`, around the hops that `flow` fills.
+fn ask_for_routes(
+    step: &mut Step<'_>,
+    knowledge: &mut Knowledge,
+    plan: &Plan,
+    flow: &Flow,
+    missing: Amount,
+) {
+    let payer = step.get_payer();
+    let get_residual = |[from, to]: [Address; 2]| {
+        let edge = plan.graph.find_edge(from, to);
+        edge.map_or(Amount::ZERO, |(edge, side)| flow.residual[edge][side])
+    };
+    let widest = step.iter_open_channels().map(|own| get_residual([payer, own.peer])).max();
+    let amount = Amount((missing.min(widest.unwrap_or_default()).0 / 4).max(1));
+    let mut question = knowledge.create_question(step.now, plan, amount);
+    (question.needs_alternatives, question.is_split) = (true, true);
+    for part in &flow.parts {
+        let route = part.get_route();
+        let full_hops = iter_hops(payer, &route).filter(|hop| get_residual(*hop) < amount);
+        question.excluded_hops.extend(full_hops.last());
+    }
+    let next_round_at = knowledge.discovery.send_queries(step, &question);
+    step.schedule_wake(next_round_at);
 }

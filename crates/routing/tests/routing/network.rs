@@ -190,9 +190,9 @@ impl Network {
         let channel = ChannelInfo {
             peer: get_address(peer),
             peer_kind: self.mesh.kinds[peer],
-            outbound_cents: self.balances[node][&peer],
-            inbound_cents: self.balances[peer][&node],
-            locked_cents: 0,
+            outbound: Amount(self.balances[node][&peer]),
+            inbound: Amount(self.balances[peer][&node]),
+            locked: Amount(0),
             is_usable: true,
             is_resuming: false,
             is_pending: false,
@@ -271,8 +271,8 @@ impl Network {
             SearchRequest {
                 payee,
                 hints,
-                amount_cents,
-                max_fee_cents: MAX_FEE_CENTS,
+                amount: Amount(amount_cents),
+                max_fee: Amount(MAX_FEE_CENTS),
                 max_open_attempt_count: self.max_open_attempt_count,
                 deadline: now + timeout,
                 is_invoice,
@@ -303,8 +303,8 @@ impl Network {
             SearchRequest {
                 payee: get_address(payee),
                 hints: &hints,
-                amount_cents: 1,
-                max_fee_cents: MAX_FEE_CENTS,
+                amount: Amount(1),
+                max_fee: Amount(MAX_FEE_CENTS),
                 max_open_attempt_count: self.max_open_attempt_count,
                 deadline,
                 is_invoice: false,
@@ -377,7 +377,8 @@ impl Network {
     fn drain_outputs(&mut self, node: usize) {
         while let Some(output) = self.routers[node].poll_output() {
             match output {
-                Output::Send { destination, is_upkeep, payload, .. } => {
+                Output::Send { destination, class, payload, .. } => {
+                    let is_upkeep = class == meshpay_routing::TrafficClass::Upkeep;
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
                     let target = get_node(destination);
                     let is_adjacent = self.mesh.are_neighbors(node, target);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::Amount;
 use meshpay_protocol::ReleaseCause;
 use meshpay_routing::{
     ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, Output, PathEstimate, Radio, Router, RouterConfig,
@@ -41,9 +42,9 @@ fn create_router(node: usize) -> Router {
         let channel = ChannelInfo {
             peer,
             peer_kind: NodeKind::Kiosk,
-            outbound_cents: 500,
-            inbound_cents: 500,
-            locked_cents: 0,
+            outbound: Amount(500),
+            inbound: Amount(500),
+            locked: Amount(0),
             is_usable: true,
             is_resuming: false,
             is_pending: false,
@@ -178,8 +179,8 @@ fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequ
     SearchRequest {
         payee,
         hints,
-        amount_cents,
-        max_fee_cents: MAX_FEE_CENTS,
+        amount: Amount(amount_cents),
+        max_fee: Amount(MAX_FEE_CENTS),
         max_open_attempt_count: 8,
         deadline: DEADLINE,
         is_invoice: true,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_protocol::Amount;
 use meshpay_routing::{
     ChannelInfo, Output, PathEstimate, Radio, Router, RouterConfig, RouterOptions, SearchId,
     SearchRequest,
@@ -129,9 +130,9 @@ fn create_router(node: u8) -> Router {
             is_pending: false,
             peer,
             peer_kind: kind,
-            outbound_cents: 500,
-            inbound_cents: 500,
-            locked_cents: 0,
+            outbound: Amount(500),
+            inbound: Amount(500),
+            locked: Amount(0),
             is_usable: true,
             is_resuming: false,
         };
@@ -208,8 +209,8 @@ fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequ
     SearchRequest {
         payee,
         hints,
-        amount_cents,
-        max_fee_cents: 50,
+        amount: Amount(amount_cents),
+        max_fee: Amount(50),
         max_open_attempt_count: 8,
         deadline: DEADLINE,
         is_invoice: true,

@@ -1,0 +1,411 @@
+//! Pays the whole amount on one route: which route to try, and when to probe, retry or hedge.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use meshpay_protocol::{FailureReason, Hop, ReleaseCause};
+use rand::RngExt;
+
+use super::attempts::{
+    Attempts, HEDGE_DELAY_FACTOR, Unaffordable, check_affordable, find_affordable_path,
+};
+use super::knowledge::Knowledge;
+use super::plan::Plan;
+use super::probing::{Probes, SentProbe};
+use super::schedule::MAX_INTERACTIVE_TIMEOUT;
+use super::step::{Step, iter_hops};
+use crate::fees::sum_fees;
+use crate::path;
+
+/// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
+const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
+/// A faster route is not worth the round trip to a kiosk.
+const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
+/// An attempt starts only if this share of its route's expected delay remains until the deadline.
+/// Carry delays have a long tail, so many locks take far less than expected.
+const MIN_DELAY_FACTOR: f32 = 0.15;
+/// A carried hedge takes bytes and channel turns from every other payment.
+const CARRIED_HEDGE_DELAY_FACTOR: f32 = 2.0;
+const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
+/// A hop that failed on a carried route is excluded for at least this share of the route's delay.
+const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
+/// No probe goes to a node whose news is older. Younger news may only be late in spreading.
+const MAX_PROBED_DELAY_MS: u32 = 600_000;
+const MAX_PROBE_COUNT: usize = 48;
+/// The probes in flight for an interactive payment, by the number of unlocated relays on the best
+/// route. Any other payment has half as many.
+const PROBE_COUNTS: [usize; 3] = [3, 4, 8];
+/// How long a confirmed route waits for the accept of an open attempt. A probe overtakes a lock,
+/// which is longer and is committed at each hop.
+const ACCEPT_GRACE_PERIOD: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct WholePayment {
+    attempts: Attempts,
+    /// Whether a probe confirmed the route of the newest attempt.
+    is_last_attempt_confirmed: bool,
+    /// When the newest lock is expected at the payee.
+    lock_arrival_at: Instant,
+    /// The expected carry delay of the route that was chosen last.
+    carry_delay: Duration,
+    /// The cheapest route of the last step, if none was affordable.
+    unaffordable: Option<Unaffordable>,
+    probe_round_at: Option<Instant>,
+    /// Since when the next lock has waited for a confirmed route.
+    waiting_since: Option<Instant>,
+    /// Whether this node, a responder or a relay has reported congestion.
+    has_met_congestion: bool,
+    /// The end of the backoff after the last such report.
+    deferred_until: Instant,
+    /// Since when the search has had no usable route.
+    idle_since: Instant,
+}
+
+impl WholePayment {
+    pub fn new(now: Instant) -> Self {
+        Self { deferred_until: now, idle_since: now, ..Self::default() }
+    }
+
+    pub fn get_attempts(&self) -> &Attempts {
+        &self.attempts
+    }
+
+    pub fn get_unaffordable_reason(&self) -> Option<FailureReason> {
+        self.unaffordable.map(|rejected| rejected.reason)
+    }
+
+    pub fn get_idle_start(&self) -> Instant {
+        self.idle_since
+    }
+
+    /// Excludes `duration`, in which the search was not allowed to send, from its idle time.
+    pub fn postpone_idle_timeout(&mut self, duration: Duration) {
+        self.idle_since = self.idle_since + duration;
+        self.waiting_since = self.waiting_since.map(|since| since + duration);
+    }
+
+    /// Backs off for a random part of the remaining time, if the deadline is distant.
+    pub fn handle_congestion(&mut self, step: &mut Step<'_>) {
+        self.has_met_congestion = true;
+        let has_time = step.order.timeout > MAX_INTERACTIVE_TIMEOUT;
+        if has_time && !step.schedule.is_interactive && self.deferred_until <= step.now {
+            let spread = ((step.order.get_give_up_time() - step.now) / crate::knob("DIV", 4))
+                .min(MAX_INTERACTIVE_TIMEOUT);
+            self.deferred_until = step.now + spread.mul_f64(step.shared.random.random());
+            (self.idle_since, self.waiting_since) = (self.deferred_until, None);
+        }
+    }
+
+    pub fn handle_confirmation(&mut self, now: Instant) {
+        if !(self.is_last_attempt_confirmed
+            || self.has_met_congestion && crate::knob("NOHEDGE", 0) > 0)
+        {
+            self.attempts.advance_hedge(now.max(self.lock_arrival_at) + ACCEPT_GRACE_PERIOD);
+        }
+    }
+
+    pub fn handle_probe_refusal(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        route: &[Address],
+        failure: (usize, ReleaseCause),
+    ) {
+        self.record_failure(step, knowledge, route, failure);
+        if !self.is_last_attempt_confirmed {
+            self.probe_round_at = Some(step.now);
+        }
+    }
+
+    /// Handles the release of the attempt on `route`. Returns whether it was open.
+    pub fn handle_release(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        route: &[Address],
+        failure: (usize, ReleaseCause),
+    ) -> bool {
+        let Some(attempt) = self.attempts.remove_attempt(step.now, route) else { return false };
+        self.idle_since = step.now;
+        if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
+            step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
+            let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
+            let hops = step.shared.fee_demands.price_route(step.now, &graph, route, amount);
+            if sum_fees(&hops) > attempt.fee {
+                if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
+                    self.start_attempt(step, hops, attempt.delay, HEDGE_DELAY_FACTOR);
+                }
+                return true;
+            }
+        }
+        self.record_failure(step, knowledge, route, failure);
+        true
+    }
+
+    fn record_failure(
+        &mut self,
+        step: &mut Step<'_>,
+        knowledge: &mut Knowledge,
+        route: &[Address],
+        failure: (usize, ReleaseCause),
+    ) {
+        self.idle_since = self.idle_since.max(step.now);
+        let carried_delay = self.carry_delay.mul_f32(CARRIED_RETRY_DELAY_FACTOR);
+        let min_delay = match failure {
+            (0, _) => Duration::ZERO,
+            _ => carried_delay.min(step.order.timeout / 50),
+        };
+        knowledge.record_failure(step, (route, step.order.amount), failure, min_delay);
+    }
+
+    /// Sends the queries, the probes and the attempt that are due.
+    pub fn advance(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
+        self.has_met_congestion |= step.radio.is_congested() && crate::knob("OWN", 1) > 0;
+        self.watch_carried_attempts(step, plan);
+        if step.now < self.deferred_until {
+            return step.schedule_wake(self.deferred_until);
+        }
+        if self.is_attempt_allowed(step, &knowledge.probes, step.now) {
+            self.try_next_route(step, knowledge, plan);
+        }
+        self.send_probes(step, &mut knowledge.probes, plan);
+        let hedge_at = self.attempts.get_hedge_time();
+        if self.is_attempt_allowed(step, &knowledge.probes, hedge_at) {
+            step.schedule_wake(hedge_at);
+        }
+    }
+
+    /// Brings the hedge of carried attempts forward once a live path has appeared.
+    fn watch_carried_attempts(&mut self, step: &mut Step<'_>, plan: &Plan) {
+        if self.carry_delay.is_zero() || self.attempts.get_hedge_time() <= step.now {
+            return;
+        }
+        match plan.find_path(&plan.costs).filter(|path| plan.get_carry_delay(path).is_zero()) {
+            Some(path) => {
+                self.carry_delay = Duration::ZERO;
+                let delay = plan.get_delay(&path) + step.schedule.hedge_delay;
+                self.attempts.advance_hedge(step.now + delay);
+            }
+            None => step.schedule_wake(step.now + step.schedule.replan_interval),
+        }
+    }
+
+    fn is_attempt_allowed(&self, step: &Step<'_>, probes: &Probes, time: Instant) -> bool {
+        let is_confirmed = probes.iter_current(time).any(|probe| probe.round_trip.is_some());
+        let max_count = step.schedule.max_parallel_count
+            + CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(is_confirmed);
+        let max_count = if self.has_met_congestion {
+            max_count.min(crate::knob("MAXOPEN", 9) as usize)
+        } else {
+            max_count
+        };
+        let open_count = self.attempts.get_open().len();
+        !self.attempts.is_exhausted()
+            && open_count < max_count.min(step.order.max_open_attempt_count)
+            && (open_count == 0 || time >= self.attempts.get_hedge_time())
+    }
+
+    fn try_next_route(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
+        let now = step.now;
+        if self.try_confirmed_route(step, knowledge)
+            || self.attempts.get_open().len() >= step.schedule.max_parallel_count
+        {
+            return;
+        }
+        let (path, hops) = self.select_path(step, &knowledge.probes, plan).unwrap_or_default();
+        let (delay, route) = (plan.get_delay(&path), plan.get_route(&path));
+        let carry_delay = plan.get_carry_delay(&path);
+        let mut question = knowledge.create_question(now, plan, step.order.amount);
+        question.needs_alternatives = plan.is_poor(&path) || !carry_delay.is_zero();
+        let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
+        if can_improve && let Some(time) = knowledge.discovery.wait_for_neighbor(step, &question) {
+            return step.schedule_wake(time);
+        }
+        if route.is_empty() || self.attempts.is_open(&route) {
+            let next_round_at = knowledge.discovery.send_queries(step, &question);
+            step.schedule_wake(next_round_at);
+            step.schedule_wake(knowledge.failures.get_next_expiry(now));
+            return step.schedule_replan();
+        }
+        // Under congestion, silence is no sign of a missing route.
+        let is_silent = knowledge.probes.iter_overdue_routes(now).nth(1).is_some()
+            || (self.attempts.has_started() && step.schedule.is_interactive);
+        if plan.is_doubtful(&path)
+            || (is_silent && !(self.has_met_congestion && crate::knob("NOQUERY", 1) > 0))
+        {
+            knowledge.discovery.send_queries(step, &question);
+        }
+        self.carry_delay = carry_delay;
+        if let Some(time) = self.wait_for_probes(step, knowledge, plan, &path) {
+            if self.has_met_congestion {
+                self.idle_since = now;
+            }
+            return step.schedule_wake(time);
+        }
+        let hedge_factor = match carry_delay.is_zero() {
+            false => CARRIED_HEDGE_DELAY_FACTOR,
+            true if step.schedule.is_interactive && plan.is_poor(&path) => {
+                POOR_PATH_HEDGE_DELAY_FACTOR
+            }
+            true => HEDGE_DELAY_FACTOR,
+        };
+        plan.penalize_route(&route);
+        self.start_attempt(step, hops, delay, hedge_factor);
+    }
+
+    /// Locks on the fastest confirmed route that is still usable. Returns whether there is one.
+    fn try_confirmed_route(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge) -> bool {
+        let is_usable = |probe: &SentProbe| {
+            check_affordable(step, &probe.hops).is_ok()
+                && !self.attempts.is_open(&probe.route)
+                && !iter_hops(step.get_payer(), &probe.route)
+                    .any(|hop| knowledge.failures.is_excluded(step.now, hop))
+        };
+        let Some((hops, delay)) = knowledge.probes.take_confirmed_route(step.now, is_usable) else {
+            return false;
+        };
+        self.carry_delay = Duration::ZERO;
+        self.start_attempt(step, hops, delay, HEDGE_DELAY_FACTOR);
+        self.is_last_attempt_confirmed = true;
+        self.probe_round_at = Some(self.attempts.get_hedge_time());
+        true
+    }
+
+    /// The cheapest path if it can arrive in time, and otherwise the cheapest that may be live.
+    fn select_path(
+        &mut self,
+        step: &Step<'_>,
+        probes: &Probes,
+        plan: &mut Plan,
+    ) -> Option<(Vec<path::Hop>, Vec<Hop>)> {
+        let result = find_affordable_path(step, plan);
+        self.unaffordable = result.as_ref().err().copied().flatten();
+        let (path, hops) = result.ok()?;
+        let min_delay = plan.get_carry_delay(&path).mul_f32(MIN_DELAY_FACTOR);
+        let is_stuck = step.order.timeout <= MAX_INTERACTIVE_TIMEOUT
+            && plan.model.is_outage_rare()
+            && plan.find_carried_hop(&path) == Some(0);
+        if !is_stuck && step.now + min_delay < step.order.get_give_up_time() {
+            return Some((path, hops));
+        }
+        // The mesh may not know of a live path that exists.
+        if step.schedule.is_interactive && probes.get_sent_count() == 0 {
+            self.probe_round_at.get_or_insert(step.now);
+        }
+        let path = plan.find_path(&plan.block_nodes(|reach| !reach.may_be_live()))?;
+        let hops = plan.price_path(step, &path, step.order.amount);
+        check_affordable(step, &hops).is_ok().then_some((path, hops))
+    }
+
+    /// Starts probing if a lock on `path` is likely to fail. Returns until when that lock waits.
+    fn wait_for_probes(
+        &mut self,
+        step: &Step<'_>,
+        knowledge: &Knowledge,
+        plan: &Plan,
+        path: &[path::Hop],
+    ) -> Option<Instant> {
+        let (now, order, is_interactive) = (step.now, step.order, step.schedule.is_interactive);
+        let sent_count = knowledge.probes.get_sent_count();
+        // Without the exception, a relay's limit on probes would cap a stream of payments to a phone.
+        let may_be_absent = plan.graph.is_phone(order.payee)
+            && !step.shared.cache.has_recent_accept(now, order.payee);
+        let is_risky = self.attempts.has_started()
+            || sent_count > 0
+            || plan.count_unlocated_relays(path) > 0
+            || plan.find_carried_hop(path).is_some()
+            || self.has_met_congestion
+            || (!is_interactive && may_be_absent);
+        // A probe is not carried. An interactive payment also probes for a live alternative.
+        let is_live = self.carry_delay.is_zero();
+        let is_useful = if is_interactive { is_risky || !is_live } else { is_risky && is_live };
+        if path.len() == 1 || !is_useful {
+            return None;
+        }
+        if self.waiting_since.is_none() {
+            self.probe_round_at = Some(now);
+        }
+        let route = plan.get_route(path);
+        let timeout = if is_interactive
+            && self.has_met_congestion
+            && is_live
+            && (crate::knob("PROBEFIRST", 0) > 0
+                || crate::knob("NOHEDGE", 0) > 0 && !self.attempts.get_open().is_empty())
+        {
+            order.timeout
+        } else if is_interactive {
+            Duration::ZERO
+        } else if knowledge.failures.predicts_refusal(step.get_payer(), &route) {
+            order.timeout
+        } else if self.has_met_congestion {
+            order.timeout * crate::knob("BLIND", 7) / 10
+        } else {
+            (order.timeout / 8).min(Duration::from_secs(100))
+        };
+        let wait_until = *self.waiting_since.get_or_insert(now) + timeout;
+        (now < wait_until && sent_count < MAX_PROBE_COUNT).then_some(wait_until)
+    }
+
+    /// Probes the cheapest routes that overlap little, if a round is due.
+    fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
+        let now = step.now;
+        if self.probe_round_at.take_if(|time| *time <= now).is_some() {
+            self.run_probe_round(step, probes, plan);
+            let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
+            if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {
+                let interval = step.schedule.hedge_delay.max((now - self.deferred_until) / 4);
+                self.probe_round_at = Some(now + interval);
+            }
+        }
+        step.schedule_wake(self.probe_round_at);
+    }
+
+    fn run_probe_round(&self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
+        let (now, amount) = (step.now, step.order.amount);
+        let mut costs = plan.block_nodes(|reach| {
+            reach.get_carry_ms() > MAX_PROBED_DELAY_MS && !reach.may_be_live()
+        });
+        let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
+        let mut free_count = match PROBE_COUNTS[relay_count.min(PROBE_COUNTS.len() - 1)] {
+            _ if self.has_met_congestion
+                && crate::knob("ONEPROBE", 1) > u32::from(step.schedule.is_interactive) =>
+            {
+                1
+            }
+            count if step.schedule.is_interactive => count,
+            count => count / 2,
+        };
+        for probe in probes.iter_current(now) {
+            plan.add_route_penalty(&mut costs, &probe.route);
+            free_count = free_count.saturating_sub(usize::from(now < probe.overdue_at));
+        }
+        for _ in 0..free_count.min(MAX_PROBE_COUNT.saturating_sub(probes.get_sent_count())) {
+            let Some(path) = plan.find_path(&costs) else { return };
+            let route = plan.get_route(&path);
+            plan.add_route_penalty(&mut costs, &route);
+            let is_probed = probes.iter_current(now).any(|probe| probe.route == route);
+            if !is_probed && !self.attempts.is_open(&route) {
+                let hops = plan.price_path(step, &path, amount);
+                probes.send_probe(step, hops, plan.get_live_delay(&path), Some(amount));
+            }
+        }
+    }
+
+    pub fn start_attempt(
+        &mut self,
+        step: &mut Step<'_>,
+        hops: Vec<Hop>,
+        delay: Duration,
+        hedge_factor: f32,
+    ) {
+        self.attempts.start_attempt(step, hops, delay, hedge_factor);
+        let live_delay = delay.saturating_sub(self.carry_delay);
+        (self.waiting_since, self.lock_arrival_at) = (None, step.now + live_delay);
+        self.is_last_attempt_confirmed = false;
+        if self.carry_delay.is_zero() {
+            step.expect_reply(step.now + crate::knob("LEASE", 2) * delay);
+        } else {
+            step.schedule_wake(step.now + step.schedule.replan_interval);
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Quotes, fees, splits and batches in towns that `ledger setup` creates.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::fs;
+use std::net::SocketAddr;
+use std::ops::Index;
+
+use meshpay_protocol::Amount;
+use meshpay_runtime::Home;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::network::{FEE_CENTS, Network, Node, draw_loopback_address};
+use crate::process::{assert_contains, wait_until};
+
+/// Both ends of a channel, and the cents of each. A name that starts with `kiosk` is a kiosk.
+type Channel = (String, String, u64, u64);
+
+fn make_channel(first: &str, second: &str, first_cents: u64, second_cents: u64) -> Channel {
+    (first.into(), second.into(), first_cents, second_cents)
+}
+
+/// Running nodes with a link along each channel.
+struct RosterTown {
+    nodes: BTreeMap<String, Node>,
+    /// From `addresses.csv`, so without routing hints.
+    addresses: BTreeMap<String, String>,
+    network: Network,
+}
+
+impl Index<&str> for RosterTown {
+    type Output = Node;
+
+    fn index(&self, name: &str) -> &Node {
+        &self.nodes[name]
+    }
+}
+
+impl RosterTown {
+    fn start(channels: &[Channel]) -> Self {
+        let ip = draw_loopback_address();
+        let mut network = Network::load(tempfile::tempdir().unwrap(), format!("{ip}:7400"), 0);
+        network.start_ledger();
+        let mut peers = BTreeMap::<&str, Vec<&str>>::new();
+        for (first, second, ..) in channels {
+            peers.entry(first).or_default().push(second);
+            peers.entry(second).or_default().push(first);
+        }
+        let mut roster = String::from("name,kind,peer,deposit,peer_deposit\n");
+        let get_kind = |name: &str| if name.starts_with("kiosk") { "kiosk" } else { "phone" };
+        peers.keys().for_each(|name| writeln!(roster, "{name},{},,,", get_kind(name)).unwrap());
+        for (first, second, first_cents, second_cents) in channels {
+            let kind = get_kind(first);
+            let [deposit, peer_deposit] = [*first_cents, *second_cents].map(Amount);
+            writeln!(roster, "{first},{kind},{second},{deposit},{peer_deposit}").unwrap();
+        }
+        let [path, homes] = ["town.csv", "homes"].map(|name| network.directory.path().join(name));
+        fs::write(&path, roster).unwrap();
+        let [path_text, homes_text] = [&path, &homes].map(|path| path.to_str().unwrap());
+        network.run_ledger_command(&["setup", path_text, "--homes", homes_text]);
+        network.kill_ledger();
+        let mut reader = csv::Reader::from_path(homes.join("addresses.csv")).unwrap();
+        let rows = reader.deserialize::<BTreeMap<String, String>>().map(Result::unwrap);
+        let addresses = rows.map(|row| (row["name"].clone(), row["address"].clone())).collect();
+        let sockets: BTreeMap<&str, SocketAddr> =
+            peers.keys().zip(7500..).map(|(&name, port)| (name, (ip, port).into())).collect();
+        let start_node = |(&name, peers): (&&str, &Vec<&str>)| {
+            let mut node = Node { home: Home::new(homes.join(name)), process: None };
+            node.edit_config(|config| {
+                config.udp_listen = sockets[name].into();
+                config.api_listen = sockets[name];
+                config.neighbors =
+                    peers.iter().map(|peer| sockets[peer].to_string().parse().unwrap()).collect();
+                config.fees.base_cents = FEE_CENTS as u64;
+            });
+            node.start();
+            (name.to_owned(), node)
+        };
+        Self { nodes: peers.iter().map(start_node).collect(), addresses, network }
+    }
+
+    fn wait_until_idle(&self) {
+        self.nodes.values().for_each(|node| wait_until("the node is idle", || node.is_idle()));
+    }
+
+    fn change_fee(&self, relay: &str, base_cents: u64) {
+        let process = self[relay].get_process();
+        let count_reloads = || process.get_log().matches("reloaded").count();
+        let reload_count = count_reloads();
+        self[relay].edit_config(|config| config.fees.base_cents = base_cents);
+        process.send_signal(Signal::HUP);
+        wait_until("the relay has reloaded its fees", || count_reloads() > reload_count);
+    }
+
+    #[track_caller]
+    fn pay_payee(&self, arguments: &[&str]) -> Value {
+        self["payer"].run_json(&[&["pay", &self.addresses["payee"]], arguments].concat())
+    }
+}
+
+fn start_line() -> RosterTown {
+    let town = RosterTown::start(&[
+        make_channel("payer", "kiosk", 10_000, 0),
+        make_channel("kiosk", "payee", 10_000, 0),
+    ]);
+    town.wait_until_idle();
+    town
+}
+
+/// The payer reaches the payee through each of `kiosk_count` kiosks.
+fn start_fan(kiosk_count: usize, payer_cents: u64, kiosk_cents: u64) -> RosterTown {
+    let kiosks = (0..kiosk_count).map(|index| format!("kiosk-{index}"));
+    let channels = kiosks.flat_map(|kiosk| {
+        [
+            make_channel("payer", &kiosk, payer_cents, 0),
+            make_channel(&kiosk, "payee", kiosk_cents, 0),
+        ]
+    });
+    RosterTown::start(&Vec::from_iter(channels))
+}
+
+#[test]
+fn parts_through_one_kiosk_stay_within_its_share() {
+    let town = RosterTown::start(&[
+        make_channel("payer", "kiosk-a", 12_000, 0),
+        make_channel("kiosk-a", "kiosk-b", 12_000, 0),
+        make_channel("kiosk-b", "payee", 6_000, 0),
+        make_channel("kiosk-b", "kiosk-c", 6_000, 0),
+        make_channel("kiosk-c", "payee", 6_000, 0),
+    ]);
+    town.wait_until_idle();
+    // Two parts may lock 90.00 of kiosk-a's 120.00, with three fees of later relays.
+    let expected_cents = 9_000 - 3 * FEE_CENTS;
+    wait_until("the payer knows both routes", || {
+        let arguments = ["pay", &town.addresses["payee"], "--all", "--quote", "--json"];
+        town["payer"].run(&arguments).parse_json()["part_count"] == 2
+    });
+    let payment = town.pay_payee(&["--all"]);
+    assert_eq!(payment["amount_cents"], expected_cents, "{payment}");
+    assert_eq!(payment["fee_cents"], 5 * FEE_CENTS);
+}
+
+#[test]
+fn quote_and_payment_use_a_changed_fee() {
+    let town = start_line();
+    assert_eq!(town.pay_payee(&["1.00"])["fee_cents"], FEE_CENTS);
+    for expected_cents in [30, 5, 0, 45] {
+        town.change_fee("kiosk", expected_cents);
+        assert_eq!(town.pay_payee(&["1.00", "--quote"])["fee_cents"], expected_cents);
+        assert_eq!(town.pay_payee(&["1.00"])["fee_cents"], expected_cents);
+    }
+}
+
+#[test]
+fn fee_that_was_too_high_stops_no_payment_once_it_is_lowered() {
+    let town = RosterTown::start(&[
+        make_channel("payer", "kiosk-a", 10_000, 0),
+        make_channel("kiosk-a", "kiosk-b", 10_000, 0),
+        make_channel("kiosk-b", "payee", 10_000, 0),
+    ]);
+    town.wait_until_idle();
+    town.change_fee("kiosk-b", 70);
+    let exit = town["payer"].run(&["pay", &town.addresses["payee"], "1.00", "--json"]);
+    assert_contains(&exit.expect_code(3).stdout, "fee_too_high");
+    town.change_fee("kiosk-b", 7);
+    assert_eq!(town.pay_payee(&["1.00"])["fee_cents"], 7 + FEE_CENTS);
+}
+
+#[test]
+fn split_that_lacks_only_its_fees_says_so() {
+    // The first payee could take more, and the second exactly the amount.
+    for (payer_cents, kiosk_cents) in [(1_000, 1_500), (1_001, 1_000)] {
+        let town = start_fan(3, payer_cents, kiosk_cents);
+        town.wait_until_idle();
+        let exit = town["payer"].run(&["pay", &town["payee"].get_address(), "30.00"]);
+        assert_contains(&exit.expect_code(3).stdout, "with the relays' fee of 0.06");
+    }
+}
+
+/// Pays `wallet_count` wallets behind a ring of 8 kiosks.
+fn pay_all_without_hints(wallet_count: usize) {
+    let get_kiosk = |index| format!("kiosk-{}", index % 8);
+    let wallets = Vec::from_iter((0..wallet_count).map(|index| format!("wallet-{index}")));
+    let mut channels = vec![make_channel("payer", "kiosk-0", 1_000_000, 0)];
+    channels.extend((0..8).map(|index| (get_kiosk(index), get_kiosk(index + 1), 500_000, 500_000)));
+    channels
+        .extend(wallets.iter().zip(0..).map(|(it, index)| (get_kiosk(index), it.clone(), 900, 0)));
+    let town = RosterTown::start(&channels);
+    let mut list = String::from("name,address,amount\n");
+    wallets.iter().for_each(|name| writeln!(list, "{name},{},5", town.addresses[name]).unwrap());
+    let path = town.network.directory.path().join("list.csv");
+    fs::write(&path, list).unwrap();
+    town["payer"].run(&["pay-all", path.to_str().unwrap(), "--batch", "aid"]).expect_code(0);
+    for name in &wallets {
+        wait_until("the wallet holds its 5.00", || town[name].get_balance() == 500);
+    }
+}
+
+#[test]
+fn batch_pays_100_addresses_without_hints() {
+    pay_all_without_hints(100);
+}
+
+#[test]
+#[ignore = "runs 509 processes"]
+fn batch_pays_500_addresses_without_hints() {
+    pay_all_without_hints(500);
+}
