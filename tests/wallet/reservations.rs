@@ -1,6 +1,7 @@
 //! Reservations: paying a vendor while every relay is off, and the channels catching up.
 
 use std::fs;
+use std::time::Duration;
 
 use meshpay_runtime::model::format_amount;
 use rustix::process::Signal;
@@ -12,6 +13,7 @@ use crate::outcomes::wipe_store;
 use crate::process::{Process, assert_contains, wait_until};
 
 const VENDOR: usize = 4;
+const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
 
 /// Starts four channels in a line, and a link between its two ends.
 fn start_town() -> Network {
@@ -29,7 +31,7 @@ fn start_town() -> Network {
     network
 }
 
-fn get_cents(node: &Node, field: &str) -> i64 {
+pub fn get_cents(node: &Node, field: &str) -> i64 {
     node.run_json(&["balance"])[field].as_i64().unwrap()
 }
 
@@ -177,13 +179,14 @@ fn paying_all_empties_the_balance_and_leaves_the_reservation() {
 }
 
 /// Makes a purchase of node 0 at node 2 so slow that the wallet reserves there. Returns how much.
-fn trigger_automatic_reservation(network: &Network) -> i64 {
+pub fn trigger_automatic_reservation(network: &Network) -> i64 {
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     let invoice = vendor.create_invoice("6.00", "").1;
     let get_phase = || payer.run_json(&["reservation", "list"])[0]["phase"].clone();
     vendor.get_process().send_signal(Signal::STOP);
     let mut payment = Process::spawn(payer.create_command(&["pay", &invoice]));
-    wait_until("the wallet reserves", || !get_phase().is_null());
+    wait_until("the payment has a lock", || get_cents(payer, "locked_cents") > 0);
+    std::thread::sleep(SLOW_PURCHASE_TIME);
     vendor.get_process().send_signal(Signal::CONT);
     assert_eq!(payment.wait_for_exit(), Some(0));
     wait_until("the reservation is open", || get_phase() == "open");

@@ -33,6 +33,10 @@ impl Admission for Policy<'_> {
         )
     }
 
+    fn is_carried(&self, peer: meshpay_base::Address) -> bool {
+        self.mesh.is_probably_carried(self.now, peer)
+    }
+
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
         let radio = MeshRadio { mesh: self.mesh, now: self.now };
         let delay = match radio.estimate_path(offer.peer) {

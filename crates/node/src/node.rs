@@ -246,6 +246,7 @@ impl Node {
             self.waiters.get_next_deadline(),
             self.visits.get_next_deadline(),
             self.get_channel_query_deadline(),
+            self.reservations.get_next_deadline(),
             self.policy_driver.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().min()

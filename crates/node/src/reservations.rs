@@ -28,6 +28,11 @@ const MAX_FAILED_COUNT: usize = 32;
 /// search of hours would otherwise offer dozens to a beneficiary that has no room.
 const MAX_FUNDING_LOCK_COUNT: usize = 4;
 
+/// The router knows only radio paths, so it takes a route over the internet for a carried one. It is
+/// given the time for that, and asked again at short intervals while the peers fill its table.
+const ONLINE_ROUTER_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
+const ONLINE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A reservation whose search is running.
 #[derive(Debug)]
 struct ReservationSearch {
@@ -35,6 +40,8 @@ struct ReservationSearch {
     /// Its view while it has no funding lock.
     view: ReservationView,
     failed_lock_count: usize,
+    /// Present if the search began while the internet was up. It ends then, or with the internet.
+    online_deadline: Option<Instant>,
 }
 
 /// What a node keeps of reservations besides the engine's records. A boot loses it.
@@ -44,9 +51,14 @@ pub(crate) struct Reservations {
     failed: VecDeque<ReservationView>,
     /// The searches of the payments that a voucher is expected to pay.
     deferred_searches: BTreeMap<PaymentId, RouteRequest>,
+    online_retry_at: Option<Instant>,
 }
 
 impl Reservations {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.online_retry_at
+    }
+
     /// The reservations that this node funds, or looks for a route for.
     pub fn list_outgoing(&self, engine: &Engine) -> Vec<ReservationView> {
         let searching = self.searches.values().map(|search| &search.view);
@@ -97,20 +109,43 @@ impl Node {
             phase: ReservationPhase::Opening,
             path: None,
         };
-        self.reservations
-            .searches
-            .insert(id, ReservationSearch { order, view: view.clone(), failed_lock_count: 0 });
+        let mut deadline = now.monotonic + timeout;
+        let online_deadline = self.is_online(now.monotonic).then_some(deadline);
+        if online_deadline.is_some() {
+            deadline = deadline.max(now.monotonic + ONLINE_ROUTER_TIMEOUT);
+            self.reservations.online_retry_at.get_or_insert(now.monotonic + ONLINE_RETRY_INTERVAL);
+        }
+        let search =
+            ReservationSearch { order, view: view.clone(), failed_lock_count: 0, online_deadline };
+        self.reservations.searches.insert(id, search);
         let request = RouteRequest {
             payee: beneficiary.key.to_address(),
             hints: beneficiary.hints.clone(),
             amount: capacity,
             max_fee,
-            deadline: now.monotonic + timeout,
+            deadline,
             is_invoice: false,
         };
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
         self.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
         Ok(view)
+    }
+
+    /// Continues or ends the searches that began while the internet was up.
+    pub(crate) fn retry_online_searches(&mut self, now: Instant) {
+        if self.reservations.online_retry_at.take_if(|retry_at| *retry_at <= now).is_none() {
+            return;
+        }
+        let (searches, is_online) = (self.reservations.searches.iter(), self.is_online(now));
+        let deadlines = searches.filter_map(|(id, search)| Some((*id, search.online_deadline?)));
+        for (id, deadline) in Vec::from_iter(deadlines) {
+            if is_online && now < deadline {
+                self.reservations.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
+            } else {
+                self.give_up_reservation(now, id, FailureReason::Timeout);
+            }
+        }
+        self.pathfinder.router.handle_reachability_changed(now);
     }
 
     /// Closes the reservation `id` at either end. Returns its view, or `None` if there is none.

@@ -1,12 +1,22 @@
 //! Moves packets between the live routes and the replication.
 
-use meshpay_base::{Instant, LinkId};
+use meshpay_base::{Address, Instant, LinkId};
 
 use super::{Mesh, Role};
+use crate::PathEstimate;
 use crate::replication::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
 impl Mesh {
+    /// Whether a message to `destination` would probably be replicated.
+    pub fn is_probably_carried(&self, now: Instant, destination: Address) -> bool {
+        match self.estimate_path(now, destination, None) {
+            PathEstimate::Live { .. } => false,
+            PathEstimate::Unknown => self.replicator.is_hedging_useful(now),
+            PathEstimate::Unreachable => true,
+        }
+    }
+
     /// Starts the replication of `packet` if it may be carried, unless this node has done so.
     pub(super) fn replicate(&mut self, now: Instant, packet: &mut Packet) {
         if packet.commitment.is_none() || packet.is_replicated_here {

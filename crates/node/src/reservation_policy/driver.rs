@@ -290,6 +290,7 @@ impl Node {
     pub(crate) fn handle_policy_timeout(&mut self, now: Now, store: &dyn Store) {
         let (instant, time) = self.get_times(now);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
+        self.retry_online_searches(instant);
         let actions = std::mem::take(&mut self.policy_driver.due_actions);
         self.apply_actions(now, store, actions);
         while is_due(self.policy_driver.policy.get_next_deadline()) {
@@ -330,8 +331,7 @@ impl Node {
 
     /// A preparation continues only while the internet is up.
     fn continue_preparation(&mut self, now: Now, store: &dyn Store) {
-        let peers = Vec::from_iter(self.engine.iter_channels().map(|it| it.peer.to_address()));
-        if !peers.into_iter().any(|peer| self.has_internet_link(now.monotonic, peer)) {
+        if !self.is_online(now.monotonic) {
             return self.policy_driver.policy.end_preparation();
         }
         let jitter = f32::from(self.engine.draw_reservation_id().0[0]) / 256.0;

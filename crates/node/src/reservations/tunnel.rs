@@ -17,6 +17,11 @@ impl Node {
         matches!(self.mesh.estimate_path(now, peer, None), PathEstimate::Live { hop_count: 0, .. })
     }
 
+    /// Whether any channel peer has an internet link.
+    pub(crate) fn is_online(&self, now: Instant) -> bool {
+        self.engine.iter_channels().any(|it| self.has_internet_link(now, it.peer.to_address()))
+    }
+
     /// Sends `packed`, the encrypted `message`, through the tunnel if it belongs to a reservation
     /// whose next hop has an internet link. Returns whether the mesh need not send it too.
     pub(crate) fn tunnel_message(

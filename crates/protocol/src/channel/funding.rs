@@ -153,9 +153,14 @@ impl Channel {
         signed.chain(queued).chain(&entry.claim).max_by_key(|claim| claim.voucher.total)
     }
 
-    /// Appends a batch of ends and adds to `list`. Claims follow only if the list is sent anyway,
-    /// or if `are_claims_due`, since a list blocks this end's next one for a round trip.
-    pub fn append_funding_operations(&mut self, list: &mut OperationList, are_claims_due: bool) {
+    /// Appends a batch of ends to `list`. Adds and claims follow only if the list is sent anyway, or
+    /// if they are due, since a list blocks this end's next one for a round trip.
+    pub fn append_funding_operations(
+        &mut self,
+        list: &mut OperationList,
+        are_adds_due: bool,
+        are_claims_due: bool,
+    ) {
         let batch_size = if list.is_empty() { FUNDING_BATCH_SIZE } else { PIGGYBACK_BATCH_SIZE };
         let max_length = list.len() + batch_size;
         let incoming = self.peer_state().funding.clone();
@@ -174,8 +179,10 @@ impl Channel {
                 list.push(Operation::End { index: key.0, claim, reason });
             }
         }
-        let add_count = queue.locks.len().min(free_count).min(max_length - list.len());
-        list.extend(queue.locks.drain(..add_count).map(|(lock, _)| Operation::AddFunding(lock)));
+        if are_adds_due || are_claims_due || !list.is_empty() {
+            let count = queue.locks.len().min(free_count).min(max_length - list.len());
+            list.extend(queue.locks.drain(..count).map(|(lock, _)| Operation::AddFunding(lock)));
+        }
         while (are_claims_due || !list.is_empty())
             && list.len() < max_length
             && let Some((key, claim)) = queue.pop_claim()

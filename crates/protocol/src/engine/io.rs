@@ -31,6 +31,11 @@ pub trait Admission {
 
     /// Whether a message to `peer` is expected to arrive within seconds.
     fn is_reachable(&self, peer: Address) -> bool;
+
+    /// Whether a message to `peer` is expected to take minutes.
+    fn is_carried(&self, _peer: Address) -> bool {
+        false
+    }
 }
 
 /// A lock that this node could offer, and the condition of its channel.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_history::StateCause;
 
+use super::funding::find_funding_queue_time;
 use super::timing::write_times;
 use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, Transmission};
@@ -16,7 +17,7 @@ use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::state::Operation;
 use crate::terms::Proof;
 
-/// How often a channel with deferred claims checks whether its peer has become reachable. The
+/// How often a channel with deferred operations checks whether its peer has become reachable. The
 /// interval doubles from the first value to the second.
 const REACHABILITY_POLL_INTERVALS: [Duration; 2] =
     [Duration::from_secs(1), Duration::from_secs(10)];
@@ -43,7 +44,7 @@ impl ChannelSet {
         touched.into_iter().flat_map(|id| self.touch(id).take_unviable_funding_locks(now)).collect()
     }
 
-    /// When the first queued lock expires, or deferred claims may be due.
+    /// When the first queued lock expires, or deferred operations may be due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.timers.first().map(|(deadline, _)| *deadline)
     }
@@ -67,7 +68,9 @@ impl ChannelSet {
         let is_busy = channel.iter_unresolved_locks().next().is_some()
             || channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
         let [min_interval, max_interval] = REACHABILITY_POLL_INTERVALS;
-        let deferred_since = channel.funding_queue.claims_since.filter(|_| channel.can_propose());
+        let deferred_since =
+            channel.funding_queue.claims_since.max(find_funding_queue_time(channel));
+        let deferred_since = deferred_since.filter(|_| channel.can_propose());
         let poll_at =
             deferred_since.map(|since| now + (now - since).clamp(min_interval, max_interval));
         let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);

@@ -20,6 +20,15 @@ const MAX_LOCK_PRIORITY_DELAY: Duration = Duration::from_secs(3);
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
+/// How long it waits for a list that is sent anyway, if lists to the peer are carried.
+const MAX_FUNDING_DELAY: Duration = Duration::from_secs(30 * 60);
+
+/// When the oldest unsigned funding lock of `channel` was queued.
+pub(super) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
+    let (_, expires_at) = channel.funding_queue.locks.first()?;
+    Some(Instant(expires_at.0 - QUEUE_TIMEOUT.as_micros() as u64))
+}
+
 /// A funding lock in a committed state, or in the ledger's outcome of a closed channel.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct KnownFundingLock<'a> {
@@ -216,7 +225,10 @@ impl ChannelSet {
                 && channel.peer_state().iter_open_locks().next().is_some();
             delay >= max_delay || !is_lock_first && admission.is_reachable(channel.peer_address)
         };
-        channel.append_funding_operations(list, are_claims_due);
+        let are_adds_due = find_funding_queue_time(channel).is_some_and(|queued_at| {
+            now - queued_at >= MAX_FUNDING_DELAY || !admission.is_carried(channel.peer_address)
+        });
+        channel.append_funding_operations(list, are_adds_due, are_claims_due);
         if list.is_empty() {
             return;
         }
