@@ -33,6 +33,7 @@ pub(super) fn select_link(options: &GeneratorOptions) -> LinkSettings {
             device_rate_bps: Some(500_000),
             ..LinkSettings::default()
         },
+        Preset::Payday => LinkSettings { rate_bps: 100_000, ..LinkSettings::default() },
         _ => LinkSettings::default(),
     }
 }

@@ -155,7 +155,7 @@ impl GeneratorOptions {
         self.duration_s.unwrap_or(self.preset.get_parameters().payment_duration_s)
     }
 
-    /// Returns when the burst of `aid-truck` or `disbursement` starts and the busiest kiosks reboot.
+    /// Returns when a preset's burst starts and the busiest kiosks reboot.
     pub fn get_half_time_s(&self) -> f64 {
         self.get_payment_duration_s() / 2.0
     }

@@ -26,8 +26,6 @@ const LONG_TIMEOUT_S: RangeInclusive<u64> = 1200..=3600;
 const DAY_TO_PEAK_RATIO: f64 = 1.5;
 /// How far wages and supplier payments move up in the ranking by amount, which spans 1.
 const RETURN_RANK_BONUS: f64 = 0.5;
-const REFERENCE_BURST_PAYMENT_COUNT: f64 = 5000.0;
-const BURST_DURATION_US: u64 = 10 * SECOND_US;
 const BURST_TIMEOUT_US: u64 = 600 * SECOND_US;
 const REFERENCE_DISBURSEMENT_COUNT: f64 = 1000.0;
 const DISBURSEMENT_DURATION_US: u64 = 120 * SECOND_US;
@@ -38,6 +36,19 @@ const NEIGHBOR_DISTANCE_M: f64 = 150.0;
 const MIN_MEETING_US: u64 = 25 * SECOND_US;
 /// Random draws per payment, after which a town is taken to have no more suitable pairs.
 const MAX_DRAWS_PER_PAYMENT: usize = 100;
+
+/// Remote payments between strangers, from half time on.
+struct Burst {
+    /// At the size of Port Halder.
+    payment_count: f64,
+    duration_us: u64,
+    timeout_us: u64,
+}
+
+const AID_TRUCK_BURST: Burst =
+    Burst { payment_count: 5000.0, duration_us: 10 * SECOND_US, timeout_us: BURST_TIMEOUT_US };
+const PAYDAY_BURST: Burst =
+    Burst { payment_count: 8000.0, duration_us: 120 * SECOND_US, timeout_us: 150 * SECOND_US };
 
 #[derive(Clone, Copy)]
 enum RemotePurpose {
@@ -100,9 +111,7 @@ pub(super) fn generate_payments(
             payment.timeout_us = rng.random_range(LONG_TIMEOUT_S) * SECOND_US;
         }
     }
-    if options.preset == Preset::AidTruck {
-        payments.extend(draw_burst(options, town, &payments));
-    }
+    payments.extend(draw_burst(options, town, &payments));
     payments.extend(draw_disbursements(options, town));
     payments.sort_by_key(|payment| payment.time_us);
     payments
@@ -246,23 +255,28 @@ fn assign_amounts(payments: &mut [Payment], phone_ids: Range<NodeId>, rng: &mut 
     }
 }
 
-/// Draws the burst of `aid-truck`, between pairs of residents that appear in no other payment.
+/// Draws the preset's burst, between pairs of residents that appear in no other payment.
 fn draw_burst(options: &GeneratorOptions, town: &Town, payments: &[Payment]) -> Vec<Payment> {
+    let burst = match options.preset {
+        Preset::AidTruck => AID_TRUCK_BURST,
+        Preset::Payday => PAYDAY_BURST,
+        _ => return Vec::new(),
+    };
     let rng = &mut options.create_rng(Stream::Burst);
     let finder = &mut PathFinder::new(&town.graph);
     let sort_pair = |first: NodeId, second: NodeId| (first.min(second), first.max(second));
     let mut pairs: HashSet<_> = payments.iter().map(|p| sort_pair(p.payer, p.payee)).collect();
-    let count = (REFERENCE_BURST_PAYMENT_COUNT * options.get_size_ratio()).round() as usize;
+    let count = (burst.payment_count * options.get_size_ratio()).round() as usize;
     let start_us = (options.get_half_time_s() * SECOND_US as f64) as u64;
     let draws = (0..count * MAX_DRAWS_PER_PAYMENT).filter_map(|_| {
         let [payer, payee] = [(); 2].map(|()| rng.random_range(town.layout.get_phone_ids()));
         let is_new = is_payable(finder, [payer, payee]) && pairs.insert(sort_pair(payer, payee));
         is_new.then(|| Payment {
-            time_us: draw_time_us(start_us..start_us + BURST_DURATION_US, rng),
+            time_us: draw_time_us(start_us..start_us + burst.duration_us, rng),
             payer,
             payee,
             amount_cents: draw_amount_cents(rng),
-            timeout_us: BURST_TIMEOUT_US,
+            timeout_us: burst.timeout_us,
             method: Method::Address,
         })
     });

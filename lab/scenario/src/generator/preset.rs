@@ -35,6 +35,8 @@ pub enum Preset {
     Bluetooth,
     /// Port Halder, where three agencies each pay 1,000 strangers within 2 minutes
     Disbursement,
+    /// Port Halder on 100 kbit/s links, with 8,000 remote payments within 2 minutes at half time
+    Payday,
 }
 
 /// How activity depends on the time of day.
@@ -140,6 +142,12 @@ impl Preset {
                 has_long_timeouts: false,
                 has_phone_hubs: true,
                 ..SCATTERED_DAYS
+            },
+            Self::Payday => PresetParameters {
+                payment_duration_s: 1500.0,
+                funding_factor: 2.0,
+                has_market: true,
+                ..PORT_HALDER
             },
             Self::Bluetooth | Self::Disbursement => {
                 PresetParameters { funding_factor: 2.0, has_market: true, ..PORT_HALDER }
