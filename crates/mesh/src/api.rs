@@ -16,10 +16,16 @@ pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
 pub enum Priority {
     /// Ends a lock. Payment traffic.
     Resolve,
-    /// Starts a lock. Payment traffic.
+    /// Starts a lock that a person waits for. Payment traffic.
     Lock,
-    /// Searches for a channel path.
+    /// Searches for the channel path of such a lock, or repairs radio routes.
     Discovery,
+    /// Starts any other lock. Payment traffic.
+    RemoteLock,
+    /// Searches for the channel path of such a lock.
+    Background,
+    /// A copy for a neighbor's store. Payment traffic.
+    Replica,
     /// Maintains routing state.
     Upkeep,
 }
@@ -27,7 +33,7 @@ pub enum Priority {
 impl Priority {
     /// Whether messages of this class count as payment traffic.
     pub fn is_payment(self) -> bool {
-        self <= Priority::Lock
+        matches!(self, Self::Resolve | Self::Lock | Self::RemoteLock | Self::Replica)
     }
 }
 
@@ -128,7 +134,8 @@ pub enum Event {
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
-    /// A message from this node found no live route or no queue space. It may still arrive late.
+    /// A message from this node found no live route. It may still arrive late. Congestion never
+    /// causes this event.
     Undeliverable {
         /// The message's destination.
         destination: Address,
@@ -172,13 +179,13 @@ pub struct MeshStatistics {
     pub replica_eviction_count: u64,
     /// Packets dropped because no route appeared in time.
     pub no_route_drop_count: u64,
-    /// Packets dropped because a queue was full.
+    /// Packets dropped because a queue was full, or held them for too long.
     pub queue_drop_count: u64,
     /// Packets dropped at the hop limit.
     pub hop_limit_drop_count: u64,
     /// Links that stopped acknowledging before the driver reported their end.
     pub link_stall_count: u64,
-    /// The most `Discovery` and `Upkeep` frames that one `Resolve` packet waited for on a link,
+    /// The most frames of classes below `Lock` that one `Resolve` packet waited for on a link,
     /// without their retransmissions.
     pub max_resolve_wait_frame_count: u32,
     /// Link messages refused because the neighbor exceeded its rate.

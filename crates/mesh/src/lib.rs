@@ -4,6 +4,7 @@
 mod api;
 mod backbone;
 mod config;
+mod congestion;
 mod directory;
 mod expiring_map;
 mod gradient;
@@ -23,6 +24,7 @@ pub use api::{
     Priority, PurgeToken, Spread,
 };
 pub use config::{MeshConfig, MeshOptions};
+pub use congestion::CONGESTED_QUEUE_DELAY;
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
 pub use wire::WireError;

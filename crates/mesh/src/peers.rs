@@ -6,6 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 
 use crate::Spread;
+use crate::congestion::QueueDelay;
 use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 
@@ -29,6 +30,8 @@ pub(crate) struct PeerLocation {
     announced_kiosk: Option<KioskId>,
     /// How widely the node spread its latest message. An answer needs as much.
     pub spread: Spread,
+    /// What the node's latest packet met on its way.
+    pub queue_delay: QueueDelay,
 }
 
 impl PeerLocation {
@@ -88,6 +91,18 @@ impl Peers {
         let old = self.get(now, address);
         if old.spread != spread {
             self.set(now, address, PeerLocation { spread, ..old });
+        }
+    }
+
+    /// Records the queueing `delay` that the latest packet from `address` met.
+    pub fn record_queue_delay(&mut self, now: Instant, address: Address, delay: Duration) {
+        let old = self.get(now, address);
+        if old.queue_delay.get(now) != delay {
+            self.set(
+                now,
+                address,
+                PeerLocation { queue_delay: QueueDelay::new(now, delay), ..old },
+            );
         }
     }
 

@@ -1,4 +1,4 @@
-//! Round-trip time and loss, from which the retransmission timeout and the dead-link test follow.
+//! The measured round-trip time, rate and loss of links.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ const MAX_RTT_SAMPLE: Duration = Duration::from_secs(5);
 const MIN_TIMEOUT_MARGIN_US: u32 = 20_000;
 /// The accepted probability that random loss makes a working link look dead, per frame.
 const FALSE_ALARM_PROBABILITY: f32 = 0.003;
+/// A longer wait is contention, not the interval at which a radio serves an idle link.
+const MAX_ACCESS_DELAY: Duration = Duration::from_millis(150);
 const LOSS_GAIN: f32 = 1.0 / 128.0;
 
 /// A smoothed round-trip time, measured from the moment a frame leaves the link's queue.
@@ -41,21 +43,78 @@ impl RttEstimator {
     }
 }
 
-/// What a node has measured over all of its radio links. Most links are too short-lived to measure.
+/// The queueing delay that round trips show: the lesser of the last two, less the least of all.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DelayEstimator {
+    recent_rtts: [Duration; 2],
+    min_rtt: Option<Duration>,
+}
+
+impl DelayEstimator {
+    pub fn add_sample(&mut self, rtt: Duration) {
+        self.recent_rtts = [self.recent_rtts[1], rtt];
+        // The minimum drifts upward, so that it follows a path that has become longer.
+        let limit = self.min_rtt.map_or(rtt, |old| old + rtt.saturating_sub(old) / 256);
+        self.min_rtt = Some(rtt.min(limit));
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        self.recent_rtts[0]
+            .min(self.recent_rtts[1])
+            .saturating_sub(self.min_rtt.unwrap_or_default())
+    }
+}
+
+/// What a node has measured over all links of one radio. Most links are too short-lived to measure.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RadioEstimator {
     pub rtt: RttEstimator,
     /// The share of first transmissions that are not acknowledged in time on working links.
     loss_rate: f32,
+    /// The least time per byte in which a frame has left the driver.
+    byte_time_ns: Option<u64>,
+    /// The mean time that a frame waits on an idle link, as for a Bluetooth connection event.
+    access_delay: Duration,
 }
 
 impl Default for RadioEstimator {
     fn default() -> Self {
-        Self { rtt: RttEstimator::default(), loss_rate: 0.03 }
+        Self {
+            rtt: RttEstimator::default(),
+            loss_rate: 0.03,
+            byte_time_ns: None,
+            access_delay: Duration::ZERO,
+        }
     }
 }
 
 impl RadioEstimator {
+    /// Records that a frame of `byte_count` bytes was in the driver's queue for `elapsed`.
+    pub fn add_airtime_sample(&mut self, elapsed: Duration, byte_count: usize) {
+        let sample_ns = elapsed.min(MAX_RTT_SAMPLE).as_nanos() as u64 / byte_count as u64;
+        // The minimum drifts upward, so that it follows a rate that has fallen.
+        let limit_ns = self.byte_time_ns.map_or(u64::MAX, |old_ns| old_ns + old_ns / 4096 + 1);
+        self.byte_time_ns = Some(sample_ns.min(limit_ns));
+    }
+
+    /// How long a link takes to send `byte_count` bytes if it has the radio to itself.
+    pub fn compute_airtime(&self, byte_count: usize) -> Duration {
+        Duration::from_nanos(self.byte_time_ns.unwrap_or(0).saturating_mul(byte_count as u64))
+    }
+
+    pub fn get_bytes_per_s(&self) -> usize {
+        (1_000_000_000 / self.byte_time_ns.unwrap_or(0).max(1)) as usize
+    }
+
+    pub fn add_access_sample(&mut self, delay: Duration) {
+        self.access_delay = (15 * self.access_delay + delay.min(MAX_ACCESS_DELAY)) / 16;
+    }
+
+    /// The longest wait on an idle link, if waits are uniformly distributed.
+    pub fn get_max_access_delay(&self) -> Duration {
+        (2 * self.access_delay).min(MAX_ACCESS_DELAY)
+    }
+
     pub fn add_loss_sample(&mut self, was_lost: bool) {
         self.loss_rate += (f32::from(was_lost) - self.loss_rate) * LOSS_GAIN;
     }

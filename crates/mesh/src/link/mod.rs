@@ -1,6 +1,7 @@
 //! One link: reliable, ordered, prioritized messages over lossy frames.
 
 pub(crate) mod estimator;
+mod pacer;
 mod queue;
 mod receiver;
 mod scheduler;
@@ -10,12 +11,12 @@ mod table;
 mod tests;
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
 
 use self::estimator::{RadioEstimator, RttEstimator};
+use self::pacer::{Pacer, Tier};
 pub(crate) use self::queue::Flow;
 pub(crate) use self::receiver::Received;
 use self::receiver::Receiver;
@@ -31,23 +32,11 @@ use crate::{Frame, Priority};
 pub const MIN_MTU_BYTES: usize = 16;
 /// Larger frames would delay urgent ones for too long.
 const MAX_MTU_BYTES: usize = 2048;
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// After a frame waited this long in the driver's queue, which has no priorities, the queue gets one
-/// data frame at a time. A full queue at 250 kbit/s takes 136 ms.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// A session restarts after every acknowledgement has been outside the window for this long. A
 /// delayed frame must not restart it, because the frames in flight would then restart the next one.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
-
-/// A frame in the driver's queue.
-#[derive(Clone, Copy, Debug)]
-struct QueuedFrame {
-    sequence: Option<u8>,
-    is_bulk: bool,
-    queued_at: Instant,
-}
 
 /// Why a link must start again from the hello.
 #[derive(Debug)]
@@ -68,9 +57,7 @@ struct Link {
     scheduler: Scheduler,
     sender: Sender,
     receiver: Receiver,
-    driver_queue: VecDeque<QueuedFrame>,
-    /// Whether the last drained frame exceeded [`MAX_QUEUE_DELAY`].
-    is_driver_slow: bool,
+    pacer: Pacer,
     max_resolve_wait_frame_count: u32,
 }
 
@@ -84,8 +71,7 @@ impl Link {
             scheduler: Scheduler::default(),
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
-            driver_queue: VecDeque::new(),
-            is_driver_slow: false,
+            pacer: Pacer::default(),
             max_resolve_wait_frame_count: 0,
         }
     }
@@ -98,6 +84,7 @@ impl Link {
         radio: &mut RadioEstimator,
         output: &mut Vec<Received>,
     ) -> Result<(), SessionError> {
+        self.pacer.count_bytes(bytes.len());
         let checked = crate::wire::check_length(bytes.len(), MAX_MTU_BYTES);
         let decoded: Result<_, WireError> = checked.and_then(|()| FrameHeader::decode(bytes));
         let (header, records) = match decoded {
@@ -127,6 +114,10 @@ impl Link {
             return Ok(());
         }
         self.sender.handle_acknowledgement(now, header.acknowledgement, radio);
+        // An acknowledgement also waits for the frames of both drivers' queues.
+        let link_delay = radio.compute_airtime(2 * LINK_QUEUE_FRAME_COUNT * self.mtu_bytes)
+            + radio.get_max_access_delay();
+        self.pacer.path_delay = self.sender.path.get_delay().saturating_sub(link_delay);
         if let Some(sequence) = header.sequence {
             self.receiver.handle_frame(now, sequence, header.is_retransmission, records, output);
         }
@@ -140,52 +131,65 @@ impl Link {
         Ok(())
     }
 
-    /// Returns the packets that were dropped for lack of space.
-    fn push_packet(&mut self, flow: Flow, mut packet: Packet) -> Vec<Packet> {
+    fn push_packet(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        mut packet: Packet,
+        radio: &RadioEstimator,
+    ) {
         packet.earlier_bulk_frame_count =
-            self.scheduler.bulk_frame_count.wrapping_sub(self.has_queued_bulk().into());
-        self.scheduler.push_packet(flow, packet)
+            self.scheduler.bulk_frame_count.wrapping_sub(self.pacer.has_queued_bulk().into());
+        self.scheduler.push_packet(now, flow, packet, radio.get_bytes_per_s());
     }
 
-    fn handle_drained(&mut self, now: Instant, frame_count: usize) {
-        for frame in self.driver_queue.drain(..frame_count.min(self.driver_queue.len())) {
-            self.is_driver_slow = now - frame.queued_at > MAX_QUEUE_DELAY;
-            if let Some(sequence) = frame.sequence {
+    fn handle_drained(&mut self, now: Instant, frame_count: usize, radio: &mut RadioEstimator) {
+        for _ in 0..frame_count.min(LINK_QUEUE_FRAME_COUNT) {
+            if let Some(sequence) = self.pacer.pop_drained(now, radio) {
                 self.sender.handle_drained(now, sequence);
             }
         }
     }
 
-    fn poll_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
-        // A driver that drops a frame instead of queueing it never returns its credit.
-        let overdue_count = self
-            .driver_queue
-            .iter()
-            .take_while(|frame| now - frame.queued_at > DRAIN_TIMEOUT)
-            .count();
-        self.handle_drained(now, overdue_count);
-        // One slot of the driver's queue is reserved, so that a backlog in this direction cannot
-        // hold up the acknowledgements for the other.
-        if self.has_data_credit()
+    /// The tier of this link's urgent frames. It yields like bulk traffic while another link of
+    /// the node has a direct backlog, which `has_direct_backlog` says of any link.
+    fn select_tier(&self, has_direct_backlog: bool) -> Tier {
+        match (self.scheduler.has_direct_backlog(), has_direct_backlog) {
+            (true, _) => Tier::Direct,
+            (false, true) => Tier::Bulk,
+            (false, false) => Tier::Urgent,
+        }
+    }
+
+    fn poll_frame(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        tier: Tier,
+        radio: &RadioEstimator,
+    ) -> Option<Frame> {
+        while let Some(sequence) = self.pacer.pop_overdue(now) {
+            self.sender.handle_drained(now, sequence);
+        }
+        if self.has_data()
+            && self.pacer.has_data_credit(self.receiver.pending_ack.is_some(), radio)
+            && self.pacer.find_pause_end(now, tier).is_none()
             && let Some(frame) = self.poll_data_frame(now, link)
         {
             return Some(frame);
         }
-        let pending = self.receiver.pending_ack?;
-        if self.driver_queue.len() >= LINK_QUEUE_FRAME_COUNT {
-            return None;
-        }
+        let pending = self.receiver.pending_ack.filter(|_| !self.pacer.is_full())?;
         let acknowledgement = self.receiver.take_acknowledgement();
         let bytes = FrameHeader { acknowledgement, ..FrameHeader::default() }.encode(&[]);
-        self.driver_queue.push_back(QueuedFrame { sequence: None, is_bulk: false, queued_at: now });
+        self.pacer.push(now, bytes.len(), None, false);
         let payment_byte_count = if pending.is_payment { bytes.len() } else { 0 };
         Some(Frame { link, bytes, payment_byte_count })
     }
 
     fn poll_data_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
-        let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk());
+        let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk(now));
         let is_established = self.sender.is_established;
-        let has_queued_bulk = self.has_queued_bulk();
+        let has_queued_bulk = self.pacer.has_queued_bulk();
         let sent = match self.sender.start_transmission(!has_queued_bulk) {
             Some(sent) => sent,
             None if may_send_new => {
@@ -212,11 +216,7 @@ impl Link {
             self.max_resolve_wait_frame_count =
                 wait_counts.fold(self.max_resolve_wait_frame_count, u32::max);
         }
-        self.driver_queue.push_back(QueuedFrame {
-            sequence: header.sequence,
-            is_bulk: body.is_bulk,
-            queued_at: now,
-        });
+        self.pacer.push(now, bytes.len(), header.sequence, body.is_bulk);
         let payment_byte_count = match body.payment_byte_count {
             0 => 0,
             record_bytes => record_bytes + bytes.len() - body.records.len(),
@@ -224,24 +224,8 @@ impl Link {
         Some(Frame { link, bytes, payment_byte_count })
     }
 
-    /// Data may share the reserved slot with an acknowledgement if others are queued. A stream of
-    /// acknowledgements would otherwise keep all data out.
-    fn has_data_credit(&self) -> bool {
-        match LINK_QUEUE_FRAME_COUNT.saturating_sub(self.driver_queue.len()) {
-            0 => false,
-            _ if self.is_driver_slow => {
-                self.driver_queue.iter().all(|frame| frame.sequence.is_none())
-            }
-            1 => {
-                self.receiver.pending_ack.is_some()
-                    && self.driver_queue.iter().any(|frame| frame.sequence.is_none())
-            }
-            _ => true,
-        }
-    }
-
-    fn has_queued_bulk(&self) -> bool {
-        self.driver_queue.iter().any(|frame| frame.is_bulk)
+    fn has_data(&self) -> bool {
+        !self.scheduler.is_empty() || self.sender.has_due_frame()
     }
 
     fn may_send_new(&self) -> bool {
@@ -251,18 +235,19 @@ impl Link {
 
     /// The driver's queue is first in, first out. With one bulk frame in it at most, a payment
     /// waits for one at most.
-    fn may_send_bulk(&self) -> bool {
+    fn may_send_bulk(&self, now: Instant) -> bool {
         let has_window =
             self.sender.get_frame_count() + RESERVED_WINDOW_FRAME_COUNT < WINDOW_FRAME_COUNT;
         self.may_send_new()
             && (has_window || self.scheduler.is_bulk_share_due())
-            && !self.has_queued_bulk()
+            && !self.pacer.has_queued_bulk()
+            && self.pacer.find_pause_end(now, Tier::Bulk).is_none()
     }
 
-    fn get_next_deadline(&self) -> Option<Instant> {
-        let bulk_time = self.scheduler.get_bulk_ready_time();
-        let bulk_time = bulk_time.filter(|_| self.has_data_credit() && self.may_send_bulk());
-        bulk_time.into_iter().chain(self.sender.get_next_deadline()).min()
+    fn get_next_deadline(&self, now: Instant, tier: Tier) -> Option<Instant> {
+        let tiers = [tier, Tier::Bulk].into_iter().filter(|_| self.has_data());
+        let pause_ends = tiers.filter_map(|tier| self.pacer.find_pause_end(now, tier));
+        pause_ends.chain(self.sender.get_next_deadline()).min()
     }
 
     /// Moves every packet that the neighbor may not have read to `output`.

@@ -1,16 +1,16 @@
 //! Chooses what fills the next frame of a link.
 //!
-//! Link messages go first, then `Resolve`, `Lock`, `Discovery` and `Upkeep` packets. The last two
-//! are *bulk*: each has a token bucket and a small guaranteed share, and never shares a frame with
-//! a payment. Link messages get a limited share while payments wait.
+//! Link messages go first, then packets by their [`Priority`]. The classes below `Lock` are *bulk*:
+//! they have a small guaranteed share, and never share a frame with a more urgent packet. Link
+//! messages get a limited share while urgent packets wait.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_base::Instant;
 
-use super::queue::{FairQueue, Flow, MIN_QUEUE_LIMIT_BYTES, QueueLimit};
+use super::queue::{FairQueue, Flow};
 use crate::Priority;
+use crate::congestion::QueueDelay;
 use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
 use crate::wire::packet::Packet;
 
@@ -22,21 +22,19 @@ const PAYMENT_BYTES_PER_LINK_BYTE: usize = 3;
 /// `Lock` bytes after which waiting bulk traffic gets one frame.
 const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 /// The same for `Resolve`.
-const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MIN_QUEUE_LIMIT_BYTES;
-/// Every this many bulk frames, `Upkeep` goes before `Discovery`.
+const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MIN_QUEUE_BYTES;
+/// Every this many bulk frames, `Upkeep` goes first.
 const UPKEEP_FRAME_PERIOD: u32 = 4;
-/// The rate that is assumed for a link that reports none.
-const DEFAULT_RATE_BPS: u64 = 250_000;
-/// One token is one byte at [`DEFAULT_RATE_BPS`]: 12.5 kB/s for `Discovery` and 8 kB/s for `Upkeep`.
-const BULK_RATES: [(Priority, Rate); 2] = [
-    (
-        Priority::Discovery,
-        Rate { token_interval: Duration::from_micros(80), burst_token_count: 16_000 },
-    ),
-    (
-        Priority::Upkeep,
-        Rate { token_interval: Duration::from_micros(125), burst_token_count: 8000 },
-    ),
+/// The bytes that a queue holds, apart from one packet that crosses the limit. A payment queue holds
+/// more, up to the maximum, if its link sends more in a second.
+const MIN_QUEUE_BYTES: usize = 24 * 1024;
+const MAX_QUEUE_BYTES: usize = 384 * 1024;
+const BULK_PRIORITIES: [Priority; 5] = [
+    Priority::Discovery,
+    Priority::RemoteLock,
+    Priority::Background,
+    Priority::Replica,
+    Priority::Upkeep,
 ];
 
 /// The content of one frame.
@@ -55,20 +53,19 @@ struct PartialMessage {
     bytes: Vec<u8>,
     offset: usize,
     packet: Option<Packet>,
+    is_direct: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
     link_messages: VecDeque<Vec<u8>>,
-    queues: [FairQueue; 4],
-    payment_limit: QueueLimit,
+    queues: [FairQueue; Stream::ALL.len() - 1],
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
-    bulk_buckets: [TokenBucket; 2],
     payment_bytes_since_bulk: usize,
     /// The bytes by which link messages exceed their share.
     excess_link_bytes: usize,
-    /// The rate that the link reported; at least 1.
-    pub rate_bps: Option<u64>,
+    /// How long the least urgent packets of payments and their searches wait.
+    pub queue_delay: QueueDelay,
     /// The bulk frames built so far.
     pub bulk_frame_count: u32,
     /// Bit `i` is set if stream `i` may have data.
@@ -86,15 +83,19 @@ impl Scheduler {
         has_space
     }
 
-    /// Returns the packets that were dropped for lack of space.
-    pub fn push_packet(&mut self, flow: Flow, packet: Packet) -> Vec<Packet> {
+    pub fn push_packet(&mut self, now: Instant, flow: Flow, packet: Packet, bytes_per_s: usize) {
         self.backlog_bits |= 1 << packet.priority as usize;
         let limit_bytes = if packet.priority.is_payment() {
-            self.payment_limit.get_bytes()
+            bytes_per_s.clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES)
         } else {
-            MIN_QUEUE_LIMIT_BYTES
+            MIN_QUEUE_BYTES
         };
-        self.queues[packet.priority as usize].push(flow, packet, limit_bytes)
+        self.queues[packet.priority as usize].push(now, flow, packet, limit_bytes);
+    }
+
+    /// The packets that were dropped since the last call.
+    pub fn take_drop_count(&mut self) -> u32 {
+        self.queues.iter_mut().map(|queue| std::mem::take(&mut queue.drop_count)).sum()
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {
@@ -112,7 +113,19 @@ impl Scheduler {
         self.backlog_bits &= 1 << Stream::Link.get_index();
     }
 
-    pub fn has_backlog(&self, priority: Priority) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.backlog_bits == 0
+    }
+
+    /// Whether a payment message of this node for the neighbor waits.
+    pub fn has_direct_backlog(&self) -> bool {
+        let index = Priority::Resolve as usize;
+        self.has_backlog(Priority::Resolve)
+            && (self.queues[index].has_direct_flow()
+                || self.partial_messages[index].as_ref().is_some_and(|partial| partial.is_direct))
+    }
+
+    fn has_backlog(&self, priority: Priority) -> bool {
         self.backlog_bits & 1 << priority as usize != 0
     }
 
@@ -122,13 +135,6 @@ impl Scheduler {
             return 0;
         }
         self.queues[..=priority as usize].iter().map(FairQueue::get_byte_count).sum()
-    }
-
-    /// When a token bucket next admits waiting bulk traffic.
-    pub fn get_bulk_ready_time(&self) -> Option<Instant> {
-        let buckets = BULK_RATES.iter().zip(self.bulk_buckets);
-        let waiting = buckets.filter(|((priority, _), _)| self.has_backlog(*priority));
-        waiting.map(|((_, rate), bucket)| bucket.get_ready_time(*rate)).min()
     }
 
     /// Whether bulk traffic goes before payments in the next frame. It never goes before a `Resolve`
@@ -161,15 +167,13 @@ impl Scheduler {
         }
         if !body.is_bulk {
             self.fill_urgent(now, capacity, &mut body);
-            if self.get_bulk_ready_time().is_some() {
+            if BULK_PRIORITIES.iter().any(|priority| self.has_backlog(*priority)) {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
             if may_send_bulk && body.payment_byte_count == 0 {
                 self.fill_bulk(now, capacity, &mut body);
             }
         }
-        let has_payments = self.has_backlog(Priority::Resolve) || self.has_backlog(Priority::Lock);
-        self.payment_limit.add_frame(now, body.records.len(), has_payments);
         (!body.records.is_empty()).then_some(body)
     }
 
@@ -194,15 +198,12 @@ impl Scheduler {
 
     fn fill_bulk(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
         let is_upkeep_first = self.bulk_frame_count.is_multiple_of(UPKEEP_FRAME_PERIOD);
-        for index in if is_upkeep_first { [1, 0] } else { [0, 1] } {
-            let (priority, rate) = BULK_RATES[index];
-            if self.has_backlog(priority) && self.bulk_buckets[index].get_ready_time(rate) <= now {
-                let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
-                let rate_bps = self.rate_bps.unwrap_or(DEFAULT_RATE_BPS);
-                let token_count = (byte_count as u64 * DEFAULT_RATE_BPS).div_ceil(rate_bps);
-                self.bulk_buckets[index].consume(now, rate, token_count as usize);
-                body.is_bulk |= byte_count > 0;
-            }
+        for priority in
+            is_upkeep_first.then_some(Priority::Upkeep).into_iter().chain(BULK_PRIORITIES)
+        {
+            let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
+            body.payment_byte_count += if priority.is_payment() { byte_count } else { 0 };
+            body.is_bulk |= byte_count > 0;
         }
         if body.is_bulk {
             self.bulk_frame_count = self.bulk_frame_count.wrapping_add(1);
@@ -249,13 +250,17 @@ impl Scheduler {
         if let Some(partial) = self.partial_messages[stream.get_index()].take() {
             return Some(*partial);
         }
-        let (bytes, packet) = match stream {
-            Stream::Link => (self.link_messages.pop_front()?, None),
-            Stream::Packets(priority) => {
-                let packet = self.queues[priority as usize].pop(now)?;
-                (packet.encode(now), Some(packet))
-            }
+        let Stream::Packets(priority) = stream else {
+            let bytes = self.link_messages.pop_front()?;
+            return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct: false });
         };
-        Some(PartialMessage { bytes, offset: 0, packet })
+        let (mut packet, flow, wait) = self.queues[priority as usize].pop(now)?;
+        // Replicas and upkeep fill what is left by design, so their wait shows no congestion.
+        if priority <= Priority::Background && wait > self.queue_delay.get(now) {
+            self.queue_delay.add_sample(now, wait);
+        }
+        packet.progress.mark_queue_delay(self.queue_delay.get(now));
+        let (bytes, is_direct) = (packet.encode(now), flow.is_direct());
+        Some(PartialMessage { bytes, offset: 0, packet: Some(packet), is_direct })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
-use super::estimator::{RadioEstimator, RttEstimator};
+use super::estimator::{DelayEstimator, RadioEstimator, RttEstimator};
 use super::scheduler::FrameBody;
 use crate::wire::frame::Acknowledgement;
 use crate::wire::packet::Packet;
@@ -53,6 +53,7 @@ pub(crate) struct Sender {
     /// Timeouts of the oldest frame since the neighbor was last heard.
     timeout_count: u8,
     rtt: RttEstimator,
+    pub path: DelayEstimator,
 }
 
 impl Sender {
@@ -82,6 +83,10 @@ impl Sender {
             first_sent_at,
             state,
         });
+    }
+
+    pub fn has_due_frame(&self) -> bool {
+        self.window.iter().any(|frame| frame.state == State::Due)
     }
 
     /// The oldest frame that is due. The caller must hand it to the driver.
@@ -162,6 +167,7 @@ impl Sender {
         }
         if let Some(sent_at) = newest_sent_at.filter(|_| acknowledgement.is_rtt_sample) {
             self.rtt.add_sample(now - sent_at);
+            self.path.add_sample(now - sent_at);
             radio.rtt.add_sample(now - sent_at);
         }
         if read_count > 0 {

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, Rate, TokenBucket};
 
-use super::estimator::{RadioEstimator, RttEstimator};
+use super::estimator::RadioEstimator;
+use super::pacer::Tier;
 use super::{Flow, Link, Received, SessionError};
+use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
 use crate::id::{KioskId, ShortId};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
@@ -17,7 +19,8 @@ use crate::{Frame, Priority};
 const REQUEST_RATE: Rate =
     Rate { token_interval: Duration::from_millis(10), burst_token_count: 400 };
 
-const CONTENTION_TIME: Duration = Duration::from_secs(2);
+/// A link is idle below this backlog, which keeps it busy until the next acknowledgement.
+const MAX_IDLE_BACKLOG_BYTES: usize = 1024;
 
 /// The node at the other end of a link.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +48,7 @@ pub(crate) enum LinkChange {
 struct Slot {
     id: LinkId,
     kind: LinkKind,
+    radio_index: usize,
     /// Absent until the neighbor's hello arrives.
     neighbor: Option<Neighbor>,
     /// A copy of the sender's flag, as of the last [`LinkTable::update_slot`].
@@ -61,7 +65,10 @@ pub(crate) struct LinkTable {
     slots: Vec<Slot>,
     /// The id of each slot, apart from it so that a search reads one cache line.
     ids: Vec<LinkId>,
-    radio: RadioEstimator,
+    /// What was measured of each radio. Links of one kind and MTU are taken to share a radio.
+    radios: Vec<((LinkKind, usize), RadioEstimator)>,
+    /// The links that had a direct backlog when they were last polled.
+    direct_links: Vec<LinkId>,
     /// The links that may have a frame to send, or a deadline other than the one in `deadlines`.
     dirty_links: Vec<LinkId>,
     /// The deadline of each link that has one. Most links have none, so this saves a scan of `slots`.
@@ -72,10 +79,9 @@ pub(crate) struct LinkTable {
     pub changes: VecDeque<LinkChange>,
     /// Whether the usable neighbors or their advertisements changed. The owner resets it.
     pub has_changed: bool,
-    /// When a frame last waited long in the driver, as on a radio that its links saturate.
-    slow_at: Option<Instant>,
-    /// When this node last sent a payment message of its own to a neighbor.
-    pub direct_payment_at: Option<Instant>,
+    /// The mean of the queueing delays that the received packets have met.
+    pub queue_delay: QueueDelay,
+    pub drop_count: u64,
     pub stall_count: u64,
     /// See [`MeshStatistics`](crate::MeshStatistics).
     pub max_resolve_wait_frame_count: u32,
@@ -87,14 +93,15 @@ impl LinkTable {
             hello: LinkMessage::Hello { address, kind },
             slots: Vec::new(),
             ids: Vec::new(),
-            radio: RadioEstimator::default(),
+            radios: Vec::new(),
+            direct_links: Vec::new(),
             dirty_links: Vec::new(),
             deadlines: Vec::new(),
             orphans: Vec::new(),
             changes: VecDeque::new(),
             has_changed: false,
-            slow_at: None,
-            direct_payment_at: None,
+            queue_delay: QueueDelay::default(),
+            drop_count: 0,
             stall_count: 0,
             max_resolve_wait_frame_count: 0,
         }
@@ -102,11 +109,23 @@ impl LinkTable {
 
     pub fn open(&mut self, id: LinkId, kind: LinkKind, mtu_bytes: usize, session: u16) {
         self.close(id);
-        let rtt = if kind == LinkKind::Radio { self.radio.rtt } else { RttEstimator::default() };
+        let key = (kind, mtu_bytes.min(super::MAX_MTU_BYTES));
+        let radio_index =
+            self.radios.iter().position(|radio| radio.0 == key).unwrap_or_else(|| {
+                self.radios.push((key, RadioEstimator::default()));
+                self.radios.len() - 1
+            });
+        // The round trips of Internet links have nothing in common.
+        let rtt = if kind == LinkKind::Radio {
+            self.radios[radio_index].1.rtt
+        } else {
+            Default::default()
+        };
         self.ids.push(id);
         self.slots.push(Slot {
             id,
             kind,
+            radio_index,
             neighbor: None,
             is_stalled: false,
 
@@ -118,17 +137,12 @@ impl LinkTable {
         self.has_changed |= kind == LinkKind::Radio;
     }
 
-    pub fn set_rate(&mut self, id: LinkId, rate_bps: u64) {
-        if let Some(slot) = self.find_slot(id) {
-            slot.link.scheduler.rate_bps = Some(rate_bps.max(1));
-        }
-    }
-
     /// Removes the link, and returns the address of its neighbor.
     pub fn close(&mut self, id: LinkId) -> Option<Address> {
         let index = self.find_index(id)?;
         self.ids.swap_remove(index);
         self.deadlines.retain(|entry| entry.0 != id);
+        self.direct_links.retain(|other| *other != id);
         let mut slot = self.slots.swap_remove(index);
         slot.link.take_packets(&mut self.orphans);
         self.has_changed |= !slot.is_stalled;
@@ -150,8 +164,7 @@ impl LinkTable {
     ) {
         let Some(index) = self.find_index(id) else { return };
         let slot = &mut self.slots[index];
-        let mut unused = RadioEstimator::default();
-        let radio = if slot.kind == LinkKind::Radio { &mut self.radio } else { &mut unused };
+        let radio = &mut self.radios[slot.radio_index].1;
         let session = slot.link.session;
         match slot.link.handle_frame(now, bytes, radio, output) {
             Ok(()) => self.update_slot(index),
@@ -167,22 +180,18 @@ impl LinkTable {
     /// Starts the link again from the hello.
     fn restart_session(&mut self, index: usize, session: u16) {
         let Slot { id, kind, ref mut link, .. } = self.slots[index];
-        let (mtu_bytes, rate_bps) = (link.mtu_bytes, link.scheduler.rate_bps);
-        let mut driver_queue = std::mem::take(&mut link.driver_queue);
-        driver_queue.iter_mut().for_each(|frame| frame.sequence = None);
+        let (mtu_bytes, mut pacer) = (link.mtu_bytes, std::mem::take(&mut link.pacer));
+        pacer.clear_sequences();
         self.open(id, kind, mtu_bytes, session);
         if let Some(slot) = self.find_slot(id) {
-            slot.link.driver_queue = driver_queue;
-            slot.link.scheduler.rate_bps = rate_bps;
+            slot.link.pacer = pacer;
         }
     }
 
     pub fn handle_drained(&mut self, now: Instant, id: LinkId, frame_count: usize) {
-        if let Some(slot) = self.find_slot(id) {
-            slot.link.handle_drained(now, frame_count);
-            if slot.link.is_driver_slow {
-                self.slow_at = Some(now);
-            }
+        if let Some(index) = self.find_index(id) {
+            let slot = &mut self.slots[index];
+            slot.link.handle_drained(now, frame_count, &mut self.radios[slot.radio_index].1);
             self.mark_dirty(id);
         }
     }
@@ -191,7 +200,9 @@ impl LinkTable {
         while let Some(position) = self.deadlines.iter().position(|entry| entry.1 <= now) {
             let (id, _) = self.deadlines.swap_remove(position);
             if let Some(index) = self.find_index(id) {
-                self.slots[index].link.sender.handle_timeout(now, self.radio.get_timeout_limit());
+                let slot = &mut self.slots[index];
+                let timeout_limit = self.radios[slot.radio_index].1.get_timeout_limit();
+                slot.link.sender.handle_timeout(now, timeout_limit);
                 self.update_slot(index);
             }
         }
@@ -225,14 +236,18 @@ impl LinkTable {
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
         while let Some(&id) = self.dirty_links.last() {
             if let Some(index) = self.find_index(id) {
-                let link = &mut self.slots[index].link;
-                if let Some(frame) = link.poll_frame(now, id) {
+                let Slot { radio_index, ref mut link, .. } = self.slots[index];
+                self.direct_links.retain(|other| *other != id);
+                let tier = link.select_tier(!self.direct_links.is_empty());
+                if let Some(frame) = link.poll_frame(now, id, tier, &self.radios[radio_index].1) {
                     self.max_resolve_wait_frame_count =
                         self.max_resolve_wait_frame_count.max(link.max_resolve_wait_frame_count);
                     return Some(frame);
                 }
                 self.deadlines.retain(|entry| entry.0 != id);
-                self.deadlines.extend(link.get_next_deadline().map(|deadline| (id, deadline)));
+                self.deadlines.extend(link.get_next_deadline(now, tier).map(|at| (id, at)));
+                self.direct_links.extend((tier == Tier::Direct).then_some(id));
+                self.drop_count += u64::from(link.scheduler.take_drop_count());
             }
             self.dirty_links.pop();
         }
@@ -291,11 +306,23 @@ impl LinkTable {
         }
     }
 
-    /// Queues `packet` on link `id`, and returns the packets that were dropped for lack of space.
-    pub fn send_packet(&mut self, id: LinkId, flow: Flow, packet: Packet) -> Vec<Packet> {
-        self.mark_dirty(id);
-        let Some(slot) = self.find_slot(id) else { return vec![packet] };
-        slot.link.push_packet(flow, packet)
+    /// Queues `packet` on link `id`.
+    pub fn send_packet(&mut self, now: Instant, id: LinkId, flow: Flow, packet: Packet) {
+        if let Some(index) = self.find_index(id) {
+            let slot = &mut self.slots[index];
+            slot.link.push_packet(now, flow, packet, &self.radios[slot.radio_index].1);
+            self.mark_dirty(id);
+        }
+    }
+
+    /// Whether link `id` and the radios at its ends have time left for optional traffic.
+    pub fn is_idle(&self, now: Instant, id: LinkId) -> bool {
+        self.find_index(id).is_some_and(|index| {
+            let Link { scheduler, pacer, .. } = &*self.slots[index].link;
+            scheduler.count_bytes_ahead(Priority::Replica) < MAX_IDLE_BACKLOG_BYTES
+                && scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY
+                && pacer.find_pause_end(now, Tier::Bulk).is_none()
+        })
     }
 
     /// The bytes that a new packet of `priority` would wait for on link `id`.
@@ -350,17 +377,10 @@ impl LinkTable {
         }
     }
 
-    /// Whether this node's own exchange with a neighbor competes for a saturated radio. The links
-    /// share it in turn, so no priority within one link protects that exchange.
-    pub fn is_contended(&self, now: Instant) -> bool {
-        [self.slow_at, self.direct_payment_at]
-            .iter()
-            .all(|at| at.is_some_and(|at| now - at < CONTENTION_TIME))
-    }
-
-    /// The measured round-trip time of a radio link.
+    /// The measured round-trip time of a link of the slowest radio.
     pub fn get_radio_rtt(&self) -> Option<Duration> {
-        self.radio.rtt.get_mean()
+        let radios = self.radios.iter().filter(|radio| radio.0.0 == LinkKind::Radio);
+        radios.filter_map(|radio| radio.1.rtt.get_mean()).max()
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -12,7 +12,7 @@ fn create_loaded_link(packet_count: usize) -> Link {
     let mut link = Link::new(512, 0, RttEstimator::default());
     link.neighbor_session = Some(0);
     for _ in 0..packet_count {
-        link.push_packet(Flow::Link(LinkId(1)), create_packet());
+        link.push_packet(START, Flow::Link(LinkId(1)), create_packet(), &RadioEstimator::default());
     }
     link
 }
@@ -24,7 +24,8 @@ fn create_packet() -> Packet {
 }
 
 fn poll_frames(link: &mut Link, now: Instant) -> Vec<Frame> {
-    std::iter::from_fn(|| link.poll_frame(now, LinkId(0))).collect()
+    let radio = RadioEstimator::default();
+    std::iter::from_fn(|| link.poll_frame(now, LinkId(0), Tier::Urgent, &radio)).collect()
 }
 
 #[test]
@@ -47,17 +48,19 @@ fn queued_acknowledgements_do_not_keep_data_out() {
     for sequence in 0..3 {
         receive_frame(&mut link, sequence);
     }
-    link.push_packet(Flow::Own, create_packet());
+    link.push_packet(START, Flow::Own, create_packet(), &RadioEstimator::default());
     assert!(receive_frame(&mut link, 3).payment_byte_count > 400);
 }
 
 #[test]
 fn slow_driver_gets_one_data_frame_at_a_time() {
-    for (delay_ms, expected_count) in [(100, 3), (900, 1)] {
+    for (delay_ms, expected_count) in [(40, 3), (900, 1)] {
         let (mut link, now) = (create_loaded_link(20), START + Duration::from_millis(delay_ms));
         let frame_count = poll_frames(&mut link, START).len();
-        link.handle_drained(now, frame_count);
-        assert_eq!(poll_frames(&mut link, now).len(), expected_count);
+        let mut radio = RadioEstimator::default();
+        link.handle_drained(now, frame_count, &mut radio);
+        let frames = std::iter::from_fn(|| link.poll_frame(now, LinkId(0), Tier::Urgent, &radio));
+        assert_eq!(frames.count(), expected_count);
     }
 }
 
@@ -68,11 +71,11 @@ fn direct_flow_outweighs_a_transit_flow() {
         [(Flow::Link(LinkId(1)), false), (Flow::Direct { has_topic: false }, true)]
     {
         for _ in 0..10 {
-            queue.push(flow, Packet { is_local, ..create_packet() }, usize::MAX);
+            queue.push(START, flow, Packet { is_local, ..create_packet() }, usize::MAX);
         }
     }
     let packets = std::iter::from_fn(|| queue.pop(START)).take(11);
-    assert_eq!(packets.filter(|packet| packet.is_local).count(), 10);
+    assert_eq!(packets.filter(|(packet, ..)| packet.is_local).count(), 10);
 }
 
 /// Passes `link` an acknowledgement of `next_sequence`, and returns whether the session must restart.

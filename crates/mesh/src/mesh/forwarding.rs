@@ -25,6 +25,7 @@ impl Mesh {
         if self.is_destination(&packet) || may_relay {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
+            self.links.queue_delay.add_sample(now, packet.progress.get_queue_delay());
             if packet.is_for_store() && !self.is_destination(&packet) {
                 self.accept_replica(now, link, packet);
             } else {
@@ -83,13 +84,7 @@ impl Mesh {
                 if std::mem::take(&mut packet.is_replicated_here) && packet.held_since.is_some() {
                     self.replicator.mark_routed(&packet);
                 }
-                if packet.is_local
-                    && packet.priority.is_payment()
-                    && self.find_direct_link(packet.destination, true) == Some(link)
-                {
-                    self.links.direct_payment_at = Some(now);
-                }
-                self.enqueue_packet(link, ingress, packet)
+                self.enqueue_packet(now, link, ingress, packet)
             }
             None => self.hold_packet(now, packet),
         }
@@ -97,6 +92,7 @@ impl Mesh {
 
     pub(super) fn enqueue_packet(
         &mut self,
+        now: Instant,
         link: LinkId,
         ingress: Option<LinkId>,
         mut packet: Packet,
@@ -113,18 +109,10 @@ impl Mesh {
             None => Flow::Own,
         };
         // A lock for the neighbor must not wait for the resolutions of others.
-        if matches!(flow, Flow::Direct { .. }) && packet.priority == Priority::Lock {
+        if matches!(flow, Flow::Direct { .. }) && packet.priority.is_payment() {
             packet.priority = Priority::Resolve;
         }
-        for dropped in self.links.send_packet(link, flow, packet) {
-            self.statistics.queue_drop_count += 1;
-            if let Some(destination) = dropped.destination.address
-                && self.is_source(&dropped)
-                && !dropped.is_control
-            {
-                self.events.push_back(Event::Undeliverable { destination });
-            }
-        }
+        self.links.send_packet(now, link, flow, packet);
     }
 
     /// Prepares a packet whose link failed for another routing decision at this node.
@@ -148,6 +136,7 @@ impl Mesh {
         }
         let Some(source) = packet.source.address else { return };
         self.record_source(now, &packet);
+        self.peers.record_queue_delay(now, source, packet.progress.get_queue_delay());
         self.peers.record_spread(now, source, packet.spread);
         if packet.priority.is_payment() && packet.progress.hop_count > 0 {
             self.mark_active(now);

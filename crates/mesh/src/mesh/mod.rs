@@ -2,6 +2,7 @@
 
 mod attachment;
 mod carrying;
+mod congestion;
 mod estimate;
 mod forwarding;
 mod location;
@@ -99,11 +100,6 @@ impl Mesh {
             self.links.open(link, kind, mtu_bytes, self.rng.random());
             self.propagate_changes(now);
         }
-    }
-
-    /// Tells the most that `link` carries. Discovery and upkeep get fixed shares of that.
-    pub fn set_link_rate(&mut self, link: LinkId, rate_bps: u64) {
-        self.links.set_rate(link, rate_bps);
     }
 
     /// Stops using `link`, and reroutes the messages that it held.
@@ -240,6 +236,7 @@ impl Mesh {
     /// The counters since the boot.
     pub fn get_statistics(&self) -> MeshStatistics {
         MeshStatistics {
+            queue_drop_count: self.links.drop_count,
             link_stall_count: self.links.stall_count,
             max_resolve_wait_frame_count: self.links.max_resolve_wait_frame_count,
             replica_count: self.replicator.stored_count,

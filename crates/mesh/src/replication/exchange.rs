@@ -33,9 +33,6 @@ const REQUEST_MEMORY: Duration = Duration::from_secs(10);
 /// A node whose news of all kiosks is older than this is in a town that has none.
 const MAX_KIOSK_NEWS_AGE_S: Seconds = 900;
 const MAX_REQUESTED_COUNT: usize = 4096;
-/// Replicas wait in the session while a link has this many bytes queued, so that they delay live
-/// packets little, and a purge can still withdraw them.
-const MAX_QUEUED_BYTES: usize = 1024;
 /// What a frame and its acknowledgement cost besides their content.
 const FRAME_COST_BYTES: usize = 50;
 /// Where replicas are few, they cost little, and news is sparse.
@@ -127,12 +124,7 @@ impl Replicator {
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
         };
-        if !session.requested_ids.is_empty() && links.is_contended(now) {
-            return schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
-        }
-        while !session.requested_ids.is_empty()
-            && links.count_bytes_ahead(link, Priority::Lock) < MAX_QUEUED_BYTES
-        {
+        while !session.requested_ids.is_empty() && links.is_idle(now, link) {
             if let Some(replica) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
             {
                 let is_exempt = replica.is_origin || replica.destination == session.neighbor;
@@ -149,8 +141,11 @@ impl Replicator {
                 }
                 self.budget.spend_on_replica(packet.get_size_bytes());
                 self.transfer_count += 1;
-                links.send_packet(link, Flow::Stored, packet);
+                links.send_packet(now, link, Flow::Stored, packet);
             }
+        }
+        if !session.requested_ids.is_empty() {
+            schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
         }
     }
 
@@ -239,7 +234,6 @@ impl Replicator {
         let (mut requested_bits, mut deferred_bits, mut tokens) = Default::default();
         self.requested_at.retain(|_, at| now - *at < REQUEST_MEMORY);
         let session = self.sessions.iter().find(|session| session.link == link);
-        let is_contended = links.is_contended(now);
         let session_bit = session.map_or(0, |session| session.bit);
         for (index, (prefix, checksum)) in digests.iter().enumerate() {
             let Ok(prefix) = u16::try_from(prefix) else { break };
@@ -249,7 +243,6 @@ impl Replicator {
                     self.store.get_held_mut(index).offered_bits |= session_bit
                 }
                 Some(Record::Delivered(_)) => {}
-                None if is_contended => set_bit(&mut deferred_bits, index),
                 None => match self.requested_at.get(&prefix) {
                     Some(&at) if now - at < REQUEST_TIMEOUT => set_bit(&mut deferred_bits, index),
                     earlier => {
@@ -409,8 +402,7 @@ fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
     let reserve = match replica.priority {
         _ if replica.is_origin => return 1.0,
         Priority::Resolve => 0.0,
-        Priority::Lock => 0.1,
-        Priority::Discovery | Priority::Upkeep => 0.25,
+        _ => 0.1,
     };
     (2.0 * (budget_share - reserve)).min(1.0)
 }

@@ -155,7 +155,11 @@ impl Replica {
             created_at: now - Seconds::from(tag.age_s),
             destination,
             stored_at: now,
-            priority: if tag.is_resolution { Priority::Resolve } else { packet.priority },
+            priority: match packet.priority {
+                _ if tag.is_resolution => Priority::Resolve,
+                Priority::Replica => Priority::RemoteLock,
+                priority => priority,
+            },
             spread: packet.spread,
             is_marked_urgent: packet.is_urgent,
             is_origin: false,
@@ -282,7 +286,7 @@ impl Replica {
     pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
         let mut packet = (*self.packet).clone();
         packet.restart();
-        packet.priority = if is_routed { self.priority } else { self.priority.max(Priority::Lock) };
+        packet.priority = if is_routed { self.priority } else { Priority::Replica };
         packet.replica = Some(self.build_tag(now, is_routed));
         packet
     }

@@ -6,7 +6,7 @@ use super::{WireError, encode_flag};
 use crate::Priority;
 
 /// The version of the mesh's wire format. Nodes of different versions exchange nothing.
-pub const FRAME_VERSION: u8 = 2;
+pub const FRAME_VERSION: u8 = 3;
 const VERSION_SHIFT: u8 = 5;
 const HAS_SEQUENCE: u8 = 1;
 const HAS_SESSION: u8 = 2;
@@ -102,10 +102,13 @@ pub(crate) enum Stream {
 }
 
 impl Stream {
-    pub const ALL: [Stream; 5] = [
+    pub const ALL: [Stream; 8] = [
         Stream::Packets(Priority::Resolve),
         Stream::Packets(Priority::Lock),
         Stream::Packets(Priority::Discovery),
+        Stream::Packets(Priority::RemoteLock),
+        Stream::Packets(Priority::Background),
+        Stream::Packets(Priority::Replica),
         Stream::Packets(Priority::Upkeep),
         Stream::Link,
     ];
@@ -113,7 +116,7 @@ impl Stream {
     pub fn get_index(self) -> usize {
         match self {
             Stream::Packets(priority) => priority as usize,
-            Stream::Link => 4,
+            Stream::Link => Self::ALL.len() - 1,
         }
     }
 
@@ -147,11 +150,9 @@ impl<'a> Record<'a> {
     /// Decodes the first record of `input` and advances `input` past it.
     pub fn decode(input: &mut &'a [u8]) -> Result<Self, WireError> {
         let header = input.try_get_u16()?;
-        let stream_index = (header >> 13) as u8;
-        let stream = Stream::ALL.get(usize::from(stream_index));
         let length = usize::from(header) & MAX_RECORD_BYTES;
         Ok(Self {
-            stream: *stream.ok_or(WireError::UnknownStream(stream_index))?,
+            stream: Stream::ALL[usize::from(header >> 13)],
             is_first: header & 1 << 12 != 0,
             is_last: header & 1 << 11 != 0,
             bytes: input.split_off(..length).ok_or(WireError::Truncated)?,

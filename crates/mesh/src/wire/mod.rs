@@ -20,9 +20,6 @@ pub enum WireError {
     /// The bytes end inside a field.
     #[error("the frame or message is truncated")]
     Truncated,
-    /// A record names a stream that does not exist.
-    #[error("unknown stream {0}")]
-    UnknownStream(u8),
     /// A message, or a list in it, exceeds its limit.
     #[error("length {length} exceeds the limit of {limit}")]
     TooLong {

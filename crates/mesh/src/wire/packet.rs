@@ -18,6 +18,7 @@ pub(crate) const MAX_ROUTE_LENGTH: usize = 255;
 pub(crate) const MAX_REDIRECT_COUNT: u8 = 3;
 /// The largest encoded packet.
 pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
+const QUEUE_DELAY_UNIT: Duration = Duration::from_millis(32);
 const TYPICAL_HEADER_BYTES: usize = 32;
 
 /// Three bits. If the upper two are zero, the lowest marks a control packet. Otherwise they are the
@@ -93,6 +94,8 @@ pub(crate) struct Progress {
     pub hop_count: u8,
     /// The last kiosk's distance to the target kiosk. It falls at every kiosk, so no loop forms.
     pub distance: u8,
+    /// The longest queueing delay of the links crossed, in [`QUEUE_DELAY_UNIT`]s.
+    pub queue_delay: u8,
     /// How many resolvers the packet was sent to.
     pub lookup_count: u8,
     /// How many location records it followed since the last resolver.
@@ -103,6 +106,18 @@ pub(crate) struct Progress {
     pub is_bounced: bool,
     /// The source was told that the packet found no route.
     pub is_reported: bool,
+}
+
+impl Progress {
+    pub fn get_queue_delay(self) -> Duration {
+        QUEUE_DELAY_UNIT * self.queue_delay.into()
+    }
+
+    /// Records that the packet crosses a link with this queueing `delay`.
+    pub fn mark_queue_delay(&mut self, delay: Duration) {
+        let unit_count = delay.as_millis() / QUEUE_DELAY_UNIT.as_millis();
+        self.queue_delay = self.queue_delay.max(u8::try_from(unit_count).unwrap_or(u8::MAX));
+    }
 }
 
 /// Routing state of a packet that left the shortest path of the kiosk map, or crosses a bridge.
@@ -252,6 +267,7 @@ impl Packet {
                 | encode_flag(self.replica.is_some(), HAS_REPLICA_TAG),
             progress.hop_count,
             progress.distance,
+            progress.queue_delay,
             encode_lifetime(self.expires_at - now),
         ]);
         let forms = self.destination.encode(&mut bytes) | self.source.encode(&mut bytes) << 2;
@@ -270,9 +286,9 @@ impl Packet {
     }
 
     pub fn decode(now: Instant, priority: Priority, mut input: &[u8]) -> Result<Self, WireError> {
-        let mut fixed = [0; 5];
+        let mut fixed = [0; 6];
         input.try_copy_to_slice(&mut fixed)?;
-        let [flags, state, hop_count, distance, lifetime] = fixed;
+        let [flags, state, hop_count, distance, queue_delay, lifetime] = fixed;
         let destination = Endpoint::decode(flags & 3, &mut input)?;
         let source = Endpoint::decode(flags >> 2 & 3, &mut input)?;
         let spread = match flags >> SPREAD_SHIFT & 3 {
@@ -298,6 +314,7 @@ impl Packet {
             progress: Progress {
                 hop_count,
                 distance,
+                queue_delay,
                 lookup_count: state & 3,
                 redirect_count: state >> 2 & 3,
                 is_descending: state & IS_DESCENDING != 0,

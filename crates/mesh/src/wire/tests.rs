@@ -71,6 +71,7 @@ proptest! {
         tag in any::<Option<(bool, u16, u8, Option<[u8; 8]>)>>(),
     ) {
         let progress = Progress {
+            queue_delay: hop_count.reverse_bits(),
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));
@@ -111,7 +112,7 @@ proptest! {
 }
 
 #[test]
-fn the_packet_header_takes_17_bytes_between_kiosks_and_4_more_per_phone() {
+fn the_packet_header_takes_18_bytes_between_kiosks_and_4_more_per_phone() {
     let kiosk = Endpoint::new(Address([1; 6]), Some(Address([1; 6]).into()));
     let phone = Endpoint::new(Address([2; 6]), kiosk.kiosk);
     let get_length = |source, destination| {
@@ -119,7 +120,7 @@ fn the_packet_header_takes_17_bytes_between_kiosks_and_4_more_per_phone() {
     };
     assert_eq!(
         [get_length(kiosk, kiosk), get_length(phone, kiosk), get_length(phone, phone)],
-        [17, 21, 25]
+        [18, 22, 26]
     );
 }
 

@@ -1,0 +1,33 @@
+//! The congestion signal: queueing delays, which packets collect on their way.
+
+use std::time::Duration;
+
+use meshpay_base::Instant;
+
+/// A link or a path is congested from this queueing delay on.
+pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// A measured delay falls to zero within this time.
+const DECAY_TIME: Duration = Duration::from_secs(8);
+
+/// A queueing delay that decays unless it is measured again.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct QueueDelay {
+    delay_ms: u32,
+    measured_at: Instant,
+}
+
+impl QueueDelay {
+    pub fn new(now: Instant, delay: Duration) -> Self {
+        Self { delay_ms: delay.min(DECAY_TIME).as_millis() as u32, measured_at: now }
+    }
+
+    pub fn get(self, now: Instant) -> Duration {
+        let remaining_ms = DECAY_TIME.saturating_sub(now - self.measured_at).as_millis() as u32;
+        Duration::from_millis((self.delay_ms * remaining_ms / DECAY_TIME.as_millis() as u32).into())
+    }
+
+    /// Moves the delay a quarter of the way to `sample`.
+    pub fn add_sample(&mut self, now: Instant, sample: Duration) {
+        *self = Self::new(now, (3 * self.get(now) + sample) / 4);
+    }
+}

@@ -1,0 +1,138 @@
+//! When a link may hand its next frame to the driver.
+//!
+//! A driver's queue has no priorities, and links that share a radio take turns. So each link measures
+//! how long its frames wait for other links, at either end, and pauses in proportion to the excess
+//! over a target, as LEDBAT does. A less urgent tier has a lower target, and so yields the radio.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT};
+
+use super::estimator::RadioEstimator;
+
+/// A driver that drops a frame instead of queueing it never returns its credit.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// No data frame joins a driver's queue that holds this much airtime.
+const MAX_QUEUED_AIRTIME: Duration = Duration::from_millis(100);
+const URGENT_TARGET_DELAY: Duration = Duration::from_millis(100);
+const BULK_TARGET_DELAY: Duration = Duration::from_millis(25);
+/// The pause between two frames, as a multiple of the delay beyond the target.
+const PAUSE_FACTOR: u32 = 8;
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+
+/// How a frame competes with the frames of other links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tier {
+    /// This node's payment messages for the neighbor itself, which never pause.
+    Direct,
+    Urgent,
+    Bulk,
+}
+
+/// A frame in the driver's queue.
+#[derive(Clone, Copy, Debug)]
+struct QueuedFrame {
+    /// Absent in a frame that only acknowledges.
+    sequence: Option<u8>,
+    is_bulk: bool,
+    byte_count: usize,
+    queued_at: Instant,
+    /// [`Pacer::carried_byte_count`] at that time.
+    earlier_byte_count: usize,
+    /// Whether the link had been idle for longer than any pause.
+    follows_idle: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pacer {
+    frames: VecDeque<QueuedFrame>,
+    /// The bytes that the link has sent and received. It wraps.
+    carried_byte_count: usize,
+    /// How long the last frame waited in the driver while the link carried nothing.
+    driver_delay: Duration,
+    /// The queueing delay beyond the driver, which is all that a UDP socket shows.
+    pub path_delay: Duration,
+    data_queued_at: Option<Instant>,
+}
+
+impl Pacer {
+    /// Records a frame that is handed to the driver.
+    pub fn push(&mut self, now: Instant, byte_count: usize, sequence: Option<u8>, is_bulk: bool) {
+        let follows_idle = sequence.is_some()
+            && self.data_queued_at.replace(now).is_none_or(|at| now - at > DRAIN_TIMEOUT);
+        self.frames.push_back(QueuedFrame {
+            sequence,
+            is_bulk,
+            byte_count,
+            queued_at: now,
+            earlier_byte_count: self.carried_byte_count,
+            follows_idle,
+        });
+    }
+
+    /// Removes the frame that has left the driver's queue, and returns its sequence number.
+    pub fn pop_drained(&mut self, now: Instant, radio: &mut RadioEstimator) -> Option<u8> {
+        let frame = self.frames.pop_front()?;
+        let elapsed = now - frame.queued_at;
+        radio.add_airtime_sample(elapsed, frame.byte_count);
+        self.count_bytes(frame.byte_count);
+        let byte_count = self.carried_byte_count.wrapping_sub(frame.earlier_byte_count);
+        let delay = elapsed.saturating_sub(radio.compute_airtime(byte_count));
+        self.driver_delay = delay.saturating_sub(radio.get_max_access_delay());
+        if frame.follows_idle {
+            radio.add_access_sample(delay);
+        }
+        frame.sequence
+    }
+
+    /// Removes a data frame that the driver has not confirmed in time, and returns its sequence number.
+    pub fn pop_overdue(&mut self, now: Instant) -> Option<u8> {
+        let is_overdue = |frame: &mut QueuedFrame| now - frame.queued_at > DRAIN_TIMEOUT;
+        std::iter::from_fn(|| self.frames.pop_front_if(is_overdue)).find_map(|frame| frame.sequence)
+    }
+
+    /// Counts a frame of either direction, since both share the link's rate.
+    pub fn count_bytes(&mut self, byte_count: usize) {
+        self.carried_byte_count = self.carried_byte_count.wrapping_add(byte_count);
+    }
+
+    /// Forgets the sequence numbers of a session that has ended.
+    pub fn clear_sequences(&mut self) {
+        self.frames.iter_mut().for_each(|frame| frame.sequence = None);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.frames.len() >= LINK_QUEUE_FRAME_COUNT
+    }
+
+    pub fn has_queued_bulk(&self) -> bool {
+        self.frames.iter().any(|frame| frame.is_bulk)
+    }
+
+    /// Whether the driver's queue has room for a data frame. The last slot is reserved, so that a
+    /// backlog in this direction cannot hold up the acknowledgements for the other. Data may share
+    /// it with one if others are queued, or a stream of acknowledgements would keep all data out.
+    pub fn has_data_credit(&self, has_pending_ack: bool, radio: &RadioEstimator) -> bool {
+        let data_frames = self.frames.iter().filter(|frame| frame.sequence.is_some());
+        let byte_count = data_frames.clone().map(|frame| frame.byte_count).sum();
+        let has_slot = match LINK_QUEUE_FRAME_COUNT.saturating_sub(self.frames.len()) {
+            0 => false,
+            1 => has_pending_ack && data_frames.count() < self.frames.len(),
+            _ => true,
+        };
+        has_slot && radio.compute_airtime(byte_count) < MAX_QUEUED_AIRTIME
+    }
+
+    /// The end of the pause before the next frame of `tier`, if that is after `now`.
+    pub fn find_pause_end(&self, now: Instant, tier: Tier) -> Option<Instant> {
+        let delay = self.driver_delay.max(self.path_delay);
+        let excess = delay.checked_sub(match tier {
+            Tier::Direct => return None,
+            Tier::Urgent => URGENT_TARGET_DELAY,
+            Tier::Bulk => BULK_TARGET_DELAY,
+        })?;
+        let end = self.data_queued_at? + (PAUSE_FACTOR * excess).min(MAX_PAUSE);
+        (end > now).then_some(end)
+    }
+}

@@ -1,0 +1,25 @@
+//! What the mesh tells its node about congestion. It never changes a [`PathEstimate`](crate::PathEstimate).
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId};
+
+use super::Mesh;
+use crate::CONGESTED_QUEUE_DELAY;
+
+impl Mesh {
+    /// How long the least urgent payment traffic waits at the busiest link between this node and
+    /// `destination`, by the latest packet from there. Without a recent one, it is zero.
+    pub fn get_queue_delay(&self, now: Instant, destination: Address) -> Duration {
+        self.peers.get(now, destination).queue_delay.get(now)
+    }
+
+    /// Whether the packets that this node has lately received or relayed met congestion. The node
+    /// should then start no optional work.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY
+    }
+
+    /// Has no effect: rates are measured.
+    pub fn set_link_rate(&mut self, _link: LinkId, _rate_bps: u64) {}
+}
