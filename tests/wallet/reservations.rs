@@ -1,5 +1,7 @@
 //! Reservations: paying a vendor while every relay is off, and the channels catching up.
 
+mod automatic;
+
 use std::fs;
 use std::time::Duration;
 
@@ -31,7 +33,7 @@ fn start_town() -> Network {
     network
 }
 
-pub fn get_cents(node: &Node, field: &str) -> i64 {
+fn get_cents(node: &Node, field: &str) -> i64 {
     node.run_json(&["balance"])[field].as_i64().unwrap()
 }
 
@@ -178,17 +180,23 @@ fn paying_all_empties_the_balance_and_leaves_the_reservation() {
     );
 }
 
-/// Makes a purchase of node 0 at node 2 so slow that the wallet reserves there. Returns how much.
-pub fn trigger_automatic_reservation(network: &Network) -> i64 {
+/// Makes a slow purchase of node 0 at node 2.
+fn make_slow_purchase(network: &Network) {
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     let invoice = vendor.create_invoice("6.00", "").1;
-    let get_phase = || payer.run_json(&["reservation", "list"])[0]["phase"].clone();
     vendor.get_process().send_signal(Signal::STOP);
     let mut payment = Process::spawn(payer.create_command(&["pay", &invoice]));
     wait_until("the payment has a lock", || get_cents(payer, "locked_cents") > 0);
     std::thread::sleep(SLOW_PURCHASE_TIME);
     vendor.get_process().send_signal(Signal::CONT);
     assert_eq!(payment.wait_for_exit(), Some(0));
+}
+
+/// Makes the wallet of node 0 reserve at node 2. Returns how much.
+fn trigger_automatic_reservation(network: &Network) -> i64 {
+    make_slow_purchase(network);
+    let payer = &network.nodes[0];
+    let get_phase = || payer.run_json(&["reservation", "list"])[0]["phase"].clone();
     wait_until("the reservation is open", || get_phase() == "open");
     get_cents(payer, "releasable_cents")
 }

@@ -326,7 +326,7 @@ impl ReservationPolicy {
         let remainder = funds.iter_at(payee).map(get_remainder).sum();
         let payee_room = payee_budget.saturating_sub(remainder);
         let capacity = target.min(budget.get_room(has_paid)).min(payee_room);
-        if self.record.is_declined(address)
+        if self.record.is_blocked(address, funds.time)
             || funds.iter_at(payee).any(|view| view.phase == ReservationPhase::Opening)
             || remainder >= take_percent(target, REFILL_PERCENT)
             || capacity < take_percent(target, MIN_CAPACITY_PERCENT)

@@ -244,11 +244,11 @@ impl Node {
     }
 
     /// Tells the clients of the new phase in `view`.
-    pub(crate) fn announce_reservation(&mut self, now: Instant, view: Box<ReservationView>) {
-        self.policy_driver.handle_reservation_phase(now, &view);
+    pub(crate) fn announce_reservation(&mut self, now: Now, view: Box<ReservationView>) {
+        self.observe_reservation(now, &view);
         if let Some(path) = &view.path {
             let route = (view.phase == ReservationPhase::Open).then_some(&path.nodes[..]);
-            self.finish_reservation_search(now, view.id, route);
+            self.finish_reservation_search(now.monotonic, view.id, route);
         }
         self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(view)));
     }

@@ -94,7 +94,7 @@ impl Node {
                 Effect::VoucherFailed { id, cause } => {
                     self.handle_failed_voucher(now, store, id, cause)
                 }
-                Effect::Reservation(view) => self.announce_reservation(instant, view),
+                Effect::Reservation(view) => self.announce_reservation(now, view),
                 Effect::FundingFailed { view, hop_index, cause } => {
                     self.handle_failed_funding(instant, *view, hop_index, cause)
                 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind, Now, Rate, Timestamp, TokenBucket};
+use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Activity, Amount, ChannelPhase, ChannelView, Engine, NodeKey, Payment, PaymentId, Refusal,
@@ -17,6 +18,7 @@ use super::{
     Action, Advert, Funds, Listing, Origin, ReservationOptions, ReservationPolicy, VendorDirectory,
 };
 use crate::api::Preparation;
+use crate::fifo_map::FifoMap;
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
 use crate::reservations::{ReservationMessage, Reservations};
@@ -29,6 +31,8 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(120);
 const STORE_DELAY: Duration = Duration::from_secs(30);
 /// The history entries in which a preparation looks for payees whose address the record lacks.
 const PAYEE_ENTRY_COUNT: usize = 1000;
+/// How long the policy opens nothing at a payee that has closed a reservation.
+const CLOSE_BACKOFF: Duration = Duration::from_secs(86_400);
 const ECHO_REPLY_RATE: Rate = Rate::per_second(20, 100);
 
 /// The policy, and what the node keeps for it.
@@ -40,6 +44,8 @@ pub(crate) struct PolicyDriver {
     directory: VendorDirectory,
     /// What the next timeout carries out.
     due_actions: Vec<Action>,
+    /// The latest reservations whose close the policy has asked for or seen.
+    closed_ids: FifoMap<ReservationId, (), MAX_RESERVATION_COUNT>,
     echo_bucket: TokenBucket,
     store_at: Option<Instant>,
 }
@@ -57,6 +63,7 @@ impl PolicyDriver {
             advertiser: Advertiser::default(),
             directory: VendorDirectory::default(),
             due_actions: Vec::new(),
+            closed_ids: FifoMap::default(),
             echo_bucket: TokenBucket::default(),
             store_at: None,
         })
@@ -77,15 +84,6 @@ impl PolicyDriver {
     pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
         self.policy.handle_payment_status(now, payment);
         self.due_actions.extend(self.releaser.handle_payment_status(payment));
-    }
-
-    /// Notes the new phase of a reservation of either role.
-    pub fn handle_reservation_phase(&mut self, now: Instant, view: &ReservationView) {
-        if !view.is_outgoing {
-            self.directory.schedule_flush(now);
-        } else if view.phase == ReservationPhase::Open {
-            self.policy.schedule_upkeep(now);
-        }
     }
 }
 
@@ -194,9 +192,12 @@ impl Node {
         payee: NodeKey,
         is_declined: bool,
     ) {
-        self.policy_driver.policy.record.set_declined(payee.to_address(), is_declined);
+        let record = &mut self.policy_driver.policy.record;
         if is_declined {
+            record.block_payee(payee.to_address(), self.engine.get_time(now), Timestamp(u64::MAX));
             self.cancel_opening(now, store, |view| view.peer == payee);
+        } else {
+            record.unblock_payee(payee.to_address());
         }
         self.store_policy_record();
     }
@@ -212,6 +213,20 @@ impl Node {
         let times = self.get_times(now);
         self.policy_driver.policy.handle_payment_start(times, id, payee, invoice_amount);
         self.schedule_record_write(now.monotonic);
+    }
+
+    /// Tells the policy of the new phase of a reservation of either role.
+    pub(crate) fn observe_reservation(&mut self, now: Now, view: &ReservationView) {
+        let ((instant, time), driver) = (self.get_times(now), &mut self.policy_driver);
+        if !view.is_outgoing {
+            driver.directory.schedule_flush(instant);
+        } else if view.phase == ReservationPhase::Open {
+            driver.policy.schedule_upkeep(instant);
+        } else if driver.closed_ids.insert(view.id, ()) && time < view.expiry {
+            // The policy did not ask for this close. It respects a payee that did.
+            driver.policy.record.block_payee(view.peer.to_address(), time, time + CLOSE_BACKOFF);
+            self.store_policy_record();
+        }
     }
 
     /// Tells the policy of a new invoice.
@@ -406,7 +421,10 @@ impl Node {
                 Action::Open { payee, capacity, origin } => {
                     self.open_automatic(now, &payee, capacity, origin).ok();
                 }
-                Action::Close(id) => drop(self.close_reservation(now, store, id)),
+                Action::Close(id) => {
+                    self.policy_driver.closed_ids.insert(id, ());
+                    self.close_reservation(now, store, id);
+                }
             }
         }
         self.schedule_record_write(now.monotonic);

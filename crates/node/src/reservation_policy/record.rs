@@ -1,8 +1,8 @@
 //! What the policy stores.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Engine, Store, StoreError};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::PurchaseHistory;
 
 const MAX_CONTACT_COUNT: usize = 48;
-const MAX_DECLINED_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PolicyRecord {
@@ -18,8 +17,8 @@ pub(crate) struct PolicyRecord {
     pub history: PurchaseHistory,
     /// The user's switch, which overrides the configuration.
     pub is_enabled: Option<bool>,
-    /// The payees at which the user has closed a reservation, the latest first.
-    declined: VecDeque<Address>,
+    /// The payees at which either user has closed a reservation, and until when that counts.
+    blocked_payees: BTreeMap<Address, Timestamp>,
     /// The addresses of the latest payees, with their routing hints, the latest first.
     contacts: VecDeque<Contact>,
 }
@@ -37,16 +36,19 @@ impl PolicyRecord {
         }
     }
 
-    pub fn is_declined(&self, payee: Address) -> bool {
-        self.declined.contains(&payee)
+    pub fn is_blocked(&self, payee: Address, time: Timestamp) -> bool {
+        self.blocked_payees.get(&payee).is_some_and(|end_time| time < *end_time)
     }
 
-    pub fn set_declined(&mut self, payee: Address, is_declined: bool) {
-        self.declined.retain(|other| *other != payee);
-        if is_declined {
-            self.declined.push_front(payee);
-            self.declined.truncate(MAX_DECLINED_COUNT);
-        }
+    /// Keeps the policy from reserving at `payee` from `time` until at least `end_time`.
+    pub fn block_payee(&mut self, payee: Address, time: Timestamp, end_time: Timestamp) {
+        self.blocked_payees.retain(|_, end_time| time < *end_time);
+        let entry = self.blocked_payees.entry(payee).or_insert(end_time);
+        *entry = end_time.max(*entry);
+    }
+
+    pub fn unblock_payee(&mut self, payee: Address) {
+        self.blocked_payees.remove(&payee);
     }
 
     pub fn find_contact(&self, payee: Address) -> Option<&Contact> {

@@ -224,7 +224,7 @@ fn reservation_gets_no_lock_once_it_exceeds_a_quarter_of_the_money() {
 fn declined_payee_and_switch_hold_over_a_reboot() {
     let directory = create_directory(&[(1, 50, true)]);
     let mut wallet = Wallet::new(100_000);
-    wallet.policy.record.set_declined(create_contact(1).key.to_address(), true);
+    wallet.policy.record.block_payee(create_contact(1).key.to_address(), START, START + HOUR);
     wallet.reboot();
     wallet.receive_advert(1, PRICE);
     assert_eq!(wallet.prepare(&[], &directory), [0; 0]);
