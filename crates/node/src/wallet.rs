@@ -346,7 +346,7 @@ impl Node {
 
     /// The error for an invoice `id` that has no record (S10).
     fn report_missing_invoice(&self, id: InvoiceId) -> ApiError {
-        match self.engine.confirm_unpaid(HistoryScope::Received(None)) {
+        match self.engine.confirm_no_invoice(id) {
             Ok(witness) => ApiError::UnknownInvoice(id, witness),
             Err(history) => {
                 ApiError::Unrecorded { subject: "invoice", id: id.to_string(), history }

@@ -75,3 +75,5 @@ pub const DRAIN_PERIOD: Duration = Duration::from_secs(DAY_S);
 pub const CLAIM_PERIOD: Duration = Duration::from_secs(90 * DAY_S);
 /// How long before a lock's claim expiry its channel is closed (L4).
 pub const OFF_LEDGER_MARGIN: Duration = Duration::from_secs(30 * DAY_S);
+/// How long a payer keeps parts open that fall short of the payment's amount (M1).
+pub const INCOMPLETE_SET_TIMEOUT: Duration = Duration::from_secs(45);

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod forgeries;
+mod history_catalog;
 mod split_catalog;
 mod steps;
 mod virtual_channels;

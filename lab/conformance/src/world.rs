@@ -1,6 +1,7 @@
 //! A few nodes, the messages between them, the ledger and the clock.
 
 mod adversary;
+mod clients;
 mod closes;
 mod funding_adversary;
 mod ledger;
@@ -339,6 +340,7 @@ impl World {
         for effect in effects {
             self.observe_effect(node, effect);
         }
+        self.observe_denials(node);
         self.share_evidence(packets);
     }
 

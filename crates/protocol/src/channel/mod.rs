@@ -106,9 +106,9 @@ pub(crate) struct Channel {
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
     /// its resume, because a node with an old disk learns only later which locks need that.
     pub needs_fence: bool,
+    /// Whether the next list holds a fence although the state has one of this boot (S10).
+    pub repeats_fence: bool,
     pub funding_queue: FundingQueue,
-    /// When the flush must look at the queues again.
-    pub flush_deadline: Option<Instant>,
     /// The funding locks that have a record in the store.
     pub stored_funding: [FundingSet; 2],
     /// For each side, the first funding lock that the peer lacks for its resume.
@@ -149,8 +149,8 @@ impl Channel {
             signed_deadlines: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
+            repeats_fence: false,
             funding_queue: FundingQueue::default(),
-            flush_deadline: None,
             requested_indices: [None; 2],
         }
     }

@@ -34,7 +34,9 @@ impl Channel {
             }
         }
         list.extend(self.take_addable_locks(droppable, slot_count).into_iter().map(Operation::Add));
-        if self.needs_fence && self.own_state().fence != Some(nonce) {
+        if std::mem::take(&mut self.repeats_fence)
+            || self.needs_fence && self.own_state().fence != Some(nonce)
+        {
             list.push(Operation::Fence(nonce));
         }
         if self.is_closing() && !self.own_state().is_closing {

@@ -19,12 +19,13 @@ pub(super) use exchange::ChannelChange;
 pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
 pub(super) use locks::Absence;
-use meshpay_base::{Address, Instant};
+use meshpay_base::Address;
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
 pub(super) use timing::{LockDeadlines, MessageTimes, find_deadline};
 
+use super::deadlines::Deadlines;
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
 use crate::ledger::ListedChannel;
@@ -47,8 +48,8 @@ pub(super) struct ChannelSet {
     funding_index: FundingIndex,
     /// The channels that hold an unresolved ordinary lock, or were touched since the last flush.
     busy: BTreeSet<ChannelId>,
-    /// The channels by their `flush_deadline`.
-    timers: BTreeSet<(Instant, ChannelId)>,
+    /// When the flush must look at the queues of a channel again.
+    timers: Deadlines<ChannelId>,
 }
 
 impl Index<ChannelId> for ChannelSet {
@@ -72,6 +73,11 @@ impl ChannelSet {
     /// At least the channels with an unresolved ordinary lock, and no idle one after a flush.
     pub fn iter_busy(&self) -> impl Iterator<Item = &Channel> {
         self.busy.iter().map(|id| &self.channels[id])
+    }
+
+    /// Whether any channel takes new locks.
+    pub fn has_open_channel(&self) -> bool {
+        self.iter().any(Channel::accepts_locks)
     }
 
     /// The channels with `peer`, oldest first.
@@ -107,6 +113,7 @@ impl ChannelSet {
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {
+            self.repeat_one_fence(context);
             store_channel(&mut services.outbox, &mut channel);
             let deposit = channel.replica.opening.parties[side].deposit;
             let activity =
@@ -120,6 +127,16 @@ impl ChannelSet {
         self.channels.insert(id, channel);
         self.touch(id).is_resumed = services.config.has_defect(Defect::NoResume);
         Ok(id)
+    }
+
+    /// Signs a new state on one resumed channel, so that its peer can expose a copy of the store and
+    /// the channel list that lacks a later channel (S10). An unresumed channel is fenced anyway.
+    fn repeat_one_fence(&mut self, context: Context<'_>) {
+        let mut resumed = self.channels.values().filter(|it| it.is_resumed && it.accepts_locks());
+        let reachable = resumed.clone().find(|it| context.admission.is_reachable(it.peer_address));
+        if let Some(id) = reachable.or_else(|| resumed.next()).map(|channel| channel.id) {
+            self.touch(id).repeats_fence = true;
+        }
     }
 
     /// Notes that the ledger has listed every channel. Returns whether that is new in this boot.

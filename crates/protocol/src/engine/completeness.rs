@@ -5,6 +5,7 @@
 //! answer that says "nothing was paid" needs an [`UnpaidWitness`], which only this module creates.
 
 mod channels;
+mod sales;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -46,15 +46,10 @@ impl FundingLimits {
     }
 }
 
-/// Departures from the protocol, for measurements and tests. All are off by default.
+/// Departures from the protocol, for tests. An ordinary build has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Experiments {
-    /// Turns P10 off: the payee shows "paid" and sends the receipt without waiting for the last
-    /// hop. That saves one exchange on the last channel, but lets a dishonest payer reverse "paid"
-    /// when the payee loses its disk. Turn it on only to measure the cost of P10
-    /// (`journal/countersignature-before-receipt.md`).
-    pub confirm_before_countersignature: bool,
     /// A deliberate bug. The field exists only with the feature `defects`.
     #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
@@ -82,6 +77,8 @@ pub enum Defect {
     CommitOnRecoveredAccept,
     /// A payer reports `saved` when it commits, with a receipt that it signed itself.
     SaveWithoutReceipt,
+    /// A payee shows "paid" and sends the receipt without waiting for the last hop.
+    ConfirmBeforeCountersignature,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.

@@ -29,6 +29,10 @@ impl<K: Ord + Copy> Deadlines<K> {
         }
     }
 
+    pub fn get(&self, key: K) -> Option<Instant> {
+        self.by_key.get(&key).copied()
+    }
+
     /// The earliest deadline.
     pub fn get_next(&self) -> Option<Instant> {
         self.by_time.first().map(|(deadline, _)| *deadline)

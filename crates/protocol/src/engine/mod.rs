@@ -208,6 +208,7 @@ impl Engine {
         let (scope, roles) = &mut self.enter_scope(context);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
+        roles.payer.expire_without_channel(scope);
         roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
         roles.funder.offer_vouchers(scope, &roles.payer);

@@ -64,6 +64,8 @@ pub(crate) enum Key {
     Completeness,
     /// Since when the id of an unfinished payment may have been in use (S8).
     PaymentProvenance(PaymentId),
+    /// The boot that took a payment, if the history was not complete then (S10).
+    SaleBoot(NodeKey, PaymentId),
 }
 
 impl Key {

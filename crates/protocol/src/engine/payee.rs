@@ -147,6 +147,9 @@ impl Payee {
         let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
         if let Some(timeout) = std::mem::replace(&mut tracked.phase, phase).get_timeout() {
             self.timeouts.remove(&(timeout, reference));
+            if matches!(tracked.phase, Phase::Settling(_)) {
+                scope.services.record_new_sale(&tracked.terms);
+            }
         }
         let IncomingLock { lock, terms, phase, .. } = tracked;
         self.invoices.set_hold(terms, Hold::Lock(reference), phase.holds_invoice());

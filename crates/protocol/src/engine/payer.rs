@@ -27,6 +27,9 @@ use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
 use crate::view::Refusal;
 
+/// How long attempts in flight may still be accepted after the payer's last channel began to close.
+const LAST_CHANNEL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The payments of this node that are not final.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Payer {
@@ -35,6 +38,8 @@ pub(super) struct Payer {
     attempts: BTreeMap<SecretHash, Attempt>,
     /// Of the pending payments, and of those whose refusal waits for a verified history.
     deadlines: Deadlines<PaymentId>,
+    /// When the open parts of each pending payment are aborted, while they fall short of its amount.
+    incomplete_sets: Deadlines<PaymentId>,
     /// The committed payments, with their attempts or parts that the payee refused.
     refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
     /// The payments that fail once [`Completeness`](super::Completeness) confirms it.
@@ -103,7 +108,7 @@ impl Order {
 
 impl Payer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.get_next()
+        self.deadlines.get_next().into_iter().chain(self.incomplete_sets.get_next()).min()
     }
 
     /// Sets where this node is. Locks and requests to close carry it to the payee.
@@ -124,7 +129,10 @@ impl Payer {
             if !known.order.is_for(order.payee, order.invoice_id, order.amount) {
                 return Err(Refusal::PaymentIdConflict(id).into());
             }
-            return Ok(false);
+            // The client knows what neither node could tell.
+            if (&known.status, id_use) != (&PaymentStatus::Unknown, IdUse::First) {
+                return Ok(false);
+            }
         }
         if self.active.len() >= MAX_ACTIVE_PAYMENT_COUNT {
             let limit = MAX_ACTIVE_PAYMENT_COUNT;
@@ -243,12 +251,19 @@ impl Payer {
     /// Stores and announces `status`. It ends every attempt, and sends what the status requires.
     fn set_status(&mut self, scope: &mut Scope<'_>, id: PaymentId, status: PaymentStatus) {
         let active = self.active.get_mut(&id).expect("only an active payment changes");
+        assert!(
+            is_valid_transition(&active.payment.status, &status),
+            "a {} payment cannot become {}",
+            active.payment.status.as_str(),
+            status.as_str()
+        );
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
         let since = active.provenance.since;
         for hash in std::mem::take(&mut active.attempts) {
             self.cancel_attempt(scope, hash);
         }
+        self.incomplete_sets.set(id, None);
         self.deadlines.set(id, (payment.status == PaymentStatus::Pending).then_some(deadline));
         if payment.status.is_final() {
             self.active.remove(&id);
@@ -313,8 +328,30 @@ impl Payer {
 
     pub fn expire_payments(&mut self, scope: &mut Scope<'_>) {
         while let Some(id) = self.deadlines.pop_due(scope.now.monotonic) {
-            self.give_up(scope, id, FailureReason::Timeout);
+            let has_channel = scope.channels.has_open_channel();
+            let reason =
+                if has_channel { FailureReason::Timeout } else { FailureReason::NoChannel };
+            self.give_up(scope, id, reason);
         }
+        while let Some(id) = self.incomplete_sets.pop_due(scope.now.monotonic) {
+            self.abort_parts(scope, id);
+        }
+    }
+
+    /// Ends the pending payments once no channel takes a new lock, since none can start an attempt.
+    pub fn expire_without_channel(&mut self, scope: &mut Scope<'_>) {
+        if self.deadlines.get_next().is_none() || scope.channels.has_open_channel() {
+            return;
+        }
+        let ids = self.active.keys().filter(|id| self.get_pending_order(**id).is_some());
+        for id in Vec::from_iter(ids.copied()) {
+            let timeout =
+                if self.is_fully_offered(id) { LAST_CHANNEL_TIMEOUT } else { Duration::ZERO };
+            let active = self.active.get_mut(&id).expect("the payment is active");
+            active.deadline = active.deadline.min(scope.now.monotonic + timeout);
+            self.deadlines.set(id, Some(active.deadline));
+        }
+        self.expire_payments(scope);
     }
 
     fn is_committed_hash(&self, id: PaymentId, hash: SecretHash) -> bool {
@@ -323,6 +360,17 @@ impl Payer {
                 .active
                 .get(&id)
                 .is_some_and(|active| active.parts.iter().any(|part| part.secret.to_hash() == hash))
+    }
+}
+
+/// Whether a payment may go from `old` to `new` (P9). A load sets the stored status again.
+fn is_valid_transition(old: &PaymentStatus, new: &PaymentStatus) -> bool {
+    use PaymentStatus::{Committed, Failed, Pending, Recovering, Saved, Unknown};
+    match old {
+        Pending => true,
+        Committed { .. } | Recovering => new.is_final() || new == old,
+        Unknown => matches!(new, Saved { .. }),
+        Saved { .. } | Failed(..) => false,
     }
 }
 

@@ -190,6 +190,21 @@ impl Engine {
         self.services.completeness.confirm_unpaid(scope, BootIndex::MIN)
     }
 
+    /// As [`confirm_unpaid`](Self::confirm_unpaid), for an invoice `id` that has no record.
+    pub fn confirm_no_invoice(&self, id: InvoiceId) -> Result<UnpaidWitness, HistoryState> {
+        self.services.confirm_no_invoice(id)
+    }
+
+    /// Whether the store shows every payment to `payee`, or every one since that node's payment `sale`.
+    pub fn get_sent_history(
+        &self,
+        store: &dyn Store,
+        payee: NodeKey,
+        sale: Option<PaymentId>,
+    ) -> Result<HistoryState, StoreError> {
+        self.services.get_sent_history(store, payee, sale)
+    }
+
     /// The payments that are not final.
     pub fn iter_active_payments(&self) -> impl ExactSizeIterator<Item = &Payment> {
         self.roles.payer.iter_active_payments()

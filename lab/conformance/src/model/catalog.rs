@@ -59,6 +59,7 @@ pub fn list_models() -> Vec<Model> {
         list_honest_models(),
         list_disk_models(),
         list_payee_models(),
+        super::history_catalog::list_history_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),
         list_dishonest_models(),
@@ -318,6 +319,7 @@ fn list_ordinary_walk_models() -> Vec<Model> {
             &[Network, Reboot, Stall, DiskLoss(&[0, 1, 2, 3, 4]), DiskLoss(&[0, 1, 2, 3, 4])],
         )
         .with_preparation(start_payment)
+        .with_script(&[Request::Resend(10), Attempt(&[0, 1, 3]), Request::Resend(10)])
         .with_script(&[0, 1, 2, 3, 4, 3, 2, 1, 0].map(BackUp)),
         dishonest("mixed-dishonest-relay").with_preparation(|world| {
             world.make_dishonest(2);

@@ -15,6 +15,8 @@ pub(super) enum Request {
     Pay(&'static [NodeIndex], u64),
     /// Starts another attempt of the first payment.
     Attempt(&'static [NodeIndex]),
+    /// Sends the id of the first payment again, with no mark and for these cents.
+    Resend(u64),
     /// Makes the first node of the path reserve the cents at the last one.
     Reserve(&'static [NodeIndex], u64),
     /// Pays as [`Request::Pay`] does, with a voucher if a reservation is open.
@@ -289,6 +291,7 @@ impl Request {
                 let invoice = world.get_newest_invoice(path[path.len() - 1]);
                 world.pay_invoice(path, cents, invoice);
             }
+            Self::Resend(cents) => world.resend_payment(0, cents),
             Self::Attempt(path) => world.start_attempt(0, path),
             Self::Reserve(path, cents) => _ = world.reserve(path, cents),
             Self::PayByVoucher(ends, cents) => {

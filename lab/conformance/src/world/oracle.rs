@@ -14,7 +14,7 @@ const HEALING_INTERVAL_COUNT: usize = 6;
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Violation {
-    /// A payment was shown as failed, and also as saved or paid.
+    /// A payment was shown as failed or not found, and also as saved or paid.
     FailedButPaid(PaymentIndex),
     /// A payment, or its invoice, was paid more than once.
     PaidTwice(PaymentIndex),
@@ -27,6 +27,8 @@ pub enum Violation {
     /// An invoice of this node was shown as expired or cancelled, and also as paid. Or its status
     /// is still `checking` after healing, or is unknown although the node lost nothing.
     WrongInvoiceStatus(NodeIndex),
+    /// A node that kept its disk says that it has lost history, or cannot tell after healing.
+    WrongHistoryState(NodeIndex),
     /// The payee of a split payment kept its disk, and took only some of its parts.
     PartlyPaid(PaymentIndex),
     /// A payment is pending after its deadline.
@@ -73,6 +75,7 @@ impl World {
     /// or a channel is closing, or due to close by L4, does the ledger take part.
     pub fn heal(&mut self) -> Result<(), Violation> {
         self.check_invariants()?;
+        self.check_repeats_while_cut_off()?;
         // A payee waits for the secret only for the grace period (P11).
         let are_secrets_in_time = self.elapsed < HOLD_DURATION;
         self.faults_end.get_or_insert(self.elapsed);
@@ -191,7 +194,7 @@ impl World {
         for (index, payment) in self.observations.payments.iter().enumerate() {
             let sale_count = self.count_sales(index);
             let is_paid = sale_count > 0 || payment.shown.contains(&Status::Saved);
-            let is_failed = payment.shown.contains(&Status::Failed);
+            let is_failed = payment.shown.contains(&Status::Failed) || payment.was_not_found;
             let is_failed = is_failed && !self.may_have_ended_unasked(payment.payee);
             require(!(is_paid && is_failed), Violation::FailedButPaid(index))?;
             let is_refused_by_clock = payment.causes.contains(&ReleaseCause::DeadlineTooFar);
@@ -237,6 +240,7 @@ impl World {
         for node in self.iter_nodes().filter(|node| self.is_honest(*node)) {
             self.check_balance(node)?;
             self.check_invoice(node)?;
+            self.check_history_state(node)?;
         }
         let mut payments = self.observations.payments.iter().enumerate();
         payments.try_for_each(|(index, payment)| {

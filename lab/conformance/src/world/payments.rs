@@ -49,6 +49,8 @@ pub(super) struct ObservedPayment {
     pub is_split: bool,
     /// Each of `Committed`, `Saved` and `Failed` that any boot of the payer showed.
     pub shown: BTreeSet<Status>,
+    /// Whether the payer has denied it since the last request that may start it.
+    pub was_not_found: bool,
     /// Whether its commit was a voucher.
     pub is_virtual: bool,
     /// Why its attempts failed.
@@ -145,6 +147,7 @@ impl World {
             max_fee: 0,
             is_split,
             shown,
+            was_not_found: false,
             is_virtual,
             causes,
         };
@@ -247,6 +250,11 @@ impl World {
                 if let PaymentStatus::Committed { path, .. } = &record.status {
                     let is_virtual = path.reservation.is_some();
                     self.observations.edit(|all| all.payments[payment].is_virtual = is_virtual);
+                }
+                // The id may have been reused for another amount, and only one of the two is paid.
+                if status == Status::Saved && !self.was_shown(payment, status) {
+                    self.observations
+                        .edit(|all| all.payments[payment].order = record.order.clone());
                 }
                 if !self.was_shown(payment, status) {
                     self.observations.edit(|all| all.payments[payment].shown.insert(status));

@@ -32,15 +32,6 @@ fn find_model(name: &str) -> Model {
     list_models().into_iter().find(|model| model.name == name).unwrap()
 }
 
-#[test]
-fn showing_paid_before_the_countersignature_is_found() {
-    let experiments =
-        Experiments { confirm_before_countersignature: true, ..Experiments::default() };
-    let report = find_model("abort-after-wipe").with_experiments(experiments).check(1);
-    let violation = report.counterexample.map(|counterexample| counterexample.violation);
-    assert_eq!(violation, Some(Violation::WrongBalance { node: 2, gain: 0 }));
-}
-
 mod defects {
     use meshpay_protocol::Defect;
 
@@ -48,7 +39,7 @@ mod defects {
 
     #[track_caller]
     fn find_violation(name: &str, defect: Defect) -> Violation {
-        let experiments = Experiments { defect: Some(defect), ..Experiments::default() };
+        let experiments = Experiments { defect: Some(defect) };
         // One thread always finds the same counterexample.
         let report = find_model(name).with_experiments(experiments).check(1);
         let counterexample = report.counterexample.expect("the model finds the defect");
@@ -61,8 +52,7 @@ mod defects {
 
     #[test]
     fn random_executions_find_a_defect() {
-        let experiments =
-            Experiments { defect: Some(Defect::RefundOnClock), ..Experiments::default() };
+        let experiments = Experiments { defect: Some(Defect::RefundOnClock) };
         let model = list_walk_models().remove(0).with_experiments(experiments);
         assert!(model.run_walks(0..100).is_some());
     }
@@ -93,6 +83,7 @@ mod defects {
         end_without_a_fence_is_found: NoFence, "funding-fence", Violation::WrongBalance { .. },
         failing_on_a_refusal_alone_is_found: FailOnRefusal, "dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         any_voucher_total_is_found: AnyVoucherTotal, "dishonest-funder", Violation::WrongBalance { node: 2, .. },
+        showing_paid_before_the_countersignature_is_found: ConfirmBeforeCountersignature, "abort-after-wipe", Violation::WrongBalance { node: 2, gain: 0 },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -23,10 +23,9 @@ const REACHABILITY_POLL_INTERVALS: [Duration; 2] =
     [Duration::from_secs(1), Duration::from_secs(10)];
 
 impl ChannelSet {
-    /// Touches the channels whose `flush_deadline` has come.
+    /// Touches the channels whose timer has expired.
     pub fn touch_due_channels(&mut self, now: Instant) {
-        let due = self.timers.iter().take_while(|(deadline, _)| *deadline <= now);
-        self.touched.extend(due.map(|(_, id)| *id));
+        self.touched.extend(std::iter::from_fn(|| self.timers.pop_due(now)));
     }
 
     /// Removes the queued locks that have expired, or that their channel can no longer add.
@@ -46,7 +45,7 @@ impl ChannelSet {
 
     /// When the first queued lock expires, or deferred operations may be due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|(deadline, _)| *deadline)
+        self.timers.get_next()
     }
 
     /// Signs each touched channel once.
@@ -76,10 +75,7 @@ impl ChannelSet {
         let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);
         let funding = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
         let deadline = ordinary.chain(funding).chain(poll_at).min();
-        if let Some(previous) = std::mem::replace(&mut channel.flush_deadline, deadline) {
-            self.timers.remove(&(previous, id));
-        }
-        self.timers.extend(deadline.map(|deadline| (deadline, id)));
+        self.timers.set(id, deadline);
         if !needs_slot {
             self.touched.remove(&id);
         }

@@ -3,8 +3,8 @@
 use meshpay_base::{Address, Rate};
 
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
-use crate::engine::Scope;
 use crate::engine::outbox::Key;
+use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::store::StoreError;
@@ -111,7 +111,7 @@ impl Payee {
             );
             self.set_phase(scope, reference, Phase::Settling(proof));
             scope.services.trace_secret(key, &hash);
-            if scope.services.config.experiments.confirm_before_countersignature {
+            if scope.services.config.has_defect(Defect::ConfirmBeforeCountersignature) {
                 self.confirm_payment(scope, receipt)?;
             }
         }

@@ -82,8 +82,7 @@ impl Invoices {
             let limit = MAX_OPEN_INVOICE_COUNT;
             return Err(Refusal::LimitReached { subject: "open invoices", limit });
         }
-        let (id, expires_at) =
-            (InvoiceId(scope.services.draw_random()), scope.now.monotonic + lifetime);
+        let (id, expires_at) = (scope.services.draw_invoice_id(), scope.now.monotonic + lifetime);
         let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
         scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
@@ -251,6 +250,9 @@ impl Invoices {
             ..self.add_record(scope, id, terms.amount, String::new(), Duration::ZERO)
         });
         if record.taken_by.is_none() && record.amount == terms.amount {
+            if self.is_open(id, scope.now.monotonic) {
+                scope.services.record_new_sale(terms);
+            }
             record.taken_by = Some((terms.payer, terms.payment_id));
             scope.services.outbox.put(Key::Invoice(id), &record);
             self.stop_taking_locks(id);

@@ -78,6 +78,7 @@ impl Payer {
             active.attempts.insert(hash);
         }
         self.attempts.insert(hash, attempt);
+        self.update_set_timeout(scope, id);
     }
 
     /// Commits the attempt if it still can, and otherwise aborts it (P5).
@@ -121,7 +122,10 @@ impl Payer {
         } else if self.answer_saved_part(scope, (payee, id), hash)? {
             return Ok(());
         }
-        scope.services.send_to(payee, &[], Message::Abort { payment_id: id, hash }, None);
+        let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
+        let order = payment.map(|payment| payment.order).filter(|order| order.payee == payee);
+        let locator = order.map(|order| order.payee_locator).unwrap_or_default();
+        scope.services.send_to(payee, &locator, Message::Abort { payment_id: id, hash }, None);
         Ok(())
     }
 
@@ -156,7 +160,8 @@ impl Payer {
         scope.channels.cancel_own_lock(attempt.path.nodes[0], hash);
         let Terms { payee, payment_id, .. } = attempt.terms;
         if attempt.is_accepted && !self.is_committed_hash(payment_id, hash) {
-            scope.services.send_to(payee, &[], Message::Abort { payment_id, hash }, None);
+            let locator = &self.active[&payment_id].payment.order.payee_locator;
+            scope.services.send_to(payee, locator, Message::Abort { payment_id, hash }, None);
         }
     }
 
@@ -171,12 +176,13 @@ impl Payer {
         if let Some(active) = self.active.get_mut(&attempt.terms.payment_id) {
             active.attempts.remove(&hash);
         }
+        self.update_set_timeout(scope, attempt.terms.payment_id);
         let hop_index = attempt.path.nodes.len().saturating_sub(remaining_hop_count);
         report_failed_attempt(scope, attempt, hop_index, cause);
     }
 }
 
-fn report_failed_attempt(
+pub(super) fn report_failed_attempt(
     scope: &mut Scope<'_>,
     attempt: Attempt,
     hop_index: usize,

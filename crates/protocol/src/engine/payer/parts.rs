@@ -3,11 +3,14 @@
 use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 
+use super::attempts::report_failed_attempt;
 use super::{Attempt, Payer};
 use crate::amount::Amount;
 use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
+use crate::limits::INCOMPLETE_SET_TIMEOUT;
+use crate::lock::ReleaseCause;
 use crate::message::{CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
 use crate::store::StoreError;
@@ -48,6 +51,32 @@ impl Payer {
         let assigned = self.iter_parts(id).map(|(_, amount)| amount).sum();
         let amount = self.active[&id].payment.order.amount;
         amount.checked_sub(assigned).expect("the parts do not exceed the amount")
+    }
+
+    /// Whether the attempts in flight can complete the pending payment `id`.
+    pub(super) fn is_fully_offered(&self, id: PaymentId) -> bool {
+        self.iter_parts(id).count() < self.active[&id].attempts.len()
+            || self.get_unassigned_amount(id) == Amount::ZERO
+    }
+
+    /// Starts or stops the timeout of the parts of the pending payment `id`, after one started or failed.
+    pub(super) fn update_set_timeout(&mut self, scope: &Scope<'_>, id: PaymentId) {
+        let is_incomplete =
+            self.iter_parts(id).next().is_some() && self.get_unassigned_amount(id) > Amount::ZERO;
+        let running = self.incomplete_sets.get(id);
+        let deadline = running.unwrap_or(scope.now.monotonic + INCOMPLETE_SET_TIMEOUT);
+        self.incomplete_sets.set(id, is_incomplete.then_some(deadline));
+    }
+
+    /// Aborts the open parts of the pending payment `id`, which frees the relays' funds. The payment
+    /// may start another set (M1).
+    pub(super) fn abort_parts(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
+        for part in Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt.clone())) {
+            self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.terms.hash));
+            self.cancel_attempt(scope, part.terms.hash);
+            let hop_index = part.path.nodes.len();
+            report_failed_attempt(scope, part, hop_index, ReleaseCause::Expired);
+        }
     }
 
     /// Notes the accept of the part with `hash`, and commits the set if that completes it (M1).

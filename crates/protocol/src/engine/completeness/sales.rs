@@ -1,0 +1,59 @@
+//! What a payee can tell of an invoice or a sale without asking any source (S10).
+
+use super::{BootIndex, HistoryScope, UnpaidWitness};
+use crate::codec::hash;
+use crate::engine::Services;
+use crate::engine::outbox::Key;
+use crate::keys::NodeKey;
+use crate::records::HistoryState;
+use crate::store::{Store, StoreError};
+use crate::terms::{InvoiceId, PaymentId, Terms};
+
+/// The random bytes of an invoice id. A hash of them and the payee's key fills the other two.
+const INVOICE_NONCE_BYTES: usize = 6;
+
+impl Services {
+    /// A new invoice id, which this node recognizes as its own on any store.
+    pub fn draw_invoice_id(&mut self) -> InvoiceId {
+        let id = InvoiceId(self.draw_random());
+        self.tag_invoice_id(id)
+    }
+
+    fn tag_invoice_id(&self, InvoiceId(mut bytes): InvoiceId) -> InvoiceId {
+        let (nonce, tag) = bytes.split_at_mut(INVOICE_NONCE_BYTES);
+        let digest = hash("invoice-id", &(self.identity.key(), nonce));
+        tag.copy_from_slice(&digest.0[..tag.len()]);
+        InvoiceId(bytes)
+    }
+
+    /// Confirms that the invoice `id`, of which the store has no record, was never paid. An id of this
+    /// node shows a lost record even if every source has lost it too.
+    pub fn confirm_no_invoice(&self, id: InvoiceId) -> Result<UnpaidWitness, HistoryState> {
+        if self.tag_invoice_id(id) == id {
+            return Err(HistoryState::Lost);
+        }
+        self.completeness.confirm_unpaid(HistoryScope::Received(None), BootIndex::MIN)
+    }
+
+    /// Notes that no earlier boot took the payment of `terms`, so that none can have refunded it. While
+    /// the history is complete, that needs no record.
+    pub fn record_new_sale(&mut self, terms: &Terms) {
+        let scope = HistoryScope::Sent(Some(terms.payer.to_address()));
+        if self.completeness.confirm_unpaid(scope, BootIndex::MIN).is_err() {
+            let key = Key::SaleBoot(terms.payer, terms.payment_id);
+            self.outbox.put(key, &self.completeness.get_current_boot());
+        }
+    }
+
+    /// Whether the store shows every payment to `payee`, or every one since that node's payment `sale`.
+    pub fn get_sent_history(
+        &self,
+        store: &dyn Store,
+        payee: NodeKey,
+        sale: Option<PaymentId>,
+    ) -> Result<HistoryState, StoreError> {
+        let since = sale.map(|id| self.outbox.get(store, Key::SaleBoot(payee, id))).transpose()?;
+        let scope = HistoryScope::Sent(Some(payee.to_address()));
+        Ok(self.completeness.get_state(scope, since.flatten().unwrap_or(BootIndex::MIN)))
+    }
+}

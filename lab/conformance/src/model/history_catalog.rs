@@ -1,0 +1,95 @@
+//! The models of repeated requests, and of what a node concludes from its store (S6, S8, S10).
+
+use super::Model;
+use super::steps::Fault::{DiskLoss, KeyRestore, Reboot};
+use super::steps::Request::{
+    Attempt, BackUp, Close, Part, PassDeadline, PassGracePeriod, Pay, Resend, Visit, Voucher,
+};
+use crate::{Kind, World};
+
+const ONE_HOP: &[usize] = &[0, 1];
+const TWO_HOPS: &[usize] = &[0, 1, 2];
+
+/// Node 0 has a backup from before a payment to node 2, which its channel no longer shows.
+fn pay_after_backup(world: &mut World) {
+    world.back_up(0);
+    for path in [TWO_HOPS, ONE_HOP] {
+        world.pay(path, 10);
+        world.deliver_all();
+    }
+}
+
+/// Node 0 has a backup from before a payment to node 1, whose secret is in flight.
+fn commit_after_backup(world: &mut World) {
+    world.back_up(0);
+    world.pay(ONE_HOP, 10);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+}
+
+pub(super) fn list_history_models() -> Vec<Model> {
+    let resend = |name, cents| {
+        Model::new(name, 3, 1, &[DiskLoss(&[0]), KeyRestore(&[0]), Reboot])
+            .with_preparation(pay_after_backup)
+            .with_script(&[Resend(cents), Attempt(TWO_HOPS), PassDeadline])
+    };
+    vec![
+        resend("resent-id", 10),
+        resend("reused-id", 20),
+        Model::new("reused-id-in-flight", 2, 1, &[DiskLoss(&[0])])
+            .with_preparation(commit_after_backup)
+            .with_script(&[Resend(20), Attempt(ONE_HOP), PassGracePeriod]),
+        // The first request may or may not have reached its commit.
+        Model::new("resent-id-undecided", 2, 1, &[DiskLoss(&[0])])
+            .with_preparation(|world| {
+                world.back_up(0);
+                world.pay(ONE_HOP, 10);
+            })
+            .with_script(&[Resend(10), Attempt(ONE_HOP), PassDeadline]),
+        Model::new("resent-voucher", 2, 1, &[DiskLoss(&[0])])
+            .with_preparation(|world| {
+                world.reserve(ONE_HOP, 100);
+                world.deliver_all();
+                world.back_up(0);
+                world.pay_by_voucher([0, 1], 10, None);
+            })
+            .with_script(&[Resend(10), Voucher, PassDeadline]),
+        Model::new("resent-id-after-close", 3, 1, &[DiskLoss(&[0]), Reboot])
+            .with_preparation(pay_after_backup)
+            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1), Visit(0)])
+            .with_script(&[Resend(10)]),
+        // The backup's channel list lacks the channel that pays.
+        Model::new("payment-on-a-later-channel", 3, 1, &[DiskLoss(&[0])])
+            .with_preparation(|world| {
+                world.back_up(0);
+                world.open_channel([0, 2]);
+                world.deliver_all();
+            })
+            .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
+        // The list with the lock is lost, so node 1 gets the lock from the ledger's outcome (L7).
+        Model::new("ledger-delivered-lock", 3, 2, &[Reboot, DiskLoss(&[1])])
+            .with_channels(&[[0, 1], [0, 2]])
+            .with_preparation(|world| {
+                world.back_up(1);
+                world.pay(ONE_HOP, 10);
+                world.close_channel(0, 1, true);
+                for node in [0, 1, 0] {
+                    world.visit_ledger(node);
+                }
+                world.drop_packets();
+            })
+            .with_script(&[Visit(1), Visit(1), Visit(1)]),
+        Model::new("last-channel-closes", 2, 1, &[Reboot, DiskLoss(&[0])])
+            .with_preparation(|world| _ = world.start_payment([0, 1], 10, None))
+            .with_script(&[Part(ONE_HOP, 5), Part(ONE_HOP, 5)])
+            .with_script(&[Close { ends: [0, 1], force: false }]),
+        // The payer aborts an accepted part, and then completes another set.
+        Model::new("incomplete-set", 2, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.start_payment([0, 1], 10, None);
+                world.start_part(0, ONE_HOP, 5);
+                world.deliver_all();
+                world.advance_time(meshpay_protocol::limits::INCOMPLETE_SET_TIMEOUT);
+            })
+            .with_script(&[BackUp(1), Part(ONE_HOP, 10)]),
+    ]
+}
