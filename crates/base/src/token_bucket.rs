@@ -33,6 +33,13 @@ impl TokenBucket {
         Instant(self.full_at.0.saturating_sub(burst_us))
     }
 
+    /// The tokens that the bucket holds at `now`; zero while it is in debt.
+    pub fn count_tokens(self, now: Instant, rate: Rate) -> u32 {
+        let missing_us = self.full_at.0.saturating_sub(now.0);
+        let missing_count = missing_us.div_ceil((rate.token_interval.as_micros() as u64).max(1));
+        u64::from(rate.burst_token_count).saturating_sub(missing_count) as u32
+    }
+
     /// Takes `token_count` tokens, whatever the bucket holds.
     pub fn consume(&mut self, now: Instant, rate: Rate, token_count: usize) {
         let cost_us = rate.token_interval.as_micros() as u64 * token_count as u64;

@@ -31,12 +31,13 @@ pub struct MeshOptions {
     /// node to pass the replica on. More slack is faster and costs radio time; 65535 ignores
     /// the gradient (`journal/replication.md`).
     pub replica_slack_s: u16,
-    /// What a phone spends on other nodes' replicas. A kiosk spends four times as much.
-    pub replica_bytes_per_hour: u64,
+    /// What a phone spends on other nodes' replicas. A kiosk spends four times as much. By default
+    /// 10 MB, and up to 14 MB in a large town.
+    pub replica_bytes_per_hour: Option<u64>,
 }
 
 impl Default for MeshOptions {
     fn default() -> Self {
-        Self { relay: true, replica_slack_s: 20, replica_bytes_per_hour: 10_000_000 }
+        Self { relay: true, replica_slack_s: 20, replica_bytes_per_hour: None }
     }
 }

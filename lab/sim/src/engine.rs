@@ -27,7 +27,10 @@ pub const PERMANENT_US: u64 = 10 * MAX_TIME_US;
 const SHARDS_PER_THREAD: usize = 4;
 
 /// The automatic thread count gives each thread at least this many nodes.
-const MIN_NODES_PER_THREAD: usize = 700;
+const MIN_NODES_PER_THREAD: usize = 350;
+
+/// Beyond this many, threads mostly wait for the slowest node of each window.
+const MAX_AUTOMATIC_THREAD_COUNT: usize = 12;
 
 /// A window with fewer link events is not worth waking another thread for.
 const MIN_PARALLEL_EVENT_COUNT: usize = 8;
@@ -223,5 +226,5 @@ fn choose_thread_count(requested_count: usize, node_count: usize) -> usize {
         return requested_count.min(node_count).max(1);
     }
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (node_count / MIN_NODES_PER_THREAD).clamp(1, core_count)
+    (node_count / MIN_NODES_PER_THREAD).clamp(1, core_count.min(MAX_AUTOMATIC_THREAD_COUNT))
 }

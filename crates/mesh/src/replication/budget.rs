@@ -2,76 +2,100 @@
 
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, NodeKind, Rate, TokenBucket};
 
-/// A node may spend this much of its hourly budget at once.
-const BURST_TIME: Duration = Duration::from_secs(300);
-/// What a node that reaches at most one kiosk may spend on news without any demand.
-const BASE_NEWS_BYTES_PER_S: f32 = 10.0;
+use crate::MeshConfig;
+
+/// A phone's default budget: a fixed part, and one that grows with the town's scale.
+const FIXED_BYTES_PER_HOUR: u64 = 6_000_000;
+const SCALED_BYTES_PER_HOUR: f32 = 4_000_000.0;
+/// A kiosk has mains power, and more neighbors.
+const KIOSK_BUDGET_FACTOR: u64 = 4;
+/// A node may spend the budget of this many seconds at once.
+const BURST_TIME_S: u64 = 300;
+/// The bytes of news that a node may send without any demand, divided by the kiosks that it reaches.
+const BASE_NEWS_RATE: Rate = Rate::per_second(10, 1000);
+/// A node that reaches more kiosks sends no news without demand.
+const MAX_BASE_NEWS_KIOSK_COUNT: usize = 10;
+const MAX_NEWS_CREDIT_BYTES: i64 = 32_768;
 const DEMAND_TIME: Duration = Duration::from_secs(120);
 const STEADY_DEMAND_LEVEL: f32 = 10.0;
 const HEAVY_DEMAND_LEVEL: f32 = 40.0;
-const MAX_NEWS_CREDIT_BYTES: f32 = 32_768.0;
-
-/// A balance of bytes that grows with time up to a limit. It may be negative.
-#[derive(Clone, Copy, Debug)]
-struct Credit {
-    byte_count: f32,
-    updated_at: Instant,
-}
-
-impl Credit {
-    fn accrue(&mut self, now: Instant, bytes_per_s: f32, max_bytes: f32) -> &mut f32 {
-        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        self.byte_count = (self.byte_count + elapsed.as_secs_f32() * bytes_per_s).min(max_bytes);
-        &mut self.byte_count
-    }
-}
 
 /// Replicas have a fixed rate. News only saves replicas, so it is paid for by those that arrive:
 /// where live routes deliver everything, nodes exchange almost none.
 #[derive(Debug)]
 pub(crate) struct Budget {
-    replica_bytes_per_s: f32,
-    replicas: Credit,
-    news: Credit,
+    configured_bytes_per_hour: Option<u64>,
+    kind_factor: u64,
+    replica_rate: Rate,
+    replica_bucket: TokenBucket,
+    base_news_bucket: TokenBucket,
+    /// What the replicas that arrived have paid for. It may be negative.
+    news_credit_bytes: i64,
 }
 
 impl Budget {
-    pub fn new(now: Instant, bytes_per_hour: u64) -> Self {
-        Self {
-            replica_bytes_per_s: bytes_per_hour as f32 / 3600.0,
-            replicas: Credit { byte_count: f32::MAX, updated_at: now },
-            news: Credit { byte_count: 0.0, updated_at: now },
-        }
+    pub fn new(now: Instant, config: &MeshConfig) -> Self {
+        let mut budget = Self {
+            configured_bytes_per_hour: config.options.replica_bytes_per_hour,
+            kind_factor: if config.kind == NodeKind::Kiosk { KIOSK_BUDGET_FACTOR } else { 1 },
+            replica_rate: BASE_NEWS_RATE,
+            replica_bucket: TokenBucket::default(),
+            base_news_bucket: TokenBucket::default(),
+            news_credit_bytes: 0,
+        };
+        budget.set_scale(1.0);
+        // A node sends no news in its first 10 s, in which it may turn out to reach many kiosks.
+        let debt_bytes = BASE_NEWS_RATE.burst_token_count as usize + 100;
+        budget.base_news_bucket.consume(now, BASE_NEWS_RATE, debt_bytes);
+        budget
+    }
+
+    /// Sets the default budget for a town of `scale` times the base diameter.
+    pub fn set_scale(&mut self, scale: f32) {
+        let default = FIXED_BYTES_PER_HOUR + (SCALED_BYTES_PER_HOUR * scale) as u64;
+        let bytes_per_hour =
+            self.configured_bytes_per_hour.unwrap_or(default).saturating_mul(self.kind_factor);
+        self.replica_rate = Rate {
+            token_interval: Duration::from_micros((3_600_000_000 / bytes_per_hour.max(1)).max(1)),
+            burst_token_count: u32::try_from(bytes_per_hour / (3600 / BURST_TIME_S))
+                .unwrap_or(u32::MAX),
+        };
     }
 
     /// The unspent share of the burst for replicas, from 0 to 1.
-    pub fn get_replica_share(&mut self, now: Instant) -> f32 {
-        let max_bytes = self.replica_bytes_per_s * BURST_TIME.as_secs_f32();
-        let byte_count = *self.replicas.accrue(now, self.replica_bytes_per_s, max_bytes);
-        if byte_count > 0.0 { byte_count / max_bytes } else { 0.0 }
+    pub fn get_replica_share(&self, now: Instant) -> f32 {
+        let byte_count = self.replica_bucket.count_tokens(now, self.replica_rate);
+        byte_count as f32 / self.replica_rate.burst_token_count.max(1) as f32
     }
 
-    pub fn spend_on_replica(&mut self, byte_count: usize) {
-        self.replicas.byte_count -= byte_count as f32;
+    pub fn spend_on_replica(&mut self, now: Instant, byte_count: usize) {
+        self.replica_bucket.consume(now, self.replica_rate, byte_count);
     }
 
     /// Whether a node that reaches `kiosk_count` kiosks live may send news.
-    pub fn has_news_credit(&mut self, now: Instant, kiosk_count: usize) -> bool {
-        let bytes_per_s = BASE_NEWS_BYTES_PER_S / kiosk_count.max(1) as f32;
-        let max_base_bytes = (100.0 * bytes_per_s).max(self.news.byte_count);
-        *self.news.accrue(now, bytes_per_s, max_base_bytes) >= 100.0
+    pub fn has_news_credit(&self, now: Instant, kiosk_count: usize) -> bool {
+        self.news_credit_bytes > 0 || self.has_base_credit(now, kiosk_count)
     }
 
     pub fn earn_news_credit(&mut self, byte_count: usize) {
-        self.news.byte_count =
-            (self.news.byte_count + byte_count as f32).min(MAX_NEWS_CREDIT_BYTES);
+        self.news_credit_bytes =
+            (self.news_credit_bytes + byte_count as i64).min(MAX_NEWS_CREDIT_BYTES);
     }
 
-    pub fn spend_on_news(&mut self, byte_count: usize) {
-        self.news.byte_count =
-            (self.news.byte_count - byte_count as f32).max(-MAX_NEWS_CREDIT_BYTES);
+    pub fn spend_on_news(&mut self, now: Instant, kiosk_count: usize, byte_count: usize) {
+        if self.news_credit_bytes <= 0 && self.has_base_credit(now, kiosk_count) {
+            self.base_news_bucket.consume(now, BASE_NEWS_RATE, byte_count * kiosk_count.max(1));
+        } else {
+            self.news_credit_bytes =
+                (self.news_credit_bytes - byte_count as i64).max(-MAX_NEWS_CREDIT_BYTES);
+        }
+    }
+
+    fn has_base_credit(&self, now: Instant, kiosk_count: usize) -> bool {
+        kiosk_count <= MAX_BASE_NEWS_KIOSK_COUNT
+            && self.base_news_bucket.get_ready_time(BASE_NEWS_RATE) <= now
     }
 }
 

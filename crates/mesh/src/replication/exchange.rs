@@ -6,11 +6,11 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
-use super::news::{AgeCache, LINK_AGE_S};
-use super::replica::{Holder, Replica, Sighting};
+use super::news::LINK_AGE_S;
+use super::replica::Sighting;
 use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
-use crate::Priority;
+use crate::CONGESTED_QUEUE_DELAY;
 use crate::link::{Flow, LinkTable};
 use crate::timer::schedule_earliest;
 use crate::wire::control::LinkMessage;
@@ -30,15 +30,9 @@ const BATCHES_PER_SCAN: u32 = 4;
 /// How long a request to one neighbor defers those to others. After that it defers none.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_MEMORY: Duration = Duration::from_secs(10);
-/// A node whose news of all kiosks is older than this is in a town that has none.
-const MAX_KIOSK_NEWS_AGE_S: Seconds = 900;
 const MAX_REQUESTED_COUNT: usize = 4096;
 /// What a frame and its acknowledgement cost besides their content.
 const FRAME_COST_BYTES: usize = 50;
-/// Where replicas are few, they cost little, and news is sparse.
-const QUIET_SLACK_FACTOR: Seconds = 3;
-/// A larger packet is offered only to its destination.
-const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
 
 impl Replicator {
     /// Starts the exchange with `neighbor`, whose radio link has become usable. One that is
@@ -55,8 +49,7 @@ impl Replicator {
         self.observe_neighbor(now, neighbor);
         let used_bits = self.sessions.iter().fold(0, |bits, session| bits | session.bit);
         if used_bits | self.closed_bits == u64::MAX {
-            let closed_bits = std::mem::take(&mut self.closed_bits);
-            self.store.iter_mut().for_each(|replica| replica.offered_bits &= !closed_bits);
+            self.store.wake_all(std::mem::take(&mut self.closed_bits));
         }
         // Beyond 64 neighbors, one gets only live packets.
         let Some(bit) = 1u64.checked_shl((used_bits | self.closed_bits).trailing_ones()) else {
@@ -109,7 +102,8 @@ impl Replicator {
         }
         let is_scan_due = self.scan_at.take_if(|at| *at <= now).is_some();
         if self.flush_at.take_if(|at| *at <= now).is_some() || is_scan_due {
-            self.select_offers(now, is_scan_due);
+            let is_congested = links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY;
+            self.select_offers(now, is_scan_due, is_congested);
             self.flush_sessions(now, links);
             for index in 0..self.sessions.len() {
                 if !self.sessions[index].requested_ids.is_empty() {
@@ -139,7 +133,7 @@ impl Replicator {
                 {
                     tag.is_at_kiosk &= !std::mem::take(&mut replica.is_handed_up);
                 }
-                self.budget.spend_on_replica(packet.get_size_bytes());
+                self.budget.spend_on_replica(now, packet.get_size_bytes());
                 self.transfer_count += 1;
                 links.send_packet(now, link, Flow::Stored, packet);
             }
@@ -178,7 +172,7 @@ impl Replicator {
                 session.has_news = true;
                 let link = session.link;
                 self.observe_self(to_seconds(now));
-                self.send_news(links, link, self.news.build_complete(to_seconds(now)));
+                self.send_news(now, links, link, self.news.build_complete(to_seconds(now)));
             }
         }
     }
@@ -192,12 +186,16 @@ impl Replicator {
         self.observe_self(to_seconds(now));
         let Some(news) = self.news.build_update(to_seconds(now)) else { return };
         for index in 0..self.sessions.len() {
-            self.send_news(links, self.sessions[index].link, news.clone());
+            self.send_news(now, links, self.sessions[index].link, news.clone());
         }
     }
 
-    fn send_news(&mut self, links: &mut LinkTable, link: LinkId, news: News) {
-        self.budget.spend_on_news(FRAME_COST_BYTES + 3 * news.ages.len());
+    fn send_news(&mut self, now: Instant, links: &mut LinkTable, link: LinkId, news: News) {
+        self.budget.spend_on_news(
+            now,
+            self.attachment.kiosk_count,
+            FRAME_COST_BYTES + 3 * news.ages.len(),
+        );
         send_message(links, link, ReplicationMessage::News(news));
     }
 
@@ -210,7 +208,7 @@ impl Replicator {
             self.observe_self(now_s);
             let answer = self.news.build_answer(now_s, news);
             if answer.ages.len() > 0 {
-                self.send_news(links, link, answer);
+                self.send_news(now, links, link, answer);
             }
         }
         if self.news.merge(now_s, news) {
@@ -235,14 +233,17 @@ impl Replicator {
         self.requested_at.retain(|_, at| now - *at < REQUEST_MEMORY);
         let session = self.sessions.iter().find(|session| session.link == link);
         let session_bit = session.map_or(0, |session| session.bit);
-        for (index, (prefix, checksum)) in digests.iter().enumerate() {
-            let Ok(prefix) = u16::try_from(prefix) else { break };
-            match self.store.find_listed(prefix, checksum, sequence) {
+        // Separate loops let the processor overlap the cache misses of each.
+        let records = self.store.find_listed(digests, sequence);
+        for (_, record) in &records {
+            if let Some(Record::Held(index)) = record {
+                self.store.get_held_mut(*index).offered_bits |= session_bit;
+            }
+        }
+        for (index, (prefix, record)) in records.into_iter().enumerate() {
+            match record {
                 Some(Record::Purged(token)) => Vec::push(&mut tokens, token),
-                Some(Record::Held(index)) => {
-                    self.store.get_held_mut(index).offered_bits |= session_bit
-                }
-                Some(Record::Delivered(_)) => {}
+                Some(Record::Held(_) | Record::Delivered(_)) => {}
                 None => match self.requested_at.get(&prefix) {
                     Some(&at) if now - at < REQUEST_TIMEOUT => set_bit(&mut deferred_bits, index),
                     earlier => {
@@ -292,79 +293,6 @@ impl Replicator {
         }
     }
 
-    /// Applies the rule to the new replicas, or to all, and fills the sessions' next inventories.
-    fn select_offers(&mut self, now: Instant, is_scan: bool) {
-        if !is_scan && self.new_ids.is_empty() {
-            return;
-        }
-        let now_s = to_seconds(now);
-        let budget_share = self.budget.get_replica_share(now);
-        let max_live_age_s = self.find_max_live_age_s(now_s);
-        let (kiosk_count, uplink) = (self.attachment.kiosk_count, self.attachment.uplink);
-        let (is_covered, is_hedging) = (self.is_covered(now), self.is_hedging_useful(now));
-        let has_kiosk_news = self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_NEWS_AGE_S;
-        let full_slack_s =
-            self.slack_s * if self.demand.is_steady(now) { 1 } else { QUIET_SLACK_FACTOR };
-        let mut all_bits = 0;
-        let mut uplink_bit = 0;
-        for session in &self.sessions {
-            all_bits |= session.bit;
-            uplink_bit |= if Some(session.link) == uplink { session.bit } else { 0 };
-        }
-        let (news, sessions) = (&self.news, &mut self.sessions);
-        let closed_bits = if is_scan { std::mem::take(&mut self.closed_bits) } else { 0 };
-        let mut ages = AgeCache::new(news, now_s);
-        let mut has_expired = false;
-        let mut select = |replica: &mut Replica| {
-            replica.offered_bits &= !closed_bits;
-            if replica.expires_at <= now {
-                has_expired = true;
-                return;
-            }
-            let age_s = replica.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
-            let share = get_usable_share(replica, budget_share);
-            let slack_s = (full_slack_s as f32 * share) as Seconds;
-            let is_live = age_s <= max_live_age_s;
-            let holder = Holder { now: now_s, slack_s, is_covered, is_hedging, has_kiosk_news };
-            let is_spreading = replica.apply_gradient(holder, age_s);
-            replica.is_at_kiosk &= kiosk_count > 0;
-            let mut bits = 0;
-            if self.may_relay && share > 0.0 && !replica.is_routed {
-                // Without news, a phone with a route to all kiosks leaves the packet to them.
-                if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
-                    (bits, replica.active_at) = (all_bits, now_s);
-                }
-                if is_live && !std::mem::replace(&mut replica.is_at_kiosk, true) {
-                    replica.is_handed_up = true;
-                    bits |= uplink_bit;
-                }
-            }
-            bits &= !replica.offered_bits;
-            if bits != 0 && replica.packet.payload.len() > MAX_SPREAD_PAYLOAD_BYTES {
-                bits = 0;
-            }
-            for session in sessions.iter_mut() {
-                let is_delivery = session.neighbor == replica.destination
-                    && session.bit & replica.offered_bits == 0;
-                if is_delivery || session.bit & bits != 0 {
-                    replica.offered_bits |= session.bit;
-                    session.is_urgent |=
-                        is_delivery || replica.is_urgent(now_s) || replica.is_near(now_s);
-                    session.unlisted_ids.push(replica.id);
-                }
-            }
-        };
-        let new_ids = std::mem::take(&mut self.new_ids);
-        if is_scan {
-            self.store.iter_mut().for_each(select);
-        } else {
-            new_ids.into_iter().for_each(|id| self.store.get_mut(id).map_or((), &mut select));
-        }
-        if has_expired {
-            self.store.remove_expired(now);
-        }
-    }
-
     /// Sends the inventories and purges that are due.
     fn flush_sessions(&mut self, now: Instant, links: &mut LinkTable) {
         let batch_delay = self.get_batch_delay();
@@ -375,9 +303,13 @@ impl Replicator {
             }
             let interval =
                 if has_inventory { batch_delay } else { BATCHES_PER_PURGE * batch_delay };
-            let due_at = session.flushed_at.map_or(now, |at| at + interval);
+            let mut due_at = session.flushed_at.map_or(now, |at| at + interval);
+            if due_at <= now && !links.is_idle(now, session.link) {
+                due_at = now + batch_delay;
+            }
             if due_at > now && !std::mem::take(&mut session.is_urgent) {
                 schedule_earliest(&mut self.flush_at, due_at);
+                session.has_waited = true;
                 continue;
             }
             (session.flushed_at, session.is_urgent) = (Some(now), false);
@@ -385,26 +317,16 @@ impl Replicator {
                 let tokens = std::mem::take(&mut session.unsent_tokens);
                 send_message(links, session.link, ReplicationMessage::Purge(tokens));
             }
-            session
-                .unlisted_ids
-                .retain(|id| matches!(self.store.get_record(*id), Some(Record::Held(_))));
+            if std::mem::take(&mut session.has_waited) {
+                let is_held = |id| matches!(self.store.get_record(id), Some(Record::Held(_)));
+                session.unlisted_ids.retain(|id| is_held(*id));
+            }
             if !session.unlisted_ids.is_empty() {
                 self.inventory_sequence = self.inventory_sequence.wrapping_add(1);
                 send_message(links, session.link, session.build_inventory(self.inventory_sequence));
             }
         }
     }
-}
-
-/// The share of the slack that `replica` gets while `budget_share` of the budget is unspent. As the
-/// budget runs out, the slack shrinks, and then the replica stops: last of all one that ends a lock.
-fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
-    let reserve = match replica.priority {
-        _ if replica.is_origin => return 1.0,
-        Priority::Resolve => 0.0,
-        _ => 0.1,
-    };
-    (2.0 * (budget_share - reserve)).min(1.0)
 }
 
 fn send_message(links: &mut LinkTable, link: LinkId, message: ReplicationMessage) {

@@ -9,6 +9,7 @@ mod clock;
 mod estimate;
 mod exchange;
 mod news;
+mod offers;
 mod replica;
 mod session;
 mod store;
@@ -34,8 +35,10 @@ use crate::{MeshConfig, PurgeToken};
 
 const PHONE_STORE_BYTES: usize = 1024 * 1024;
 const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
-/// A kiosk has mains power, and more neighbors.
-const KIOSK_BUDGET_FACTOR: u64 = 4;
+/// In a town with more kiosks than this, the store and the default budget are larger. The replicas
+/// that pass one node grow with the town's diameter.
+const BASE_KIOSK_COUNT: f32 = 64.0;
+const MAX_TOWN_SCALE: f32 = 2.0;
 const MAX_SIGHTING_COUNT: usize = 1024;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
@@ -73,6 +76,8 @@ pub(crate) struct Replicator {
     /// Whether replicas go to other nodes than their destination.
     may_relay: bool,
     attachment: Attachment,
+    /// Since when the node has reached a kiosk without a gap. `Seconds::MAX` while it reaches none.
+    attached_at: Seconds,
     news: NewsTable,
     sightings: ExpiringMap<Address, Sighting, MAX_SIGHTING_COUNT>,
     store: Store,
@@ -83,12 +88,13 @@ pub(crate) struct Replicator {
     /// When each prefix was first requested, so that two neighbors are not asked for one replica.
     requested_at: BTreeMap<u16, Instant>,
     inventory_sequence: u16,
-    /// The bits of closed sessions, which the next scan clears in the replicas.
+    /// The bits of closed sessions, which the next full scan clears in the replicas.
     closed_bits: u64,
     /// The replicas that arrived since the last flush.
     new_ids: Vec<ReplicaId>,
     /// When the rule is next applied to all replicas.
     scan_at: Option<Instant>,
+    full_scan_at: Instant,
     flush_at: Option<Instant>,
     update_at: Option<Instant>,
     demand: Demand,
@@ -99,25 +105,25 @@ pub(crate) struct Replicator {
 impl Replicator {
     pub fn new(now: Instant, config: &MeshConfig, inventory_sequence: u16) -> Self {
         let is_kiosk = config.kind == NodeKind::Kiosk;
-        let budget_factor = if is_kiosk { KIOSK_BUDGET_FACTOR } else { 1 };
-        let bytes_per_hour = config.options.replica_bytes_per_hour.saturating_mul(budget_factor);
         Self {
             address: config.address,
             landmark: is_kiosk.then(|| LandmarkId::from_kiosk(config.address.into())),
             slack_s: config.options.replica_slack_s.into(),
             may_relay: config.options.relay,
             attachment: Attachment::default(),
+            attached_at: Seconds::MAX,
             news: NewsTable::default(),
             sightings: ExpiringMap::default(),
             store: Store::new(if is_kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES }),
             sessions: Vec::new(),
-            budget: Budget::new(now, bytes_per_hour),
+            budget: Budget::new(now, config),
             own_topics: ExpiringMap::default(),
             requested_at: BTreeMap::new(),
             inventory_sequence,
             closed_bits: 0,
             new_ids: Vec::new(),
             scan_at: None,
+            full_scan_at: now,
             flush_at: None,
             update_at: None,
             demand: Demand::default(),
@@ -149,6 +155,10 @@ impl Replicator {
             kiosks.map(|(kiosk, link_count)| (kiosk, LINK_AGE_S * Seconds::from(link_count)));
         self.news.set_live_kiosks(to_seconds(now), ages);
         self.attachment = attachment;
+        self.attached_at = match attachment.kiosk_count {
+            0 => Seconds::MAX,
+            _ => self.attached_at.min(to_seconds(now)),
+        };
         self.schedule_scan(now + self.get_batch_delay());
     }
 
@@ -311,6 +321,13 @@ impl Replicator {
         self.stored_count += 1;
         self.store.insert(now, replica);
         self.new_ids.push(id);
+    }
+
+    fn adapt_to_town_size(&mut self) {
+        let scale =
+            (self.news.count_kiosks() as f32 / BASE_KIOSK_COUNT).sqrt().clamp(1.0, MAX_TOWN_SCALE);
+        self.store.set_scale(scale);
+        self.budget.set_scale(scale);
     }
 
     fn get_batch_delay(&self) -> Duration {

@@ -96,6 +96,18 @@ pub(crate) struct Holder {
     pub has_kiosk_news: bool,
 }
 
+/// A replica cannot spread while the age of its target exceeds `max_age_s`, plus the holder's slack
+/// if `adds_slack`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WakeCondition {
+    pub max_age_s: Seconds,
+    pub adds_slack: bool,
+}
+
+impl WakeCondition {
+    pub const ALWAYS: Self = Self { max_age_s: Seconds::MAX, adds_slack: false };
+}
+
 /// The fields that every scan of the store reads come first, and the packet is boxed.
 #[derive(Debug)]
 pub(crate) struct Replica {
@@ -112,6 +124,9 @@ pub(crate) struct Replica {
     /// When the replica last could spread.
     pub active_at: Seconds,
     pub created_at: Seconds,
+    /// When the rule was last applied.
+    pub scanned_at: Seconds,
+    pub payload_byte_count: u32,
     pub destination: Address,
     stored_at: Seconds,
     pub priority: Priority,
@@ -152,6 +167,8 @@ impl Replica {
             improved_at: now - decode_age(tag.idle_time),
             located_at: is_for_phone.then(|| now - decode_age(tag.location_age)),
             active_at: now,
+            scanned_at: now,
+            payload_byte_count: packet.payload.len() as u32,
             created_at: now - Seconds::from(tag.age_s),
             destination,
             stored_at: now,
@@ -235,26 +252,58 @@ impl Replica {
         if is_hedging && self.is_urgent(now) {
             return age_s <= self.best_age_s + URGENT_SLACK_S;
         }
-        let idle_time_s = now - self.improved_at;
-        let factor = match self.spread {
-            Spread::Narrow => 1,
-            Spread::Wide => 3,
-            Spread::Epidemic => return idle_time_s < MAX_EPIDEMIC_IDLE_TIME_S || !has_kiosk_news,
-        };
-        let radius_s = self.located_at.map_or(0, |at| compute_radius_s(now - at));
-        let max_idle_time_s =
-            factor * (BASE_IDLE_TIME_S + (self.best_age_s + radius_s).min(MAX_IDLE_BONUS_S));
-        // Without a target this is an epidemic, which soon reaches a node that has seen the phone.
-        let is_untargeted = self.target.is_none() && !self.is_origin;
-        let max_idle_time_s =
-            if is_untargeted { factor * MAX_UNTARGETED_TIME_S } else { max_idle_time_s };
-        if idle_time_s > max_idle_time_s && has_kiosk_news {
-            return false;
+        let has_stopped = now - self.improved_at > self.get_max_idle_time_s(now) && has_kiosk_news;
+        !has_stopped && (self.is_origin || age_s <= self.compute_max_age_s(now, slack_s))
+    }
+
+    /// When the replica may next spread, until the time `end`.
+    pub fn compute_wake_condition(&self, holder: Holder, end: Seconds) -> WakeCondition {
+        if holder.is_covered
+            || !holder.has_kiosk_news
+            || self.is_origin
+            || self.is_urgent(holder.now)
+        {
+            WakeCondition::ALWAYS
+        } else if holder.now - self.improved_at > self.get_max_idle_time_s(end) {
+            WakeCondition { max_age_s: self.best_age_s - 1, adds_slack: false }
+        } else if self.spread == Spread::Narrow {
+            WakeCondition { max_age_s: self.compute_max_age_s(end, 0), adds_slack: true }
+        } else {
+            WakeCondition::ALWAYS
         }
-        let margin_s = slack_s
-            + self.best_age_s / BEST_AGE_PER_SLACK
-            + idle_time_s.min(max_idle_time_s) * IDLE_SLACK_PERCENT / 100;
-        self.is_origin || age_s <= (self.best_age_s + factor * margin_s).max(factor * radius_s)
+    }
+
+    /// The highest age of the target at which a holder with `slack_s` offers the replica.
+    fn compute_max_age_s(&self, now: Seconds, slack_s: Seconds) -> Seconds {
+        let Some(factor) = self.get_spread_factor() else { return Seconds::MAX };
+        let idle_time_s = (now - self.improved_at).min(self.get_max_idle_time_s(now));
+        let margin_s =
+            slack_s + self.best_age_s / BEST_AGE_PER_SLACK + idle_time_s * IDLE_SLACK_PERCENT / 100;
+        (self.best_age_s + factor * margin_s).max(factor * self.get_radius_s(now))
+    }
+
+    /// What multiplies the slack and the limits. `None` for an epidemic.
+    fn get_spread_factor(&self) -> Option<Seconds> {
+        match self.spread {
+            Spread::Narrow => Some(1),
+            Spread::Wide => Some(3),
+            Spread::Epidemic => None,
+        }
+    }
+
+    fn get_radius_s(&self, now: Seconds) -> Seconds {
+        self.located_at.map_or(0, |at| compute_radius_s(now - at))
+    }
+
+    /// How long the replica spreads without progress.
+    fn get_max_idle_time_s(&self, now: Seconds) -> Seconds {
+        let Some(factor) = self.get_spread_factor() else { return MAX_EPIDEMIC_IDLE_TIME_S };
+        // Without a target this is an epidemic, which soon reaches a node that has seen the phone.
+        if self.target.is_none() && !self.is_origin {
+            return factor * MAX_UNTARGETED_TIME_S;
+        }
+        factor
+            * (BASE_IDLE_TIME_S + (self.best_age_s + self.get_radius_s(now)).min(MAX_IDLE_BONUS_S))
     }
 
     /// Whether a person still waits for the replica.
@@ -311,6 +360,6 @@ impl Replica {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Packet>() + self.packet.payload.len()
+        size_of::<Self>() + size_of::<Packet>() + self.payload_byte_count as usize
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub unlisted_ids: Vec<ReplicaId>,
     /// Whether one of them must not wait for the batch.
     pub is_urgent: bool,
+    /// Whether they have waited, so that some may have been purged.
+    pub has_waited: bool,
     /// When the last inventory or purge was sent.
     pub flushed_at: Option<Instant>,
     /// The tokens for the next purge.
@@ -41,6 +43,7 @@ impl Session {
             bit,
             has_news,
             is_urgent: false,
+            has_waited: false,
             flushed_at: None,
             unlisted_ids,
             unsent_tokens,

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
-use meshpay_base::Instant;
+use meshpay_base::{Address, Instant};
 
-use super::replica::{Replica, ReplicaId, get_prefix};
+use super::clock::Seconds;
+use super::replica::{Replica, ReplicaId, WakeCondition, get_prefix};
 use crate::PurgeToken;
-use crate::wire::replication::Commitment;
+use crate::wire::replication::{Commitment, DeltaList, LandmarkId};
 
-const MAX_TOMBSTONE_COUNT: usize = 6144;
+const BASE_TOMBSTONE_COUNT: usize = 6144;
 /// Honest ids rarely share a prefix. Beyond this many, a checksum no longer shows that one is known.
 const MAX_PREFIX_ID_COUNT: usize = 8;
 
@@ -23,22 +24,47 @@ pub(crate) enum Record {
     Purged(PurgeToken),
 }
 
+/// What a scan needs in order to skip a replica. Most replicas have stopped spreading, and reading
+/// them all would be most of a scan's time.
+#[derive(Clone, Copy, Debug)]
+struct Trigger {
+    target: LandmarkId,
+    /// `i16::MAX` stands for any age.
+    wake_age_s: i16,
+    adds_slack: bool,
+    destination_byte: u8,
+}
+
 #[derive(Debug)]
 pub(crate) struct Store {
     replicas: Vec<Replica>,
+    /// One for each of `replicas`.
+    triggers: Vec<Trigger>,
     /// Hashed by the id's prefix, which is all that an inventory or a purge gives.
     records: HashTable<(ReplicaId, Record)>,
     /// The ids of the records that are not `Held`, the oldest first.
     tombstones: VecDeque<ReplicaId>,
+    base_max_bytes: usize,
     max_bytes: usize,
+    max_tombstone_count: usize,
     byte_count: usize,
     pub eviction_count: u64,
 }
 
 impl Store {
     pub fn new(max_bytes: usize) -> Self {
-        let (replicas, records, tombstones) = Default::default();
-        Self { replicas, records, tombstones, max_bytes, byte_count: 0, eviction_count: 0 }
+        let (replicas, triggers, records, tombstones) = Default::default();
+        Self {
+            replicas,
+            triggers,
+            records,
+            tombstones,
+            base_max_bytes: max_bytes,
+            max_bytes,
+            max_tombstone_count: BASE_TOMBSTONE_COUNT,
+            byte_count: 0,
+            eviction_count: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,16 +89,84 @@ impl Store {
         &mut self.replicas[index as usize]
     }
 
-    /// The record of the replica that an inventory with `salt` lists as `prefix` and `checksum`.
-    pub fn find_listed(&self, prefix: u16, checksum: u8, salt: u16) -> Option<Record> {
-        let mut candidates = self.iter_prefix(prefix).take(MAX_PREFIX_ID_COUNT);
-        candidates.find(|(id, _)| id.compute_checksum(salt) == checksum).map(|(_, record)| record)
+    /// The prefix and the record of each replica that an inventory with `salt` lists in `digests`.
+    pub fn find_listed(&self, digests: &DeltaList, salt: u16) -> Vec<(u16, Option<Record>)> {
+        let digests = digests.iter().map_while(|(key, sum)| Some((u16::try_from(key).ok()?, sum)));
+        // The first pass hardly branches on what it reads, so its cache misses overlap.
+        let candidates = Vec::from_iter(digests.map(|(prefix, checksum)| {
+            (prefix, checksum, self.records.iter_hash(hash_prefix(prefix)).next().copied())
+        }));
+        let records = candidates.into_iter().map(|(prefix, checksum, first)| {
+            let is_listed = |(id, _): &(ReplicaId, Record)| {
+                id.get_prefix() == prefix && id.compute_checksum(salt) == checksum
+            };
+            let found = match first {
+                Some(entry) if !is_listed(&entry) => {
+                    self.iter_prefix(prefix).take(MAX_PREFIX_ID_COUNT).find(is_listed)
+                }
+                first => first,
+            };
+            (prefix, found.map(|(_, record)| record))
+        });
+        records.collect()
+    }
+
+    /// The indices of the replicas that may be for one of `neighbors`, or whose wake condition is
+    /// met.
+    pub fn list_awake(
+        &self,
+        neighbors: impl Iterator<Item = Address>,
+        slack_s: Seconds,
+        mut get_age_s: impl FnMut(LandmarkId) -> Seconds,
+    ) -> Vec<u32> {
+        let mut is_neighbor = [false; 256];
+        neighbors.for_each(|neighbor| is_neighbor[usize::from(neighbor.0[0])] = true);
+        let awake = (0..).zip(&self.triggers).filter(|(_, trigger)| {
+            trigger.wake_age_s == i16::MAX
+                || is_neighbor[usize::from(trigger.destination_byte)]
+                || get_age_s(trigger.target)
+                    <= Seconds::from(trigger.wake_age_s)
+                        + slack_s * Seconds::from(trigger.adds_slack)
+        });
+        awake.map(|(index, _)| index).collect()
+    }
+
+    /// Excludes the replica at `index` from scans until `condition` is met.
+    pub fn set_wake_condition(&mut self, index: u32, condition: WakeCondition) {
+        let trigger = &mut self.triggers[index as usize];
+        trigger.wake_age_s = i16::try_from(condition.max_age_s).unwrap_or(i16::MAX);
+        trigger.adds_slack = condition.adds_slack;
+    }
+
+    /// Includes the replica `id` in the next scan, and returns its index.
+    pub fn wake_replica(&mut self, id: ReplicaId) -> Option<u32> {
+        let Record::Held(index) = self.get_record(id)? else { return None };
+        self.set_wake_condition(index, WakeCondition::ALWAYS);
+        Some(index)
+    }
+
+    /// Includes every replica in the next scan, and clears `closed_bits` in its `offered_bits`.
+    pub fn wake_all(&mut self, closed_bits: u64) {
+        self.triggers.iter_mut().for_each(|trigger| trigger.wake_age_s = i16::MAX);
+        self.replicas.iter_mut().for_each(|replica| replica.offered_bits &= !closed_bits);
+    }
+
+    /// Multiplies the limits on bytes and on tombstones by `scale`.
+    pub fn set_scale(&mut self, scale: f32) {
+        self.max_bytes = (self.base_max_bytes as f32 * scale) as usize;
+        self.max_tombstone_count = (BASE_TOMBSTONE_COUNT as f32 * scale) as usize;
     }
 
     /// Stores `replica`, whose id must have no record.
     pub fn insert(&mut self, now: Instant, replica: Replica) {
         self.byte_count += replica.get_size_bytes();
         self.set_record(replica.id, Record::Held(self.replicas.len() as u32));
+        self.triggers.push(Trigger {
+            target: replica.target.unwrap_or(LandmarkId(0)),
+            wake_age_s: i16::MAX,
+            adds_slack: false,
+            destination_byte: replica.destination.0[0],
+        });
         self.replicas.push(replica);
         if self.byte_count > self.max_bytes {
             self.remove_expired(now);
@@ -145,6 +239,7 @@ impl Store {
 
     fn remove(&mut self, index: usize) -> Replica {
         let replica = self.replicas.swap_remove(index);
+        self.triggers.swap_remove(index);
         self.byte_count -= replica.get_size_bytes();
         self.remove_record(replica.id);
         if let Some(moved) = self.replicas.get(index) {
@@ -157,7 +252,7 @@ impl Store {
         if self.set_record(id, record) {
             self.tombstones.push_back(id);
         }
-        if self.tombstones.len() > MAX_TOMBSTONE_COUNT
+        if self.tombstones.len() > self.max_tombstone_count
             && let Some(oldest) = self.tombstones.pop_front()
         {
             self.remove_record(oldest);

@@ -185,7 +185,7 @@ fn a_packet_with_the_same_topic_from_an_impostor_replaces_nothing() {
 #[test]
 fn an_exhausted_budget_passes_on_what_ends_a_lock_first() {
     let mut network = Network::new("PPPP");
-    network.options.replica_bytes_per_hour = 60_000;
+    network.options.replica_bytes_per_hour = Some(60_000);
     network.meshes[1] = network.create_mesh(1);
     for index in 0..20 {
         let priority = if index == 0 { Priority::Resolve } else { Priority::Lock };

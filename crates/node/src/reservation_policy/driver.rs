@@ -417,6 +417,8 @@ impl Node {
     ) {
         for action in actions {
             match action {
+                Action::Open { origin: Origin::Learned, .. }
+                    if self.mesh.is_congested(now.monotonic) => {}
                 // At the limit on reservations, the payee's purchases take a route.
                 Action::Open { payee, capacity, origin } => {
                     self.open_automatic(now, &payee, capacity, origin).ok();

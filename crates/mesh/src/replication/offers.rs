@@ -1,0 +1,128 @@
+//! Applies the spreading rule to the store, and so fills the sessions' next inventories.
+
+use std::time::Duration;
+
+use meshpay_base::Instant;
+
+use super::Replicator;
+use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
+use super::news::AgeCache;
+use super::replica::{Holder, Replica};
+use crate::Priority;
+
+/// How often a scan includes the replicas that no fresher age has woken.
+const FULL_SCAN_INTERVAL: Duration = Duration::from_secs(120);
+/// A node whose ages of all kiosks exceed this is in a town that has none.
+const MAX_KIOSK_AGE_S: Seconds = 900;
+/// Where replicas are few, they cost little, and ages are rarely exchanged.
+const QUIET_SLACK_FACTOR: Seconds = 3;
+/// A node with one neighbor has this many times more slack, and one with `n` a share of `1 / n²` of
+/// that. Its radio is idle, and the next carrier may be minutes away.
+const SPARSE_SLACK_FACTOR: Seconds = 10;
+/// A larger packet is offered only to its destination.
+const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
+
+impl Replicator {
+    /// Applies the rule to the new replicas, and with `is_scan` to all that may spread.
+    pub(super) fn select_offers(&mut self, now: Instant, is_scan: bool, is_congested: bool) {
+        if !is_scan && self.new_ids.is_empty() {
+            return;
+        }
+        let now_s = to_seconds(now);
+        let budget_share = self.budget.get_replica_share(now);
+        let max_live_age_s = self.find_max_live_age_s(now_s);
+        let holder = self.describe_holder(now, is_congested);
+        let (mut all_bits, mut uplink_bit) = (0, 0);
+        for session in &self.sessions {
+            all_bits |= session.bit;
+            uplink_bit |=
+                if Some(session.link) == self.attachment.uplink { session.bit } else { 0 };
+        }
+        if is_scan && self.full_scan_at <= now {
+            self.full_scan_at = now + FULL_SCAN_INTERVAL;
+            self.adapt_to_town_size();
+            self.store.remove_expired(now);
+            self.store.wake_all(std::mem::take(&mut self.closed_bits));
+        }
+        let mut ages = AgeCache::new(&self.news, now_s);
+        let new_indices = self.new_ids.drain(..).filter_map(|id| self.store.wake_replica(id));
+        let mut indices = Vec::from_iter(new_indices);
+        if is_scan {
+            let neighbors = self.sessions.iter().map(|session| session.neighbor);
+            indices = self.store.list_awake(neighbors, holder.slack_s, |target| {
+                match ages.get_age_s(target) {
+                    age_s if age_s <= max_live_age_s => Seconds::MIN,
+                    age_s => age_s,
+                }
+            });
+        }
+        for index in indices {
+            let replica = self.store.get_held_mut(index);
+            if replica.expires_at <= now {
+                continue;
+            }
+            let age_s = replica.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
+            let share = get_usable_share(replica, budget_share);
+            let slack_s = (holder.slack_s as f32 * share) as Seconds;
+            let is_live = age_s <= max_live_age_s;
+            let is_spreading = replica.apply_gradient(Holder { slack_s, ..holder }, age_s);
+            let previous_scan_at = std::mem::replace(&mut replica.scanned_at, now_s);
+            replica.is_at_kiosk &= self.attached_at <= previous_scan_at;
+            let mut bits = 0;
+            if self.may_relay && share > 0.0 && !replica.is_routed {
+                // Without an age, a phone with a route to all kiosks leaves the packet to them.
+                if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
+                    (bits, replica.active_at) = (all_bits, now_s);
+                }
+                if is_live && !std::mem::replace(&mut replica.is_at_kiosk, true) {
+                    replica.is_handed_up = true;
+                    bits |= uplink_bit;
+                }
+            }
+            if replica.payload_byte_count as usize > MAX_SPREAD_PAYLOAD_BYTES {
+                bits = 0;
+            }
+            for session in &mut self.sessions {
+                let is_delivery = session.neighbor == replica.destination;
+                if session.bit & replica.offered_bits == 0
+                    && (is_delivery || session.bit & bits != 0)
+                {
+                    replica.offered_bits |= session.bit;
+                    session.is_urgent |= is_delivery
+                        || !is_congested && (replica.is_urgent(now_s) || replica.is_near(now_s));
+                    session.unlisted_ids.push(replica.id);
+                }
+            }
+            let condition =
+                replica.compute_wake_condition(holder, to_seconds(self.full_scan_at.max(now)));
+            self.store.set_wake_condition(index, condition);
+        }
+    }
+
+    fn describe_holder(&self, now: Instant, is_congested: bool) -> Holder {
+        let now_s = to_seconds(now);
+        let factor = if self.demand.is_steady(now) { 1 } else { QUIET_SLACK_FACTOR };
+        let sparse_slack_s =
+            if self.demand.is_present(now) { SPARSE_SLACK_FACTOR * self.slack_s } else { 0 };
+        let neighbor_count = self.sessions.len().max(1) as Seconds;
+        let slack_s = factor * self.slack_s + sparse_slack_s / neighbor_count.pow(2);
+        Holder {
+            now: now_s,
+            slack_s: if is_congested { 0 } else { slack_s },
+            is_covered: self.is_covered(now),
+            is_hedging: self.is_hedging_useful(now) && !is_congested,
+            has_kiosk_news: self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_AGE_S,
+        }
+    }
+}
+
+/// The share of the slack that `replica` gets while `budget_share` of the budget is unspent. As the
+/// budget runs out, the slack shrinks, and then the replica stops: last of all one that ends a lock.
+fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
+    let reserve = match replica.priority {
+        _ if replica.is_origin => return 1.0,
+        Priority::Resolve => 0.0,
+        _ => 0.1,
+    };
+    (2.0 * (budget_share - reserve)).min(1.0)
+}
