@@ -168,6 +168,18 @@ fn fee_that_was_too_high_stops_no_payment_once_it_is_lowered() {
 }
 
 #[test]
+fn payment_never_costs_more_than_its_quote() {
+    let town = start_line();
+    assert_eq!(town.pay_payee(&["1.00", "--quote"])["fee_cents"], FEE_CENTS);
+    town.change_fee("kiosk", 30);
+    let exit = town["payer"].run(&["pay", &town.addresses["payee"], "1.00", "--json"]);
+    assert_contains(&exit.expect_code(3).stdout, "fee_too_high");
+    assert_eq!(town.pay_payee(&["1.00", "--quote"])["fee_cents"], 30);
+    town.change_fee("kiosk", 40);
+    assert_eq!(town.pay_payee(&["1.00", "--max-fee", "0.45"])["fee_cents"], 40);
+}
+
+#[test]
 fn split_that_lacks_only_its_fees_says_so() {
     // The first payee could take more, and the second exactly the amount.
     for (payer_cents, kiosk_cents) in [(1_000, 1_500), (1_001, 1_000)] {
@@ -175,6 +187,40 @@ fn split_that_lacks_only_its_fees_says_so() {
         town.wait_until_idle();
         let exit = town["payer"].run(&["pay", &town["payee"].get_address(), "30.00"]);
         assert_contains(&exit.expect_code(3).stdout, "with the relays' fee of 0.06");
+    }
+}
+
+#[test]
+fn twelve_parts_are_paid_right_after_the_start() {
+    for (payer_cents, is_invoice) in [(1_002, false), (1_002, true), (20_000, true)] {
+        let town = start_fan(12, payer_cents, 1_000);
+        let target = match is_invoice {
+            true => town["payee"].create_invoice("120.00", "").1,
+            false => town.addresses["payee"].clone(),
+        };
+        assert_eq!(town["payer"].run_json(&["pay", &target, "120.00"])["part_count"], 12);
+    }
+}
+
+#[test]
+fn nothing_is_locked_toward_a_phone_that_has_just_left() {
+    for is_invoice in [true, false] {
+        let mut town = start_line();
+        town.pay_payee(&["1.00"]);
+        town.wait_until_idle();
+        let target = match is_invoice {
+            true => town["payee"].create_invoice("40.00", "").1,
+            false => town["payee"].get_address(),
+        };
+        town.nodes.remove("payee");
+        let get_statistics = || town["kiosk"].run_json(&["status"])["node"]["statistics"].clone();
+        wait_until("the kiosk has lost the link", || get_statistics()["link_count"] == 1);
+        town["payer"].run(&["pay", &target, "40.00", "--timeout", "4"]).expect_code(3);
+        wait_until("the payer is idle", || {
+            assert_ne!(get_statistics()["open_lock_count"], 2, "is_invoice: {is_invoice}");
+            town["payer"].is_idle()
+        });
+        assert_eq!(get_statistics()["open_lock_count"], 0);
     }
 }
 
@@ -191,7 +237,9 @@ fn pay_all_without_hints(wallet_count: usize) {
     wallets.iter().for_each(|name| writeln!(list, "{name},{},5", town.addresses[name]).unwrap());
     let path = town.network.directory.path().join("list.csv");
     fs::write(&path, list).unwrap();
+    let started_at = std::time::Instant::now();
     town["payer"].run(&["pay-all", path.to_str().unwrap(), "--batch", "aid"]).expect_code(0);
+    eprintln!("PAYALL {:?}", started_at.elapsed());
     for name in &wallets {
         wait_until("the wallet holds its 5.00", || town[name].get_balance() == 500);
     }

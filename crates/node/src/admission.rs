@@ -56,7 +56,7 @@ fn compute_queue_timeout(offer: &LockOffer, carry_delay: Duration) -> Option<Dur
     let min_delay = carry_delay.mul_f32(FAST_DELIVERY_FACTOR);
     // The payer of an urgent lock has other routes to try, and must hear of this one soon.
     let (silence_limit, timeout) = if offer.time_left <= MAX_INTERACTIVE_TIMEOUT {
-        (URGENT_QUEUE_TIMEOUT, (min_delay <= URGENT_QUEUE_TIMEOUT).then_some(URGENT_QUEUE_TIMEOUT))
+        (URGENT_QUEUE_TIMEOUT, carry_delay.is_zero().then_some(URGENT_QUEUE_TIMEOUT))
     } else {
         (4 * carry_delay + SILENCE_MARGIN, offer.time_left.checked_sub(min_delay))
     };
@@ -89,7 +89,7 @@ mod tests {
     #[test]
     fn urgent_lock_needs_a_near_and_responsive_peer() {
         let urgent = LockOffer { time_left: Duration::from_secs(30), ..RELAYED };
-        assert_eq!([0, 60].map(|delay_s| compute_timeout_s(urgent, delay_s)), [Some(3), None]);
+        assert_eq!([0, 10].map(|delay_s| compute_timeout_s(urgent, delay_s)), [Some(3), None]);
         let stalled = LockOffer { pending_duration: 2 * URGENT_QUEUE_TIMEOUT, ..urgent };
         assert_eq!(compute_timeout_s(stalled, 0), None);
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_mesh::{Locator, Mesh};
+use meshpay_mesh::{Locator, Mesh, Priority};
 use meshpay_protocol::limits::MAX_PARALLEL_ATTEMPT_COUNT;
 use meshpay_protocol::{
     Amount, ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus,
@@ -39,6 +39,14 @@ impl Radio for MeshRadio<'_> {
                 carried().unwrap_or(PathEstimate::Unreachable)
             }
         }
+    }
+
+    fn get_queue_delay(&self, destination: Address) -> std::time::Duration {
+        self.mesh.get_queue_delay(self.now, destination)
+    }
+
+    fn is_congested(&self) -> bool {
+        self.mesh.is_congested(self.now)
     }
 
     fn get_news_age(&self, destination: Address) -> Option<std::time::Duration> {
@@ -240,6 +248,11 @@ impl Pathfinder {
                     let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));
                     Some(Step::Send(meshpay_mesh::Message {
                         locator,
+                        priority: match class {
+                            TrafficClass::Interactive => Priority::Discovery,
+                            TrafficClass::Background => Priority::Background,
+                            TrafficClass::Upkeep => Priority::Upkeep,
+                        },
                         ..pack_routing(destination, class == TrafficClass::Upkeep, &payload)
                     }))
                 }

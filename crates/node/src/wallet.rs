@@ -252,8 +252,9 @@ impl Node {
         });
         let needs_attempts = started.map_err(convert_request_error)?;
         if needs_attempts {
-            let (address, max_fee) =
-                (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
+            let (address, limit) = (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
+            let quoted_fee = self.pathfinder.router.find_quoted_fee(now.monotonic, address, amount);
+            let max_fee = request.max_fee.or(quoted_fee).map_or(limit, |fee| fee.min(limit));
             self.transport.remember_key(address, payee.key);
             self.observe_payment(now, id, &payee, is_invoice.then_some(amount));
             let search = RouteRequest {

@@ -13,6 +13,7 @@ mod context;
 mod cost;
 mod fees;
 mod graph;
+mod load;
 mod neighbors;
 mod pacing;
 mod path;

@@ -86,15 +86,28 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> (Vec<
             PathEstimate::Internet => Reach::Live { latency_ms: 0 },
             PathEstimate::Live { latency, .. } => Reach::Live { latency_ms: to_ms(latency) },
             PathEstimate::Carried { delay } => Reach::Carried { delay_ms: to_ms(delay) },
-            PathEstimate::Unknown if vertices[index].is_kiosk() => Reach::Guessed { delay_ms: 0 },
+            PathEstimate::Unknown if vertices[index].is_kiosk() => {
+                let delay_ms = match radio.get_news_age(vertices[index].address) {
+                    None if median_ms > 0 && crate::knob("SILENT", 0) > 0 => {
+                        SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms)
+                            * crate::knob("SILENT", 0)
+                    }
+                    Some(age) if crate::knob("NEWS", 0) > 0 => {
+                        ((to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32).min(2 * median_ms)
+                    }
+                    _ => 0,
+                };
+                Reach::Guessed { delay_ms }
+            }
             PathEstimate::Unknown => {
                 let age = radio.get_news_age(vertices[index].address);
                 let news_ms = age.map(|age| (to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32);
                 Reach::Guessed { delay_ms: news_ms.unwrap_or(u32::MAX).min(guess_ms) }
             }
-            PathEstimate::Unreachable if vertices[index].is_hub() => {
-                Reach::Carried { delay_ms: SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms) }
-            }
+            PathEstimate::Unreachable if vertices[index].is_hub() => Reach::Carried {
+                delay_ms: SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms)
+                    * crate::knob("SILENT", 1).max(1),
+            },
             PathEstimate::Unreachable => {
                 Reach::Carried { delay_ms: SILENT_PHONE_DELAY_MS.max(guess_ms) }
             }

@@ -90,7 +90,7 @@ impl Router {
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
-        let previous = self.shared.table.update_channel(channel);
+        let previous = self.shared.table.update_channel(self.shared.get_tick(now), channel);
         if previous.is_none() {
             self.upkeep.reset_peer(&mut self.shared, now, channel.peer);
         }

@@ -8,12 +8,13 @@ use meshpay_base::{Address, NodeKind};
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::cost::CostModel;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
+use crate::load::ChannelLoad;
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
 use crate::sketch::Sketch;
 use crate::units::{AdvertisedFees, Delay, Liquidity, Tick};
 use crate::wire::Scope;
-use crate::{ChannelInfo, PathEstimate, Radio, RouterConfig};
+use crate::{ChannelInfo, Radio, RouterConfig};
 
 /// The number of other nodes' channels that a node may hold in a town of any size.
 const MIN_CHANNEL_LIMIT: usize = 200;
@@ -26,8 +27,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// The share of a kiosk's channel limit that holds reports of settled phones.
 const BRIDGE_PERCENT: usize = 30;
 const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
-/// Added to a pending channel's carry delay: its peer is often not where it was last heard.
-const PENDING_DELAY: Duration = Duration::from_secs(60);
 /// The size of a [`Scope::Vicinity`] reply.
 const VICINITY_EDGE_COUNT: usize = 8;
 
@@ -38,6 +37,7 @@ pub struct Table {
     max_hop_count: usize,
     max_channel_limit: usize,
     own_channels: BTreeMap<Address, ChannelInfo>,
+    loads: BTreeMap<Address, ChannelLoad>,
     /// Own channels that `graph` does not reflect yet, because they were just opened or closed.
     unpublished_peers: Vec<(Address, NodeKind)>,
     graph: Graph,
@@ -62,6 +62,7 @@ impl Table {
             max_hop_count: config.max_hop_count.into(),
             max_channel_limit: config.options.max_channel_count.clamp(MIN_CHANNEL_LIMIT, 1024),
             own_channels: BTreeMap::new(),
+            loads: BTreeMap::new(),
             unpublished_peers: Vec::new(),
             graph: Graph::default(),
             bridges: Bridges::default(),
@@ -145,11 +146,11 @@ impl Table {
     pub fn get_size_bytes(&self) -> usize {
         self.graph.get_size_bytes()
             + self.bridges.get_graph().get_size_bytes()
-            + self.own_channels.len() * size_of::<ChannelInfo>()
+            + self.own_channels.len() * size_of::<(ChannelInfo, ChannelLoad)>()
     }
 
     /// Returns the previous value.
-    pub fn update_channel(&mut self, channel: ChannelInfo) -> Option<ChannelInfo> {
+    pub fn update_channel(&mut self, now: Tick, channel: ChannelInfo) -> Option<ChannelInfo> {
         let previous = self.own_channels.get(&channel.peer).copied();
         if previous.is_none() && self.own_channels.len() >= MAX_OWN_CHANNEL_COUNT {
             return Some(channel);
@@ -157,11 +158,13 @@ impl Table {
         if previous.is_none_or(|previous| previous.outbound.0 | previous.inbound.0 == 0) {
             self.unpublished_peers.push((channel.peer, channel.peer_kind));
         }
+        self.loads.entry(channel.peer).or_default().update(now, channel.is_pending);
         self.own_channels.insert(channel.peer, channel)
     }
 
     pub fn remove_channel(&mut self, peer: Address) {
         if let Some(channel) = self.own_channels.remove(&peer) {
+            self.loads.remove(&peer);
             self.delegated_shares.remove(&peer);
             self.unpublished_peers.push((peer, channel.peer_kind));
         }
@@ -198,7 +201,7 @@ impl Table {
         let measure_channel = |(peer, kind): (Address, NodeKind)| {
             let state = self.own_channels.get(&peer).map(|channel| EdgeState {
                 liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
-                delay: estimate_lock_delay(channel, radio),
+                delay: self.loads[&peer].estimate_lock_delay(now, radio.estimate_path(peer)),
             });
             (Vertex::new(peer, kind), state.unwrap_or_default())
         };
@@ -371,17 +374,6 @@ impl Table {
         (0..self.graph.get_vertices().len())
             .map(|vertex| tree.get_hop_count(vertex).is_some())
             .collect()
-    }
-}
-
-/// The time until a new lock arrives. Where walkers carry a channel's messages, the wait for a
-/// pending list takes as long again on average.
-fn estimate_lock_delay(channel: &ChannelInfo, radio: &dyn Radio) -> Delay {
-    match radio.estimate_path(channel.peer) {
-        PathEstimate::Carried { delay } if channel.is_pending => {
-            Delay::from_estimate(PathEstimate::Carried { delay: 2 * delay + PENDING_DELAY })
-        }
-        estimate => Delay::from_estimate(estimate),
     }
 }
 

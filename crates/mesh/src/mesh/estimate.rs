@@ -61,6 +61,9 @@ impl Mesh {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
+        if self.has_lost_visitor(now, destination, endpoint) {
+            return PathEstimate::Unreachable;
+        }
         let observed_hop_count = location.hop_count.map(u32::from);
         let hop_count = match &self.role {
             Role::Kiosk(kiosk) => {
@@ -109,6 +112,16 @@ impl Mesh {
         } else {
             PathEstimate::Unknown
         }
+    }
+
+    /// Whether this kiosk is where `phone` was last seen, and has no path to it any more.
+    fn has_lost_visitor(&self, now: Instant, phone: Address, endpoint: Endpoint) -> bool {
+        let Role::Kiosk(kiosk) = &self.role else { return false };
+        // A phone names no kiosk until it has registered.
+        let was_adjacent = || self.peers.get(now, phone).hop_count == Some(1);
+        endpoint.kiosk.map_or_else(was_adjacent, |id| id == self.id)
+            && kiosk.directory.find_remote(now, phone).is_none_or(|id| id == self.id)
+            && self.find_host_link(now, phone).is_none()
     }
 
     /// The expected delay of a carried message to `destination`, if this node has news of it or of

@@ -9,7 +9,7 @@ use super::flow::Flow;
 use super::plan::Plan;
 use super::step::{Step, iter_hops};
 use crate::fees::sum_fees;
-use crate::path::BLOCKED;
+use crate::path::{BLOCKED, Hop};
 
 /// The reason why no own channel covers the amount now, if none does.
 pub fn diagnose_own_channels(step: &Step<'_>) -> Option<FailureReason> {
@@ -33,6 +33,12 @@ pub fn diagnose_open_attempts(step: &Step<'_>, attempts: &[Attempt]) -> FailureR
             .describe_hop_failure([step.get_payer(), attempt.route[0]], ReleaseCause::Unreachable),
         None => FailureReason::Timeout,
     }
+}
+
+/// Names the first hop of `path` that has no live radio path.
+pub fn diagnose_carried_hop(step: &Step<'_>, plan: &Plan, path: &[Hop]) -> Option<FailureReason> {
+    let hop = plan.get_hop_ends(path[plan.find_carried_hop(path)?]);
+    Some(step.describe_hop_failure(hop, ReleaseCause::Unreachable))
 }
 
 /// Why no route of `plan` carried the whole amount.

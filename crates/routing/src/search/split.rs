@@ -10,7 +10,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use super::attempts::MAX_ATTEMPT_COUNT;
-use super::diagnosis::diagnose_shortfall;
+use super::diagnosis::{diagnose_carried_hop, diagnose_shortfall};
 use super::flow::{Capacities, Division, Flow};
 use super::knowledge::Knowledge;
 use super::plan::Plan;
@@ -127,7 +127,8 @@ impl Split {
         }
         let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
         if silence >= step.schedule.idle_timeout {
-            return Err(FailureReason::Timeout);
+            let path = plan.find_path(&plan.costs).unwrap_or_default();
+            return Err(diagnose_carried_hop(step, plan, &path).unwrap_or(FailureReason::Timeout));
         }
         if silence > ANSWER_TIMEOUT || !self.are_quoted_parts_usable(step, knowledge) {
             self.quoted_parts.clear();
@@ -166,8 +167,8 @@ impl Split {
         amount: Amount,
     ) -> Result<Vec<Part>, FailureReason> {
         knowledge.probes.iter_overdue_routes(step.now).for_each(|route| plan.penalize_route(route));
-        // A probe is not carried.
-        let can_probe = !plan.is_carried();
+        // A probe is not carried, but a quote for a given amount promises that the route works.
+        let can_probe = self.purpose == Purpose::Quote || !plan.is_carried();
         let estimate = if can_probe { Estimate::High } else { Estimate::Low };
         let flow = self.compute_flow(step, plan, amount, estimate);
         let missing = amount.saturating_sub(flow.sum_amounts());
@@ -192,7 +193,13 @@ impl Split {
                 return Err(self.include_open_parts(reason));
             }
         }
-        Ok(flow.parts)
+        // A channel with the payee needs no report, so no probe has tested it.
+        let direct = flow.parts.iter().find(|part| part.hops.len() == 1);
+        let path = direct.map(|part| plan.find_route(&part.get_route())).unwrap_or_default();
+        match diagnose_carried_hop(step, plan, &path) {
+            Some(reason) if self.purpose == Purpose::Quote => Err(reason),
+            _ => Ok(flow.parts),
+        }
     }
 
     /// Adds the open parts, which a failure refunds, to the amounts of `reason`.

@@ -195,7 +195,7 @@ impl WholePayment {
         let max_count = step.schedule.max_parallel_count
             + CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(is_confirmed);
         let max_count = if self.has_met_congestion {
-            max_count.min(crate::knob("MAXOPEN", 9) as usize)
+            max_count.min(crate::knob("MAXOPEN", 1) as usize)
         } else {
             max_count
         };
@@ -368,7 +368,7 @@ impl WholePayment {
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let mut free_count = match PROBE_COUNTS[relay_count.min(PROBE_COUNTS.len() - 1)] {
             _ if self.has_met_congestion
-                && crate::knob("ONEPROBE", 1) > u32::from(step.schedule.is_interactive) =>
+                && crate::knob("ONEPROBE", 2) > u32::from(step.schedule.is_interactive) =>
             {
                 1
             }
