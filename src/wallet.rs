@@ -9,6 +9,7 @@ pub mod output;
 mod overview;
 mod payee;
 mod payment;
+mod prepare;
 mod quote;
 mod receipt;
 mod refund;
@@ -111,16 +112,18 @@ pub enum Command {
     Status(Args<status::StatusArgs>),
     /// Cancel an invoice, or a payment that is still pending
     Cancel(Args<status::CancelArgs>),
-    /// Show the funds, and what locked funds wait for
+    /// Show what you own, what you can pay now, and what waits for what
     Balance(Args<NoArgs>),
     /// List past payments, or export them as CSV
     History(Args<history::HistoryArgs>),
-    /// Count and sum the payments received, by local day
+    /// Show sales, refunds and net takings, by local day
     Takings(Args<takings::DayRange>),
     /// Open, list and close channels
     Channel(Args<channel::ChannelArgs>),
     /// Set money aside at a payee, to pay it with no other device in reach
     Reservation(Args<reservation::ReservationArgs>),
+    /// Prepare for an outage: reserve money where you usually pay
+    Prepare(Args<prepare::PrepareArgs>),
     /// Check a receipt; needs no node
     Receipt(Args<receipt::ReceiptArgs>),
     /// Print the link to the wallet page
@@ -160,6 +163,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Takings(args) => run_command(args, takings::show_takings),
         Command::Channel(args) => run_command(args, channel::manage_channels),
         Command::Reservation(args) => run_command(args, reservation::manage_reservations),
+        Command::Prepare(args) => run_command(args, prepare::prepare_wallet),
         Command::Receipt(args) => run_command(args, receipt::verify_receipt),
         Command::Wallet(args) => run_command(args, overview::show_page_link),
     }

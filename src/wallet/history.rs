@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshpay_base::Address;
 use meshpay_daemon::{Client, ClientError};
+use meshpay_protocol::PaymentId;
 use meshpay_runtime::model::{
     Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name, is_awaiting_resume,
 };
@@ -108,13 +109,15 @@ pub async fn visit_entries(
 fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {
     let amount = format_amount(entry.amount_cents);
     let failure = entry.failure.as_ref().map(|it| format!("[{amount}, {}] ", it.reason));
+    let refund = entry.refund_of.map(|id| format!("[refund of {id}] "));
+    let mark = failure.or(refund).or(entry.refunded_by.map(|_| "[refunded] ".into()));
     [
         format_local_time(entry.time),
         get_variant_name(entry.kind),
         format_amount(entry.change_cents),
         entry.counterparty_key.map(|key| payees.format_node(key)).unwrap_or_default(),
         entry.id.clone().unwrap_or_default(),
-        failure.unwrap_or_default() + &escape_text(&entry.memo),
+        mark.unwrap_or_default() + &escape_text(&entry.memo),
     ]
 }
 
@@ -133,6 +136,7 @@ struct Row {
     memo: String,
     failure_reason: Option<String>,
     receipt: Option<String>,
+    refund_of: Option<PaymentId>,
 }
 
 impl From<HistoryEntry> for Row {
@@ -150,6 +154,7 @@ impl From<HistoryEntry> for Row {
             memo: escape_cell(&entry.memo),
             failure_reason: entry.failure.map(|failure| failure.reason),
             receipt: entry.receipt,
+            refund_of: entry.refund_of,
         }
     }
 }

@@ -2,18 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use meshpay_daemon::Client;
+use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ReservationId;
 use meshpay_runtime::model::{
-    Reservation, ReservationPhase, ReservationRequest, format_amount, get_variant_name,
+    ErrorBody, ErrorCode, Reservation, ReservationPhase, ReservationRequest, format_amount,
+    get_variant_name,
 };
 
-use super::output::{format_field, format_local_date, format_table};
+use super::output::{format_local_date, format_table};
 use super::payee::Payees;
-use super::payment::PaymentLimits;
+use super::payment::{PaymentLimits, describe_failure};
 use super::{Context, Outcome, parse_amount};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
 /// How long past the timeout `open` waits, so that it sees the node give up.
 const RESULT_DELAY: Duration = Duration::from_secs(1);
 
@@ -42,6 +44,12 @@ enum ReservationCommand {
         /// The reservation's id
         id: ReservationId,
     },
+    /// Show or set whether the wallet opens reservations by itself
+    Automatic {
+        /// The new setting, which survives restarts
+        #[arg(value_parser = ["on", "off"])]
+        setting: Option<String>,
+    },
 }
 
 pub(super) async fn manage_reservations(
@@ -59,9 +67,24 @@ pub(super) async fn manage_reservations(
             };
             let reservation = client.open_reservation(&request).await?;
             let timeout = Duration::from_secs(limits.timeout) + RESULT_DELAY;
-            (wait_for_opening(&client, reservation, timeout).await, true)
+            let listed = wait_for_openings(&client, &[reservation.id], timeout).await?.pop();
+            (listed.unwrap_or(Reservation { phase: ReservationPhase::Closed, ..reservation }), true)
         }
         ReservationCommand::Close { id } => (client.close_reservation(id).await?, false),
+        ReservationCommand::Automatic { setting } => {
+            let info = match setting {
+                Some(setting) => client.set_automatic_reservations(setting == "on").await?,
+                None => client.get_info().await?,
+            };
+            let is_enabled = info.has_automatic_reservations;
+            let state = if is_enabled { "on" } else { "off" };
+            context
+                .printer
+                .print_result(&serde_json::json!({ "is_enabled": is_enabled }), || {
+                    vec![format!("Automatic reservations are {state}.")]
+                })?;
+            return Ok(Outcome::Success);
+        }
         ReservationCommand::List => {
             let reservations = client.list_reservations().await?;
             context.printer.print_result(&reservations, || {
@@ -71,10 +94,7 @@ pub(super) async fn manage_reservations(
         }
     };
     context.printer.print_result(&reservation, || {
-        let failure = reservation.failure.iter().flat_map(|failure| {
-            let reason = format!("{} ({})", failure.message, failure.reason);
-            [format_field("Reason", reason), format_field("What to do", &failure.remedy)]
-        });
+        let failure = reservation.failure.iter().flat_map(describe_failure);
         [describe_reservation(&reservation, &payees)].into_iter().chain(failure).collect()
     })?;
     Ok(match reservation.phase {
@@ -84,20 +104,27 @@ pub(super) async fn manage_reservations(
     })
 }
 
-/// Returns the last view of `reservation`, which is still opening after `timeout` or an error.
-async fn wait_for_opening(
+/// Returns those of the reservations `ids` that the node lists, once none is opening or after
+/// `timeout`. One that is not listed has been closed.
+pub(super) async fn wait_for_openings(
     client: &Client,
-    mut reservation: Reservation,
+    ids: &[ReservationId],
     timeout: Duration,
-) -> Reservation {
-    let start = Instant::now();
-    while reservation.phase == ReservationPhase::Opening && start.elapsed() < timeout {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let Ok(reservations) = client.list_reservations().await else { continue };
-        let closed = Reservation { phase: ReservationPhase::Closed, ..reservation };
-        reservation = reservations.into_iter().find(|it| it.id == closed.id).unwrap_or(closed);
+) -> Result<Vec<Reservation>, ClientError> {
+    let (start, mut delay) = (Instant::now(), FIRST_POLL_DELAY);
+    loop {
+        let own = client.list_reservations().await.map(|all| {
+            Vec::from_iter(all.into_iter().filter(|it| it.is_outgoing && ids.contains(&it.id)))
+        });
+        let is_opening = |it: &Reservation| it.phase == ReservationPhase::Opening;
+        if own.as_ref().is_ok_and(|own| !own.iter().any(is_opening)) || start.elapsed() > timeout {
+            // The node took the request before this error, so a reservation may open.
+            return own
+                .map_err(|cause| ClientError::Api(ErrorBody::new(ErrorCode::Interrupted, cause)));
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_POLL_DELAY.min(delay * 2);
     }
-    reservation
 }
 
 pub(super) fn describe_reservation(reservation: &Reservation, payees: &Payees) -> String {
@@ -106,10 +133,15 @@ pub(super) fn describe_reservation(reservation: &Reservation, payees: &Payees) -
         payees.format_node(reservation.peer_key),
         [amount_cents, available_cents].map(format_amount),
     );
-    let subject =
-        format!("Reservation {id} {} {peer}", if reservation.is_outgoing { "at" } else { "of" });
+    let subject = match (reservation.is_automatic, reservation.is_outgoing) {
+        (true, _) => format!("Automatic reservation {id} at {peer}"),
+        (_, true) => format!("Reservation {id} at {peer}"),
+        _ => format!("Reservation {id} of {peer}"),
+    };
     match reservation.phase {
-        ReservationPhase::Opening => format!("{subject} for {amount} is on its way to the payee."),
+        ReservationPhase::Opening => {
+            format!("{subject} for {amount} waits for the payee to accept it. Nothing is paid.")
+        }
         ReservationPhase::Open => {
             let expiry = format_local_date(reservation.expires_at);
             format!("{subject} is open until {expiry}, with {available} of {amount} left.")
@@ -138,7 +170,9 @@ fn format_reservations(reservations: &[Reservation], payees: &Payees) -> String 
             format_amount(it.available_cents),
             format_amount(it.paid_cents),
             format_amount(it.unredeemed_cents),
-            get_variant_name(it.phase) + &reason.unwrap_or_default(),
+            get_variant_name(it.phase)
+                + &reason.unwrap_or_default()
+                + if it.is_automatic { ", automatic" } else { "" },
             format_local_date(it.expires_at),
         ]
     });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use meshpay_runtime::model::format_amount;
+use meshpay_runtime::model::{Takings, format_amount};
 use serde::Serialize;
 use serde_json::json;
 
@@ -47,11 +47,14 @@ impl DayRange {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Day {
     date: String,
     count: u64,
     amount_cents: u64,
+    refund_count: u64,
+    refund_cents: u64,
+    net_cents: i64,
 }
 
 pub(super) async fn show_takings(context: &Context, days: DayRange) -> anyhow::Result<Outcome> {
@@ -60,21 +63,38 @@ pub(super) async fn show_takings(context: &Context, days: DayRange) -> anyhow::R
     let mut days = BTreeMap::new();
     for interval in &takings.intervals {
         let date = format_local_date(interval.time);
-        let day = days.entry(date.clone()).or_insert(Day { date, count: 0, amount_cents: 0 });
+        let day = days.entry(date.clone()).or_insert(Day { date, ..Day::default() });
         day.count += interval.count;
         day.amount_cents += interval.amount_cents;
+        day.refund_count += interval.refund_count;
+        day.refund_cents += interval.refund_cents;
+        day.net_cents = day.amount_cents.wrapping_sub(day.refund_cents).cast_signed();
     }
-    let (count, amount_cents) = (takings.count, takings.amount_cents);
+    let Takings { count, amount_cents, refund_count, refund_cents, net_cents, .. } = takings;
     let days: Vec<Day> = days.into_values().collect();
     let result = json!({
-        "days": days, "count": count, "amount_cents": amount_cents, "warnings": takings.warnings
+        "days": days, "count": count, "amount_cents": amount_cents, "refund_count": refund_count,
+        "refund_cents": refund_cents, "net_cents": net_cents, "warnings": takings.warnings
     });
     context.printer.print_result(&result, || {
-        let total = Day { date: "Total".into(), count, amount_cents };
-        let rows = days.iter().chain([&total]);
-        let rows =
-            rows.map(|it| [it.date.clone(), it.count.to_string(), format_amount(it.amount_cents)]);
-        vec![format_table(["DAY", "PAYMENTS", "AMOUNT"], &[1, 2], rows)]
+        let total = Day {
+            date: "Total".into(),
+            count,
+            amount_cents,
+            refund_count,
+            refund_cents,
+            net_cents,
+        };
+        let rows = days.iter().chain([&total]).map(|day| {
+            [
+                day.date.clone(),
+                day.count.to_string(),
+                format_amount(day.amount_cents),
+                format_amount(day.refund_cents),
+                format_amount(day.net_cents),
+            ]
+        });
+        vec![format_table(["DAY", "PAYMENTS", "SALES", "REFUNDS", "NET"], &[1, 2, 3, 4], rows)]
     })?;
     context.printer.print_warnings(&takings.warnings);
     Ok(Outcome::Success)

@@ -29,8 +29,10 @@ fn takings_and_history_follow_local_days() {
         |arguments: &[&str]| Exit::run(vendor.create_command(arguments).env("TZ", "NPT-5:45"));
     let [first_day, second_day] = [first_day, second_day].map(|day| day.to_string());
     let expected_days = json!([
-        { "date": first_day, "count": 2, "amount_cents": 500 },
-        { "date": second_day, "count": 1, "amount_cents": 200 },
+        { "date": first_day, "count": 2, "amount_cents": 500,
+          "refund_count": 0, "refund_cents": 0, "net_cents": 500 },
+        { "date": second_day, "count": 1, "amount_cents": 200,
+          "refund_count": 0, "refund_cents": 0, "net_cents": 200 },
     ]);
     assert_eq!(run(&["takings", "--json"]).parse_json()["days"], expected_days);
     assert_eq!(
@@ -106,6 +108,47 @@ fn refund_reaches_a_distant_payer_once_and_is_retried_after_a_failure() {
     assert_eq!(vendor.run_json(&["refund", &receipt]), refund);
     let balances = network.get_idle_balances();
     assert_eq!([balances[0], balances[3]], [DEPOSIT_CENTS - 2 * FEE_CENTS; 2]);
+}
+
+#[test]
+fn refund_lowers_the_net_takings_and_is_marked_at_both_ends() {
+    let mut network = Network::start_line(3);
+    let [id, _] =
+        ["20.00", "3.00"].map(|amount| get_text(&network.pay_invoice(0, 2, amount)["id"]));
+    network.wait_until_idle();
+    network.nodes[2].run(&["refund", &id, "--max-fee", "0", "--timeout", "3"]).expect_code(3);
+    let refund_id = network.nodes[2].run_json(&["refund", &id])["id"].clone();
+    network.wait_until_idle();
+    network.nodes[2].kill();
+    network.nodes[2].start();
+    for (index, expected) in [(0, [0; 5]), (2, [2, 2300, 1, 2000, 300])] {
+        let node = &network.nodes[index];
+        let takings = node.run_json(&["takings"]);
+        let fields = ["count", "amount_cents", "refund_count", "refund_cents", "net_cents"];
+        assert_eq!(fields.map(|field| takings[field].as_i64().unwrap()), expected);
+        let mut entries = node.run_json(&["history"])["entries"].as_array().unwrap().clone();
+        entries.retain(|entry| entry["kind"] != "failed");
+        let marks = [0, 1, 2].map(|it| [&entries[it]["refund_of"], &entries[it]["refunded_by"]]);
+        assert_eq!(json!(marks), json!([[id, null], [null, null], [null, refund_id]]));
+        assert_contains(&node.run(&["history"]).stdout, "[refunded]");
+    }
+    // An ordinary payment of a sale's amount is no refund.
+    network.nodes[2].run_json(&["pay", &network.nodes[0].get_address(), "3.00"]);
+    assert_eq!(network.nodes[0].run_json(&["takings"])["amount_cents"], 300);
+    assert_eq!(network.nodes[2].run_json(&["takings"])["net_cents"], 300);
+}
+
+#[test]
+fn reserved_funds_are_no_room_for_other_customers() {
+    let network = Network::start_line(2);
+    let [payer, vendor] = &network.nodes[..] else { panic!("expected two nodes") };
+    for _ in 0..3 {
+        network.pay_invoice(0, 1, "10.00");
+    }
+    assert!(!vendor.run(&["balance"]).stdout.contains("are filling"));
+    payer.run_json(&["reservation", "open", &vendor.get_address(), "65.00"]);
+    vendor.run(&["takings"]).expect_error(0, "can receive 5.00 more");
+    assert_contains(&vendor.run(&["balance"]).stdout, "besides the 65.00 that customers have");
 }
 
 #[tokio::test]

@@ -27,6 +27,9 @@ use self::connections::Authentication;
 pub(crate) use self::listener::bind_api;
 
 const MAX_BODY_BYTES: usize = 8 << 10;
+const PREPARE_PATH: &str = "/v1/prepare";
+/// Fits the most past purchases, each with the longest address.
+const MAX_PREPARE_BODY_BYTES: usize = 5 << 20;
 /// For the head of a request, for its body, between the requests of a connection, and for a client
 /// that does not read its response.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +53,8 @@ fn build_router(wallet: Wallet, token: String, limits: ApiLimits) -> Router {
         bucket: Mutex::default(),
     });
     routes::build_routes()
+        // `admit_request` limits the body.
+        .layer(axum::extract::DefaultBodyLimit::disable())
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .merge(page::build_routes())
         .with_state(wallet)
@@ -98,19 +103,21 @@ async fn admit_request(
         authentication.confirm();
     }
     admission.check_rate()?;
-    let body = read_body(body).await?;
+    let is_preparation = head.uri.path() == PREPARE_PATH;
+    let max_byte_count = if is_preparation { MAX_PREPARE_BODY_BYTES } else { MAX_BODY_BYTES };
+    let body = read_body(body, max_byte_count).await?;
     Ok(next.run(Request::from_parts(head, body)).await)
 }
 
-async fn read_body(body: Body) -> Result<Body, ErrorBody> {
+async fn read_body(body: Body, max_byte_count: usize) -> Result<Body, ErrorBody> {
     let reject = |cause: &dyn std::fmt::Display| {
         ErrorBody::new(ErrorCode::InvalidRequest, format!("cannot read the body: {cause}"))
     };
-    let result = tokio::time::timeout(IO_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
+    let result = tokio::time::timeout(IO_TIMEOUT, to_bytes(body, max_byte_count)).await;
     match result.map_err(|cause| reject(&cause))?.map_err(axum::Error::into_inner) {
         Ok(bytes) => Ok(bytes.into()),
         Err(cause) if cause.is::<http_body_util::LengthLimitError>() => {
-            let message = format!("the body exceeds {MAX_BODY_BYTES} bytes");
+            let message = format!("the body exceeds {max_byte_count} bytes");
             Err(ErrorBody::new(ErrorCode::TooLarge, message))
         }
         Err(cause) => Err(reject(&cause)),

@@ -12,12 +12,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, ReservationId};
 use meshpay_runtime::clock::{get_boot_time, get_system_time};
-use meshpay_runtime::model::{
-    Channel, CloseChannelRequest, ErrorBody, ErrorCode, Event, HistoryPage, Info, Invoice,
-    InvoicePage, InvoiceRequest, OpenChannelRequest, OpenChannelResponse, PayRequest, Payment,
-    Quote, QuoteRequest, Refund, Reservation, ReservationRequest, Takings, Target, TextRequest,
-    Wait, get_variant_name,
-};
+use meshpay_runtime::model::*;
 use meshpay_runtime::{Home, HomeError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -282,6 +277,19 @@ impl Client {
     /// Starts to return the unspent money of a reservation.
     pub async fn close_reservation(&self, id: ReservationId) -> Result<Reservation, ClientError> {
         self.post(&format!("/v1/reservations/{id}/close"), &()).await
+    }
+
+    /// Plans where to reserve for an outage, and starts to open that unless it is a dry run.
+    pub async fn prepare_for_outage(
+        &self,
+        request: &PrepareRequest,
+    ) -> Result<Preparation, ClientError> {
+        self.post("/v1/prepare", request).await
+    }
+
+    /// Turns automatic reservations on or off.
+    pub async fn set_automatic_reservations(&self, is_enabled: bool) -> Result<Info, ClientError> {
+        self.post("/v1/reservations/automatic", &AutomaticReservationsRequest { is_enabled }).await
     }
 
     /// Makes the node visit the ledger now.

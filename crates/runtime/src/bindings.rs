@@ -201,6 +201,8 @@ export_operations! {
     list_reservations() -> Vec<Reservation>;
     open_reservation(request: ReservationRequest) -> Reservation;
     close_reservation(id: ReservationId) -> Reservation;
+    prepare_for_outage(request: PrepareRequest) -> Preparation;
+    set_automatic_reservations(request: AutomaticReservationsRequest) -> Info;
     list_payees() -> Vec<Payee>;
     save_payee(request: PayeeRequest) -> Payee;
     remove_payee(key: NodeKey) -> Vec<Payee>;

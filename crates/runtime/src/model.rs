@@ -9,6 +9,7 @@ mod invoice;
 mod node;
 mod payee;
 mod payment;
+mod preparation;
 mod quote;
 mod refund;
 mod reservation;
@@ -26,6 +27,10 @@ pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
+};
+pub use preparation::{
+    AutomaticReservationsRequest, PastPurchase, PlannedReservation, Preparation, PrepareRequest,
+    ReceivingRoom,
 };
 pub use quote::{Quote, QuoteRequest};
 pub use refund::{Refund, derive_payment_id, is_awaiting_resume, may_miss_voucher};

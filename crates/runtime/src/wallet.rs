@@ -2,6 +2,7 @@
 
 mod channels;
 mod history;
+mod history_index;
 mod invoices;
 mod payees;
 mod payments;
@@ -19,7 +20,7 @@ use meshpay_node::api::{Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
-use self::takings::TakingsIndex;
+use self::history_index::HistoryIndex;
 use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
 use crate::runtime::{Command, NodeHandle};
 use crate::{AddressBook, Config};
@@ -44,7 +45,7 @@ use call_node;
 pub struct Wallet {
     handle: Arc<NodeHandle>,
     address_book: AddressBook,
-    takings: Arc<Mutex<TakingsIndex>>,
+    history_index: Arc<Mutex<HistoryIndex>>,
 }
 
 /// A subscription to a node's events.
@@ -65,7 +66,7 @@ impl Events {
 
 impl Wallet {
     pub(crate) fn new(handle: Arc<NodeHandle>, address_book: AddressBook) -> Self {
-        Self { handle, address_book, takings: Arc::default() }
+        Self { handle, address_book, history_index: Arc::default() }
     }
 
     /// Asks the node to stop. It is as safe as a power loss.

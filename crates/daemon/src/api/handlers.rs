@@ -259,7 +259,27 @@ pub(super) async fn close_reservation(
     Ok(Json(wallet.close_reservation(id).await?))
 }
 
-/// Returns the count and the sum of the payments to this node, and warns if its channels are filling.
+/// Plans where to reserve for an outage, and starts to open that unless it is a dry run.
+#[utoipa::path(post, path = "/v1/prepare",
+    responses((status = OK, description = "The plan, with its reservations still opening", body = Preparation)))]
+pub(super) async fn prepare_for_outage(
+    State(wallet): State<Wallet>,
+    Json(request): Json<PrepareRequest>,
+) -> Answer<Preparation> {
+    Ok(Json(wallet.prepare_for_outage(request).await?))
+}
+
+/// Turns automatic reservations on or off.
+#[utoipa::path(post, path = "/v1/reservations/automatic",
+    responses((status = OK, description = "The node", body = Info)))]
+pub(super) async fn set_automatic_reservations(
+    State(wallet): State<Wallet>,
+    Json(request): Json<AutomaticReservationsRequest>,
+) -> Answer<Info> {
+    Ok(Json(wallet.set_automatic_reservations(request).await?))
+}
+
+/// Returns this node's sales, refunds and net takings, and warns if its channels are filling.
 #[utoipa::path(get, path = "/v1/takings", params(TakingsQuery),
     responses((status = OK, description = "The takings", body = Takings)))]
 pub(super) async fn get_takings(

@@ -26,6 +26,8 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/refunds", post(prepare_refund))
         .route("/v1/reservations", get(list_reservations).post(open_reservation))
         .route("/v1/reservations/{id}/close", post(close_reservation))
+        .route("/v1/reservations/automatic", post(set_automatic_reservations))
+        .route(super::PREPARE_PATH, post(prepare_for_outage))
         .route("/v1/history", get(list_history))
         .route("/v1/takings", get(get_takings))
         .route("/v1/payees", get(list_payees).post(save_payee))
@@ -50,7 +52,8 @@ pub(super) fn build_routes() -> Router<Wallet> {
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
-        list_reservations, open_reservation, close_reservation, create_quote
+        list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
+        set_automatic_reservations
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -1,7 +1,7 @@
 //! The wallet's history.
 
 use meshpay_base::Address;
-use meshpay_protocol::{self as protocol, Activity, Amount, NodeKey};
+use meshpay_protocol::{self as protocol, Activity, Amount, NodeKey, PaymentId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -86,6 +86,12 @@ pub struct HistoryEntry {
     /// The receipt (`mpr1...`) of a sent or received payment.
     pub receipt: Option<String>,
     pub failure: Option<Failure>,
+    /// If this sent or received payment is a refund, the id of the payment that it returns.
+    #[schema(value_type = Option<String>)]
+    pub refund_of: Option<PaymentId>,
+    /// If this sent or received payment has been returned, the id of the refund.
+    #[schema(value_type = Option<String>)]
+    pub refunded_by: Option<PaymentId>,
 }
 
 impl From<protocol::HistoryEntry> for HistoryEntry {
@@ -105,6 +111,8 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
                 memo: String::new(),
                 receipt: None,
                 failure: None,
+                refund_of: None,
+                refunded_by: None,
             }
         };
         let entry = match source.activity {

@@ -33,6 +33,8 @@ pub struct Info {
     #[schema(value_type = String)]
     pub history: api::HistoryState,
     pub balance: Balance,
+    /// Whether the wallet opens reservations by itself.
+    pub has_automatic_reservations: bool,
     /// The links over UDP. `statistics.link_count` also counts those of other drivers.
     pub links: Vec<LinkDescription>,
     /// What the owner should know or fix, for display.
@@ -166,6 +168,7 @@ impl Info {
                 max_receivable_cents: info.max_receivable.0,
                 account_cents: info.account_balance.0,
             },
+            has_automatic_reservations: info.has_automatic_reservations,
             links: Vec::new(),
             warnings,
             statistics: Statistics {

@@ -64,6 +64,9 @@ pub struct Reservation {
     pub id: ReservationId,
     /// Whether the money is this node's.
     pub is_outgoing: bool,
+    /// Whether this wallet opened it by itself or in a preparation. It then tops it up, and closes
+    /// it when it is unused or a payment needs the money.
+    pub is_automatic: bool,
     /// The other end's short address.
     #[schema(value_type = String)]
     pub peer: Address,
@@ -101,6 +104,7 @@ impl From<&ReservationView> for Reservation {
         Self {
             id: view.id,
             is_outgoing: view.is_outgoing,
+            is_automatic: view.is_outgoing && meshpay_node::is_automatic_reservation(view.id),
             peer: view.peer.to_address(),
             peer_key: view.peer,
             phase,

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::HistoryEntry;
+
 /// Selects the intervals that start in a span of time.
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
@@ -17,26 +19,42 @@ pub struct TakingsQuery {
     pub until: Option<u64>,
 }
 
-/// The payments to this node in a span of time.
+/// The sales of this node and its refunds in a span of time. A refund to this node is no sale.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Takings {
+    /// The number of sales, refunded ones too.
     pub count: u64,
+    /// The sum of those sales.
     pub amount_cents: u64,
-    /// The intervals that have a payment, oldest first.
+    /// The refunds that this node paid in the span, whenever their sales were.
+    pub refund_count: u64,
+    /// The sum of those refunds, without the relays' fees.
+    pub refund_cents: u64,
+    /// `amount_cents` less `refund_cents`.
+    pub net_cents: i64,
+    /// The intervals that have a sale or a refund, oldest first.
     pub intervals: Vec<TakingsInterval>,
+    /// The last five sales of the span, newest first.
+    pub latest_sales: Vec<HistoryEntry>,
     /// Says for display that the channels are filling, whatever the span.
     pub warnings: Vec<String>,
 }
 
-/// The payments to this node in a quarter of an hour, which lies within one day in any time zone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+impl Takings {
+    pub(crate) const LATEST_SALE_COUNT: usize = 5;
+}
+
+/// The takings of a quarter of an hour, which lies within one day in any time zone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct TakingsInterval {
     /// The start.
     pub time: u64,
     pub count: u64,
     pub amount_cents: u64,
+    pub refund_count: u64,
+    pub refund_cents: u64,
 }
 
 impl TakingsInterval {

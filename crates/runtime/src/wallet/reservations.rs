@@ -4,9 +4,25 @@ use meshpay_node::api::{Request, Response};
 use meshpay_protocol::ReservationId;
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{Reservation, ReservationRequest};
+use crate::model::{
+    AutomaticReservationsRequest, Info, Preparation, PrepareRequest, Reservation,
+    ReservationRequest,
+};
 
 impl Wallet {
+    /// Plans where to reserve for an outage, and starts to open that unless it is a dry run.
+    pub async fn prepare_for_outage(&self, request: PrepareRequest) -> Answer<Preparation> {
+        Ok((*call_node!(self, request.into(), Response::Preparation)).into())
+    }
+
+    /// Turns automatic reservations on or off.
+    pub async fn set_automatic_reservations(
+        &self,
+        AutomaticReservationsRequest { is_enabled }: AutomaticReservationsRequest,
+    ) -> Answer<Info> {
+        self.request_info(Request::SetAutomaticReservations { is_enabled }).await
+    }
+
     /// Returns the reservations of this node and at this node, and the latest that failed.
     pub async fn list_reservations(&self) -> Answer<Vec<Reservation>> {
         let views = call_node!(self, Request::ListReservations, Response::Reservations);

@@ -1,0 +1,121 @@
+//! `prepare`: reserves money for an outage while the internet still works.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use meshpay_protocol::text::Target;
+use meshpay_runtime::model::{
+    PastPurchase, PlannedReservation, Preparation, PrepareRequest, Reservation, ReservationPhase,
+    format_amount, get_variant_name,
+};
+use serde_json::json;
+
+use super::output::format_table;
+use super::payee::Payees;
+use super::reservation::wait_for_openings;
+use super::{Context, Outcome, create_seconds_parser};
+use crate::money_table::{Columns, read_money_table};
+
+const COLUMNS: Columns<1> = Columns {
+    required: &["address", "amount"],
+    optional: &[],
+    labels: &["name"],
+    amounts: ["amount"],
+};
+
+#[derive(clap::Args)]
+pub struct PrepareArgs {
+    /// A CSV file of purchases that were not paid with this wallet, one a row, with the columns
+    /// address (or a saved payee's name there) and amount
+    #[arg(long, value_name = "FILE")]
+    purchases: Option<PathBuf>,
+    /// Show where the wallet would reserve and how much, and reserve nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Seconds to wait for the reservations to open; the node goes on trying after that
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = create_seconds_parser())]
+    timeout: u64,
+}
+
+fn read_purchases(path: &Path, payees: &Payees) -> anyhow::Result<Vec<PastPurchase>> {
+    let mut purchases = Vec::new();
+    read_money_table(path, &COLUMNS, |row, [amount]| {
+        let payee = payees.resolve_target(row.get_text("address").to_owned());
+        payee.parse::<Target>().map_err(|cause| format!("address is {payee:.20?}: {cause}"))?;
+        if amount.0 == 0 {
+            return Err(format!("amount is {:.20?}: expected more than 0", row.get_text("amount")));
+        }
+        purchases.push(PastPurchase { payee, amount_cents: amount.0 });
+        Ok(())
+    })?;
+    Ok(purchases)
+}
+
+pub(super) async fn prepare_wallet(
+    context: &Context,
+    args: PrepareArgs,
+) -> anyhow::Result<Outcome> {
+    let (client, payees) = (context.create_client(Duration::ZERO)?, Payees::load(context)?);
+    let purchases = args.purchases.map(|path| read_purchases(&path, &payees)).transpose()?;
+    let request =
+        PrepareRequest { purchases: purchases.unwrap_or_default(), is_dry_run: args.dry_run };
+    let plan = client.prepare_for_outage(&request).await?;
+    let ids = Vec::from_iter(plan.reservations.iter().filter_map(|planned| planned.id));
+    let results = wait_for_openings(&client, &ids, Duration::from_secs(args.timeout)).await?;
+    context.printer.print_result(&json!({ "plan": plan, "results": results }), || {
+        describe_preparation(&plan, &results, &payees, args.dry_run)
+    })?;
+    let count_phase = |phase| results.iter().filter(|it| it.phase == phase).count();
+    Ok(match count_phase(ReservationPhase::Opening) {
+        0 if count_phase(ReservationPhase::Open) == ids.len() => Outcome::Success,
+        0 => Outcome::Negative,
+        _ => Outcome::Undecided,
+    })
+}
+
+fn describe_preparation(
+    plan: &Preparation,
+    results: &[Reservation],
+    payees: &Payees,
+    is_dry_run: bool,
+) -> Vec<String> {
+    let describe_state = |planned: &PlannedReservation| match results
+        .iter()
+        .find(|result| Some(result.id) == planned.id)
+    {
+        Some(result) => get_variant_name(result.phase),
+        None if planned.id.is_some() => "closed".into(),
+        None if planned.amount_cents > 0 => "planned".into(),
+        None if planned.existing_cents > 0 => "enough".into(),
+        None => "over budget".into(),
+    };
+    let rows = plan.reservations.iter().map(|planned| {
+        [
+            payees.format_node(planned.payee_key),
+            planned.purchase_count.to_string(),
+            format_amount(planned.existing_cents),
+            format_amount(planned.amount_cents),
+            describe_state(planned),
+        ]
+    });
+    let mut lines = vec![match plan.reservations.len() {
+        0 if plan.budget_cents == 0 => {
+            "This wallet has no money in an open channel to reserve.".into()
+        }
+        0 => "This wallet knows of no vendor yet. Name yours with --purchases FILE.".into(),
+        _ => format_table(["PAYEE", "PURCHASES", "RESERVED", "ADDED", "STATE"], &[1, 2, 3], rows),
+    }];
+    lines.extend(results.iter().filter_map(|result| {
+        let (payee, failure) = (payees.format_node(result.peer_key), result.failure.as_ref()?);
+        Some(format!("{payee}: {} {}", failure.message, failure.remedy))
+    }));
+    lines.extend((plan.vendor_budget_cents > 0).then(|| {
+        let budget = format_amount(plan.vendor_budget_cents);
+        format!(
+            "Up to {budget} more goes to vendors that your channel peers name within 15 minutes."
+        )
+    }));
+    lines.push(plan.room.explanation.clone());
+    lines.extend(is_dry_run.then(|| "Nothing was reserved.".into()));
+    lines
+}
