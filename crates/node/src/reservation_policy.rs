@@ -21,8 +21,8 @@ use std::time::Duration;
 use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, FailureReason, NodeKey, Payment, PaymentId, PaymentStatus, ReleaseCause, ReservationId,
-    ReservationPhase, ReservationView,
+    Amount, FailureReason, NodeKey, Path, Payment, PaymentId, PaymentStatus, ReleaseCause,
+    ReservationId, ReservationPhase, ReservationView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,7 +89,7 @@ pub(crate) enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     PaidByRoute,
-    PaidByVoucher,
+    PaidByVoucher { is_automatic: bool },
     Failed,
 }
 
@@ -188,8 +188,8 @@ impl ReservationPolicy {
     fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
         let outcome = match &payment.status {
             PaymentStatus::Pending | PaymentStatus::Committed { .. } => return,
-            PaymentStatus::Saved { path: Some(path), .. } if path.reservation.is_some() => {
-                Outcome::PaidByVoucher
+            PaymentStatus::Saved { path: Some(Path { reservation: Some(id), .. }), .. } => {
+                Outcome::PaidByVoucher { is_automatic: is_automatic_reservation(*id) }
             }
             PaymentStatus::Saved { .. } => Outcome::PaidByRoute,
             PaymentStatus::Failed(reason, _)
@@ -248,7 +248,9 @@ impl ReservationPolicy {
                 !purchase.lacked_liquidity && history.is_often_slow(time)
             }
             Outcome::PaidByRoute => is_slow || history.is_often_slow(time),
-            Outcome::PaidByVoucher => !is_connected || history.has_recent_slow_purchase(time),
+            Outcome::PaidByVoucher { is_automatic } => {
+                is_automatic && !is_connected || history.has_recent_slow_purchase(time)
+            }
             Outcome::Failed => false,
         }
     }

@@ -120,7 +120,7 @@ impl Wallet {
         let outcome = match view {
             Some(view) => {
                 view.paid.0 += amount.0;
-                Outcome::PaidByVoucher
+                Outcome::PaidByVoucher { is_automatic: is_automatic_reservation(view.id) }
             }
             None if matches!(route, Route::Failed | Route::TimedOut) => Outcome::Failed,
             None => Outcome::PaidByRoute,
@@ -304,6 +304,16 @@ fn reservation_is_refilled_before_it_runs_out_and_grows_with_the_visits() {
         assert!(remainders.len() <= 3 && remainders.iter().map(|it| it.1).sum::<u64>() >= 1200);
     }
     assert_eq!(wallet.reservations.last().unwrap().capacity, Amount(2000));
+}
+
+#[test]
+fn without_a_slow_purchase_only_a_prepared_reservation_is_refilled() {
+    for (origin, expected_count) in [(None, 1), (Some(Origin::Prepared), 2)] {
+        let mut wallet = Wallet::new(100_000);
+        wallet.add_reservation(&create_contact(1), PRICE, origin);
+        wallet.buy(1, PRICE, Route::Failed);
+        assert_eq!(wallet.reservations.len(), expected_count);
+    }
 }
 
 #[test]
