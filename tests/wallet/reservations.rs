@@ -55,10 +55,8 @@ fn vendor_is_paid_with_every_relay_off_and_the_channels_catch_up() {
     wait_until("the relay holds the funds", || get_cents(&network.nodes[1], "relayed_cents") > 0);
     assert_contains(&network.nodes[0].run(&["channel", "list"]).stdout, "20.06 more is held");
     assert!(!network.nodes[1].list_history_kinds().contains(&"adjustment".to_owned()));
-    network.nodes.iter_mut().for_each(Node::kill);
-    for index in [0, VENDOR] {
-        network.nodes[index].start();
-    }
+    network.nodes[..VENDOR].iter_mut().for_each(Node::kill);
+    network.nodes[0].start();
 
     let payment = network.pay_invoice(0, VENDOR, "2.50");
     assert_eq!(payment["reservation_id"], id);

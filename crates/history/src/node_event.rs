@@ -87,8 +87,16 @@ pub enum NodeEvent {
     /// The funder started a virtual channel. `route` runs from the first hop to the beneficiary, and
     /// `fee` is what the relays earn if the whole capacity is spent.
     Reservation { reservation: Fingerprint, route: Vec<Address>, capacity: u64, fee: u64 },
-    /// The payer started an attempt with a voucher for `total` on a virtual channel.
-    Voucher { payment: PaymentName, hash: Fingerprint, reservation: Fingerprint, total: u64 },
+    /// The payer started an attempt with a voucher for `total` on a virtual channel. An attempt that
+    /// draws on several has one event for each, with the `part` of the amount that it takes there.
+    Voucher {
+        payment: PaymentName,
+        hash: Fingerprint,
+        reservation: Fingerprint,
+        total: u64,
+        #[serde(default)]
+        part: Option<u64>,
+    },
     /// The payer learned that an attempt failed on the channel that leads to `route[hop_index]`.
     AttemptFailed { payment: PaymentName, hash: Fingerprint, hop_index: u8, cause: String },
     /// The payee accepted an attempt.

@@ -18,6 +18,7 @@ use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
     AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks, Visit,
 };
+use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,8 @@ pub struct Ledger {
     filings: BTreeMap<Condition, Filing>,
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
+    /// The filed commit with the highest total of each condition (V14).
+    commits: BTreeMap<FundingCondition, VoucherCommit>,
     deposits: BTreeMap<DepositId, Deposit>,
     adjustments: BTreeMap<DepositId, Adjustment>,
     /// The keys that get a credential.
@@ -117,6 +120,7 @@ impl Ledger {
             submitted_ranks: BTreeMap::new(),
             filings: BTreeMap::new(),
             claims: BTreeMap::new(),
+            commits: BTreeMap::new(),
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
@@ -213,6 +217,7 @@ impl Ledger {
             submitted_ranks: ranks.collect(),
             proposals: self.list_proposals(&visit.signer),
             filed,
+            funding_filings: self.answer_filing_queries(&visit.body.actions),
             rejections,
         };
         Ok(Signed::sign(&self.identity, view))
@@ -259,6 +264,8 @@ impl Ledger {
             Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
             Action::FileClaim { condition, claim } => self.file_claims(&[(condition, claim)]),
+            Action::FileCommit { condition, commit } => self.file_commit(condition, commit),
+            Action::QueryFilings { .. } => Ok(()),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(visitor, *channel, *index, claim.as_ref())
             }

@@ -118,7 +118,7 @@ impl Transport {
             locator: decode_locator(locator),
             priority: get_priority(message),
             lifetime: PAYMENT_MESSAGE_LIFETIME,
-            carry: Some(Carry { purge_token, spread, is_urgent }),
+            carry: is_worth_carrying(message).then_some(Carry { purge_token, spread, is_urgent }),
             topic: get_mesh_topic(message),
             payload,
         })
@@ -227,12 +227,20 @@ pub(crate) fn decode_locator(bytes: &[u8]) -> Option<Locator> {
 /// Whether the receiver of `message` may not know the sender's key, although its disk is intact.
 fn may_reach_stranger(message: &Message) -> bool {
     match message {
-        Message::ClosePayment { .. } | Message::ChannelQuery | Message::Certificate(_) => true,
+        Message::ClosePayment { .. }
+        | Message::ChannelQuery
+        | Message::Certificate(_)
+        | Message::ReturnedReceipt { .. } => true,
         // The receiver may have finished with the virtual channel.
         Message::Funder(message) => matches!(message.request, Some(FunderRequest::Close(_))),
         Message::Beneficiary(message) => message.status != BeneficiaryStatus::Open,
         _ => false,
     }
+}
+
+/// A vendor asks every funder after each boot. That can wait for a live path, or for the ledger.
+fn is_worth_carrying(message: &Message) -> bool {
+    !matches!(message, Message::Beneficiary(message) if message.is_bare_query())
 }
 
 fn has_urgent_lock(message: &Message) -> bool {

@@ -13,6 +13,7 @@ use crate::credential::Credential;
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
+use crate::message::VoucherCommit;
 use crate::migration::{self, Upgrade};
 use crate::state::{Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
@@ -154,6 +155,18 @@ pub enum Action {
     Withdraw { channel: ChannelId },
     /// Tells the proposer why the account holder does not agree. It may still agree later.
     Refuse { channel: ChannelId, refusal: ProposalRefusal },
+    /// Leaves the funder's undecided commit for the beneficiary (V14). It pays nothing.
+    FileCommit { condition: FundingCondition, commit: Box<VoucherCommit> },
+    /// Asks for the [`FundingFilings`] of a condition (V14).
+    QueryFilings { condition: FundingCondition },
+}
+
+/// What the ledger holds for one virtual channel: of each kind, the one with the highest total.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FundingFilings {
+    pub condition: FundingCondition,
+    pub claim: Option<Arc<FundingClaim>>,
+    pub commit: Option<VoucherCommit>,
 }
 
 impl Action {
@@ -205,6 +218,8 @@ pub struct AccountView {
     pub proposals: Vec<Proposal>,
     /// The [`Action::to_filing_digest`] of the visit's valid filings.
     pub filed: Vec<Digest>,
+    /// The answers to the visit's [`Action::QueryFilings`].
+    pub funding_filings: Vec<FundingFilings>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
 }

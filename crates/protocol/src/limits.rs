@@ -44,6 +44,8 @@ pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
 pub const MAX_PARALLEL_ATTEMPT_COUNT: usize = 8;
 /// Virtual channels of one funder that are not finished.
 pub const MAX_RESERVATION_COUNT: usize = 256;
+/// Virtual channels that one voucher draws on (V16).
+pub const MAX_DRAW_COUNT: usize = 8;
 /// Parts of one split payment (M1).
 pub const MAX_PART_COUNT: usize = 12;
 /// Invoices of one payee that are neither paid nor expired.
@@ -63,10 +65,12 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(15 * DAY_S);
 pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
 /// How far after its own clock a relay admits the expiry of a funding lock (V1).
 pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
-/// How long after the expiry a beneficiary ends a funding lock without its funder's request (V7).
-pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(30 * DAY_S);
-/// How long after it first saw a funding lock a beneficiary waits for that request at least.
-pub const MIN_CLOSE_REQUEST_WAIT: Duration = Duration::from_secs(14 * DAY_S);
+/// How long after the expiry a beneficiary ends a funding lock without its funder's request. The
+/// funder has visited the ledger by then (V14).
+pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(31 * DAY_S);
+/// What a beneficiary adds to that while its store may be old: two ends whose clocks are a week behind
+/// still pay for that long after the expiry.
+pub const UNVERIFIED_END_DELAY: Duration = Duration::from_secs(7 * DAY_S);
 /// How long a party has to answer a unilateral close (L2).
 pub const DISPUTE_WINDOW: Duration = Duration::from_secs(30 * DAY_S);
 /// What the dispute window is longer by if it starts while its submitter resolves locks (L8).

@@ -67,6 +67,9 @@ pub enum Message {
     CloseNotice(ChannelId),
     /// Payer to payee: this set of parts is committed (M2).
     Secrets { payment_id: PaymentId, set: Box<PartSet> },
+    /// Payer to payee: the receipt of a payment that the payee may have lost (V15). Unless
+    /// `is_voucher`, the payment may have parts that are still open.
+    ReturnedReceipt { receipt: CompactReceipt, is_voucher: bool },
 }
 
 /// The committed parts of a split payment.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::amount::Amount;
 use crate::codec::Digest;
 use crate::failure::FailureReason;
-use crate::funding::{FundingCondition, FundingId};
+use crate::funding::{FundingCondition, FundingId, compute_payout};
 use crate::keys::NodeKey;
 use crate::records::Path;
 
@@ -17,6 +17,19 @@ define_bytes! {
     ReservationId, 8
 }
 
+impl ReservationId {
+    /// The ids that the routes of this reservation can have.
+    pub(crate) fn to_funding_ids(self) -> std::ops::RangeInclusive<FundingId> {
+        let pad_with =
+            |byte| FundingId(std::array::from_fn(|index| *self.0.get(index).unwrap_or(&byte)));
+        pad_with(0)..=pad_with(u8::MAX)
+    }
+}
+
+/// Ends the id of every virtual channel whose vouchers must be bound (V12). Format version 2 drew
+/// these bytes at random.
+const BINDING_TAG: [u8; 4] = *b"bnd3";
+
 impl FundingId {
     /// The reservation that this id belongs to.
     pub fn to_reservation_id(&self) -> ReservationId {
@@ -24,9 +37,14 @@ impl FundingId {
     }
 
     /// The id of the route `suffix` of `reservation`.
-    pub(crate) fn new(reservation: ReservationId, suffix: [u8; 8]) -> Self {
-        let parts = [reservation.0, suffix];
-        Self(std::array::from_fn(|index| parts[index / 8][index % 8]))
+    pub fn new(reservation: ReservationId, suffix: [u8; 4]) -> Self {
+        let bytes = [&reservation.0[..], &suffix, &BINDING_TAG].concat();
+        Self(std::array::from_fn(|index| bytes[index]))
+    }
+
+    /// Whether only a bound claim is valid (V12). Not so if format version 2 made the id.
+    pub fn requires_binding(&self) -> bool {
+        self.0.ends_with(&BINDING_TAG)
     }
 }
 
@@ -85,6 +103,15 @@ pub struct ReservationView {
 }
 
 impl ReservationView {
+    /// What the funder's own funding lock holds beyond the payments that it has yet to pay out (V1).
+    pub fn compute_unspent(&self) -> Amount {
+        let fee = self.path.as_ref().map_or(Amount::ZERO, |path| path.fee);
+        let lock_amount = [self.capacity, fee].into_iter().sum();
+        let [paid, redeemed] = [self.paid, self.redeemed]
+            .map(|total| compute_payout(lock_amount, total, self.capacity));
+        self.locked.saturating_sub(paid.saturating_sub(redeemed))
+    }
+
     /// What vouchers can still pay.
     pub fn get_available(&self) -> Amount {
         match self.phase {

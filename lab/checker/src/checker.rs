@@ -169,10 +169,11 @@ impl Checker {
             if let Some(index) = attempt.payment_index {
                 let payment = run.payments.entry(index).or_default();
                 payment.attempts.push(attempt_index);
-                if let (Some(voucher), Some(request)) = (attempt.voucher, payment.request) {
+                let amount = payment.request.map_or(0, |request| request.amount);
+                for voucher in &attempt.vouchers {
                     let reservation = &mut run.reservations[voucher.reservation_index];
                     reservation.payment_indices.insert(index);
-                    attempt.fee = reservation.compute_max_fee(request.amount);
+                    attempt.fee += reservation.compute_max_fee(voucher.part.unwrap_or(amount));
                 }
             }
         }

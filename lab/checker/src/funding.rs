@@ -47,6 +47,8 @@ pub struct Voucher {
     pub reservation_index: usize,
     /// What the funder has paid in all if this attempt is paid.
     pub total: u64,
+    /// What it takes from this virtual channel, if the attempt draws on several.
+    pub part: Option<u64>,
 }
 
 /// A funding lock on one channel.

@@ -133,10 +133,12 @@ fn find_lock_fault(run: &Run, lock: &Lock, time: Time) -> Option<String> {
 }
 
 fn find_attempt_fault(run: &Run, attempt: &Attempt, time: Time) -> Option<String> {
-    match attempt.voucher {
-        Some(voucher) => find_path_fault(run, &run.reservations[voucher.reservation_index], time),
-        None => run.iter_locks(attempt.hash).find_map(|lock| find_lock_fault(run, lock, time)),
+    if attempt.vouchers.is_empty() {
+        return run.iter_locks(attempt.hash).find_map(|lock| find_lock_fault(run, lock, time));
     }
+    let mut reservations =
+        attempt.vouchers.iter().map(|it| &run.reservations[it.reservation_index]);
+    reservations.find_map(|reservation| find_path_fault(run, reservation, time))
 }
 
 /// Returns a fault of a channel on the path of `reservation`, up to `time`, that one of its funding

@@ -116,6 +116,6 @@ pub struct Attempt {
     /// When the payee received the secret.
     pub secret_time: Option<Time>,
     /// Present if the attempt used a virtual channel, whose path is then `route`. It has no locks.
-    pub voucher: Option<Voucher>,
+    pub vouchers: Vec<Voucher>,
     pub(crate) name: PaymentName,
 }

@@ -115,7 +115,7 @@ impl Run {
     /// Returns the voucher attempt that the receipt of `payment` names or, if the payer has none,
     /// whose secret the payee took.
     pub fn find_paid_voucher<'a>(&'a self, payment: &'a Payment) -> Option<&'a Attempt> {
-        self.iter_attempts(payment).filter(|attempt| attempt.voucher.is_some()).find(|attempt| {
+        self.iter_attempts(payment).filter(|attempt| !attempt.vouchers.is_empty()).find(|attempt| {
             match payment.receipt_hash {
                 Some(hash) => hash == attempt.hash,
                 // A crash may have cost the payee the event of the secret.

@@ -22,6 +22,7 @@ pub enum Kind {
     Funder,
     Beneficiary,
     CloseNotice,
+    ReturnedReceipt,
 }
 
 /// An authenticated message from one boot of `sender`.
@@ -55,6 +56,7 @@ impl Packet {
             Message::Funder(_) => Kind::Funder,
             Message::Beneficiary(_) => Kind::Beneficiary,
             Message::CloseNotice(_) => Kind::CloseNotice,
+            Message::ReturnedReceipt { .. } => Kind::ReturnedReceipt,
         }
     }
 

@@ -125,8 +125,6 @@ pub struct World {
     network: Vec<Packet>,
     ledger: Shared<Ledger>,
     elapsed: Duration,
-    /// The value of `elapsed` when healing began.
-    faults_end: Option<Duration>,
     observations: Shared<Observations>,
 }
 
@@ -175,7 +173,6 @@ impl World {
             network: Vec::new(),
             ledger: Shared::new(ledger),
             elapsed: Duration::ZERO,
-            faults_end: None,
             observations: Shared::new(Observations::default()),
         };
         world.advance_time(Duration::ZERO);

@@ -333,7 +333,7 @@ fn voucher_payment_has_its_funding_path_and_frees_what_is_redeemed() {
         &mut fixture,
         200.0,
         0,
-        NodeEvent::Voucher { payment, hash, reservation, total: AMOUNT },
+        NodeEvent::Voucher { payment, hash, reservation, total: AMOUNT, part: None },
     );
     push_event(
         &mut fixture,

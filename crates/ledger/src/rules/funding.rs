@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use meshpay_protocol::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
+use meshpay_protocol::ledger::{Action, FundingFilings};
+use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use rayon::prelude::*;
@@ -14,6 +16,7 @@ use super::close::get_refund_time;
 use super::records::{RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
+use crate::limits::MAX_ACTION_COUNT;
 
 /// The fewest claims that are worth a thread.
 const MIN_PARALLEL_CLAIM_COUNT: usize = 64;
@@ -56,6 +59,34 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).
+    pub(super) fn file_commit(
+        &mut self,
+        condition: &FundingCondition,
+        commit: &VoucherCommit,
+    ) -> Result<(), ActionError> {
+        if !commit.verify(condition) {
+            return Err(ActionError::InvalidClaim);
+        }
+        if self.commits.get(condition).is_none_or(|it| it.offer.total < commit.offer.total) {
+            self.commits.insert(*condition, commit.clone());
+            self.mark_changed(RecordKey::Commit(*condition));
+        }
+        Ok(())
+    }
+
+    /// The answers to the queries among `actions`. A commit that a claim has reached is decided.
+    pub(super) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
+        let answer_query = |action: &Action| {
+            let Action::QueryFilings { condition } = *action else { return None };
+            let claim = self.claims.get(&condition);
+            let commit = self.commits.get(&condition);
+            let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
+            Some(FundingFilings { condition, claim: claim.cloned(), commit })
+        };
+        actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
     }
 
     /// Ends a funding lock at the request of its receiver (V7, V8).

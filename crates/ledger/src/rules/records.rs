@@ -9,6 +9,7 @@ use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
     Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
 };
+use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
 use meshpay_protocol::state::{Opening, Side};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
@@ -109,6 +110,7 @@ pub enum RecordKey {
     Entry(NodeKey, u64),
     Enrollment(NodeKey),
     SubmittedRanks(ChannelId),
+    Commit(FundingCondition),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -124,6 +126,7 @@ pub enum Record {
     Entry(NodeKey, u64, Entry),
     Enrollment(NodeKey),
     SubmittedRanks(ChannelId, SubmittedRanks),
+    Commit(FundingCondition, Box<VoucherCommit>),
 }
 
 impl Record {
@@ -171,6 +174,9 @@ impl Ledger {
                     ledger.deposits.insert(deposit.id, deposit);
                 }
                 Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
+                Record::Commit(condition, commit) => {
+                    drop(ledger.commits.insert(condition, *commit))
+                }
                 Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
                 Record::Entry(key, index, entry) => {
                     // Format version 2 has no enrollments.
@@ -204,6 +210,7 @@ impl Ledger {
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
+            RecordKey::Commit(key) => Record::Commit(key, Box::new(self.commits[&key].clone())),
             RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),
             RecordKey::Entry(key, index) => {
                 Record::Entry(key, index, self.entries[&(key, index)].clone())

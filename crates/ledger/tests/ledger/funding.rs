@@ -6,21 +6,21 @@ use std::time::Duration;
 use meshpay_ledger::{ActionError, Ledger};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::funding::{
-    FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, Voucher,
+    Draw, FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, Voucher,
 };
 use meshpay_protocol::ledger::{Action, Consent, Signed, Visit, VisitNonce};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_protocol::state::Operation::{AddFunding, Redeem};
 use meshpay_protocol::state::Side::{A, B};
 use meshpay_protocol::state::{ChannelState, Side};
-use meshpay_protocol::{Amount, PaymentId, Proof, Receipt, Secret, Terms};
+use meshpay_protocol::{Amount, PaymentId, Proof, Receipt, ReservationId, Secret, Terms};
 
 use crate::fixture::*;
 
 /// A last hop's lock that expires at [`START`].
-fn build_funding_lock(id: u128, capacity: u64) -> Arc<FundingLock> {
+fn build_funding_lock(id: u64, capacity: u64) -> Arc<FundingLock> {
     let [funder, beneficiary] = [200, 201].map(|seed| create_identity(seed).key());
-    let (id, amount) = (FundingId(id.to_be_bytes()), Amount(capacity));
+    let (id, amount) = (FundingId::new(ReservationId(id.to_be_bytes()), [0; 4]), Amount(capacity));
     let condition = FundingCondition { id, funder, beneficiary, capacity: amount, expiry: START };
     Arc::new(FundingLock {
         condition,
@@ -34,16 +34,17 @@ fn build_funding_lock(id: u128, capacity: u64) -> Arc<FundingLock> {
 fn build_claim(lock: &FundingLock, total: u64) -> Arc<FundingClaim> {
     let (funder, beneficiary, secret) =
         (create_identity(200), create_identity(201), Secret([1; 20]));
+    let draws = [Draw::new(&lock.condition, Amount(total))];
     let terms = Terms {
         payer: funder.key(),
         payee: beneficiary.key(),
         payment_id: PaymentId([1; 16]),
         invoice_id: None,
-        hash: secret.to_hash(),
+        hash: secret.bind_to_draws(&draws).to_hash(),
         amount: Amount(1),
         deadline: START,
     };
-    let voucher = Voucher::sign(&funder, &lock.condition, Amount(total), &terms);
+    let voucher = Voucher::sign(&funder, &lock.condition, &draws, &terms);
     let proof = Proof { secret, receipt: Receipt::sign(&beneficiary, terms).signature };
     Arc::new(FundingClaim { voucher, proof })
 }
@@ -160,7 +161,7 @@ fn channel_with_5000_funding_locks_closes_at_once() {
     fixture.open_generation(0);
     let mut state = fixture.build_state(&[]);
     for index in 0..LOCK_COUNT {
-        let lock = build_funding_lock(index.into(), 3);
+        let lock = build_funding_lock(index, 3);
         let claim = Some(build_claim(&lock, 1));
         state.sides[A].funding.insert(index, FundingEntry { lock, claim, is_ended: false });
     }

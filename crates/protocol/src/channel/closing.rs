@@ -12,7 +12,7 @@ use meshpay_base::Timestamp;
 
 use super::{Channel, CloseIntent, Resolution};
 use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission};
-use crate::limits::DISPUTE_WINDOW;
+use crate::limits::{DISPUTE_WINDOW, OFF_LEDGER_MARGIN};
 use crate::state::{Operation, Side};
 
 const DIRECT_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -153,7 +153,8 @@ impl Channel {
     }
 
     /// The first claim expiry of a lock that puts this end's money at stake, which one that it is
-    /// releasing does not (L4).
+    /// releasing does not (L4). A funder's own funding lock and a relay's incoming one count two margins
+    /// late: nothing is lost while they stay open, so they wait for the ledger to end the next hop (V9).
     pub fn find_first_claim_expiry(&self) -> Option<Timestamp> {
         let incoming = self.iter_locks(self.peer_side()).filter(|known| {
             !matches!(self.get_resolution(known.index), Some(Resolution::Release(_)))
@@ -167,9 +168,13 @@ impl Channel {
         });
         let outgoing =
             self.get_funding_set(self.replica.side).iter().filter(|(_, it)| !it.is_ended);
-        let funding = incoming.chain(outgoing).map(|(_, entry)| &entry.lock);
-        let funding = funding.chain(self.iter_uncommitted_funding_locks());
-        let funding = funding.map(|lock| lock.condition.get_claim_expiry());
+        let outgoing =
+            outgoing.map(|(_, entry)| &entry.lock).chain(self.iter_uncommitted_funding_locks());
+        let outgoing = outgoing.map(|lock| (lock, lock.reference.is_none()));
+        let incoming = incoming.map(|(_, entry)| (&entry.lock, !entry.lock.route.is_empty()));
+        let funding = incoming.chain(outgoing).map(|(lock, can_wait)| {
+            lock.condition.get_claim_expiry() + 2 * u32::from(can_wait) * OFF_LEDGER_MARGIN
+        });
         ordinary.map(|lock| lock.get_claim_expiry()).chain(funding).min()
     }
 }

@@ -1,8 +1,11 @@
 //! The beneficiary of virtual channels: it accepts funding locks, redeems its claims and ends the
 //! locks (V2, V6, V7).
 
+mod filings;
+mod requests;
 mod vouchers;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Timestamp};
@@ -11,18 +14,18 @@ use serde::{Deserialize, Serialize};
 use super::channel_set::{ChannelSet, KnownFundingLock};
 use super::completeness::Source;
 use super::outbox::Key;
-use super::payee::Payee;
+use super::payee::{Payee, get_history_state};
 use super::reservation_table::{ReservationRecord, ReservationTable};
 use super::{Effect, Scope, Services, Topic};
 use crate::amount::Amount;
+use crate::channel::FundingStep;
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
 use crate::keys::NodeKey;
-use crate::limits::{
-    CLAIM_PERIOD, MIN_CLOSE_REQUEST_WAIT, OFF_LEDGER_MARGIN, UNREQUESTED_END_DELAY,
-};
+use crate::limits::UNREQUESTED_END_DELAY;
 use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
 use crate::message::{
-    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, HighestClaim, Message, VoucherOffer,
+    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, HighestClaim, Message,
+    VoucherOffer,
 };
 use crate::reservation::{ReservationId, ReservationKey, ReservationPhase, ReservationView};
 use crate::store::StoreError;
@@ -32,6 +35,11 @@ use crate::terms::{Receipt, SecretHash};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Beneficiary {
     reservations: ReservationTable<IncomingReservation>,
+    /// The virtual channels whose funder has not answered in this boot, each with the total that the
+    /// store held (V13).
+    queries: BTreeMap<ReservationKey, Amount>,
+    /// The requests that wait for a last hop or for a claim (V3).
+    deferred_requests: BTreeMap<ReservationKey, FunderMessage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,7 +48,7 @@ struct IncomingReservation {
     funder_locator: Vec<u8>,
     /// The channel on which the first funding lock arrived.
     last_hop: ChannelId,
-    /// The ledger's time from which the locks end without the funder's request (V7).
+    /// The ledger's time from which the locks end without the funder's request (V14).
     unrequested_end_time: Timestamp,
     /// It only advances, and at most to [`BeneficiaryStatus::Closed`].
     status: BeneficiaryStatus,
@@ -62,6 +70,10 @@ impl ReservationRecord for IncomingReservation {
 
     fn get_condition(&self) -> &FundingCondition {
         &self.condition
+    }
+
+    fn get_claim(&self) -> Option<&Arc<FundingClaim>> {
+        self.claim.as_ref()
     }
 }
 
@@ -85,6 +97,12 @@ impl IncomingReservation {
         })
     }
 
+    /// Whether this boot knows that a last hop still holds the funding lock (V3).
+    fn is_caught_up(&self, services: &Services, channels: &ChannelSet) -> bool {
+        services.config.funding.sell_before_resume
+            || self.iter_locks(channels).any(|known| channels.is_caught_up(known.location.channel))
+    }
+
     /// Keeps the valid `claim` if it is the highest. Unless it pays a voucher that holds an invoice,
     /// this node has lost the record of some payment.
     fn adopt_claim(
@@ -102,6 +120,8 @@ impl IncomingReservation {
                 let terms = offer.to_terms(condition);
                 payee.confirm_payment(scope, Receipt { terms, signature: claim.proof.receipt })?;
             }
+            // The funder alone can make such a claim from any receipt, and none follows a bound one.
+            None if !claim.is_bound() && self.claim.as_ref().is_some_and(|it| it.is_bound()) => {}
             None => scope.services.record_history_loss(Source::Funder(self.get_key())),
         }
         self.claim = Some(claim);
@@ -116,8 +136,7 @@ impl IncomingReservation {
         }
     }
 
-    /// Asks for the close from the expiry on, or when a last hop closes. Without the funder's
-    /// request only the ledger's time closes the virtual channel (V7).
+    /// Asks for the close from the expiry on, or when a last hop closes (V7).
     fn follow_last_hops(&mut self, scope: &Scope<'_>) {
         let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
         let mut locks = self.iter_locks(scope.channels).peekable();
@@ -125,7 +144,7 @@ impl IncomingReservation {
         let is_gone = locks.peek().is_none() && scope.channels.get(self.last_hop).is_some();
         let is_closing = locks.any(|known| !scope.channels[known.location.channel].accepts_locks());
         drop(locks);
-        if is_gone || self.unrequested_end_time <= clock.get_signed_time() {
+        if is_gone {
             self.advance_status(BeneficiaryStatus::Closed);
         } else if is_closing || expiry <= clock.get_time(scope.now) {
             self.advance_status(BeneficiaryStatus::CloseRequested);
@@ -145,27 +164,6 @@ impl IncomingReservation {
             }
         }
         !locations.is_empty()
-    }
-
-    fn expects_answer(&self) -> bool {
-        self.status.expects_answer() || !self.holds.is_empty()
-    }
-
-    /// This end's position, for a funder whose total is at least `known_total`.
-    fn make_message(&self, known_total: Amount) -> BeneficiaryMessage {
-        BeneficiaryMessage {
-            condition: CompactCondition::new(&self.condition),
-            status: self.status,
-            claim: HighestClaim::new(self.claim.as_ref(), known_total),
-            accepted: self.holds.iter().map(|offer| offer.hash).collect(),
-            decision: None,
-        }
-    }
-
-    fn send(&self, services: &mut Services, message: BeneficiaryMessage) {
-        let topic = self.expects_answer().then(|| Topic::Beneficiary(self.get_key()));
-        let message = Message::Beneficiary(Box::new(message));
-        services.send_to(self.condition.funder, &self.funder_locator, message, topic);
     }
 
     fn describe(&self, channels: &ChannelSet) -> ReservationView {
@@ -193,15 +191,38 @@ impl IncomingReservation {
 
 impl Beneficiary {
     pub fn load(scope: &mut Scope<'_>, payee: &mut Payee) -> Result<Self, StoreError> {
-        let beneficiary = Self { reservations: ReservationTable::load(scope)? };
-        for reservation in beneficiary.reservations.iter() {
-            payee.invoices.expect_vouchers();
+        let reservations = ReservationTable::<IncomingReservation>::load(scope)?;
+        let totals = Vec::from_iter(reservations.iter().map(|it| (it.get_key(), it.get_total())));
+        for reservation in reservations.iter() {
             for offer in &reservation.holds {
                 payee.set_voucher_hold(&offer.to_terms(&reservation.condition), true);
             }
-            beneficiary.retransmit(scope.services, reservation.get_key());
+        }
+        let mut beneficiary = Self { reservations, ..Self::default() };
+        for (key, total) in totals {
+            beneficiary.start_query(scope.services, key, total);
+            beneficiary.retransmit(scope.services, key);
         }
         Ok(beneficiary)
+    }
+
+    /// Notes that an earlier boot may have taken vouchers beyond `stored_total` on `key` (V13).
+    fn start_query(&mut self, services: &mut Services, key: ReservationKey, stored_total: Amount) {
+        self.queries.insert(key, stored_total);
+        services.completeness.expect_source(Source::Funder(key));
+    }
+
+    fn finish_query(&mut self, services: &mut Services, key: ReservationKey) {
+        self.queries.remove(&key);
+        services.completeness.verify_source(Source::Funder(key));
+    }
+
+    /// The last hops of the open virtual channels that take no voucher yet (V3).
+    pub fn list_awaited_peers(&self, services: &Services, channels: &ChannelSet) -> Vec<Address> {
+        let open = self.reservations.iter().filter(|it| it.status <= BeneficiaryStatus::Open);
+        let waiting = open.filter(|it| !it.is_caught_up(services, channels));
+        let peers = waiting.filter_map(|it| Some(channels.get(it.last_hop)?.peer_address));
+        Vec::from_iter(BTreeSet::from_iter(peers))
     }
 
     /// The virtual channels with an open funding lock.
@@ -223,10 +244,13 @@ impl Beneficiary {
         scope: &mut Scope<'_>,
         payee: &mut Payee,
         location: LockReference,
-        entry: &FundingEntry,
+        (entry, step): (&FundingEntry, FundingStep),
     ) -> Result<(), StoreError> {
         let condition = entry.lock.condition;
-        let Some(funder_locator) = entry.lock.open_terms(&scope.services.identity) else {
+        // Only a lock from before the upgrade may take vouchers that are not bound (V12).
+        let is_allowed = condition.id.requires_binding() || step != FundingStep::Added;
+        let funder_locator = entry.lock.open_terms(&scope.services.identity);
+        let Some(funder_locator) = funder_locator.filter(|_| is_allowed) else {
             let reason = ReleaseReason::new(ReleaseCause::InvalidTerms, 0);
             scope.channels.end_funding_lock(location, &condition, None, Some(reason));
             return Ok(());
@@ -236,12 +260,15 @@ impl Beneficiary {
             condition,
             funder_locator,
             last_hop: location.channel,
-            unrequested_end_time: choose_unrequested_end_time(scope, &condition),
+            unrequested_end_time: condition.expiry + UNREQUESTED_END_DELAY,
             status: BeneficiaryStatus::Accepted,
             claim: None,
             holds: Vec::new(),
             refused: Vec::new(),
         });
+        if old.is_none() && step != FundingStep::Added {
+            self.start_query(scope.services, new.get_key(), Amount::ZERO);
+        }
         if let Some(claim) = entry.claim.clone() {
             new.adopt_claim(scope, payee, claim)?;
         }
@@ -251,6 +278,21 @@ impl Beneficiary {
             new.advance_status(BeneficiaryStatus::CloseRequested);
         }
         self.apply_and_announce(scope, payee, old.as_ref(), new);
+        self.complete_claims(scope, payee, condition.funder.to_address())
+    }
+
+    /// Gives each virtual channel of `funder` what the claims of the others draw on it (V16).
+    fn complete_claims(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        funder: Address,
+    ) -> Result<(), StoreError> {
+        while let Some((old, claim)) = self.reservations.find_missing_claim(funder) {
+            let mut new = old.clone();
+            new.adopt_claim(scope, payee, claim)?;
+            self.apply_and_announce(scope, payee, Some(&old), new);
+        }
         Ok(())
     }
 
@@ -297,14 +339,54 @@ impl Beneficiary {
         }
     }
 
-    /// Sends the funding accept, the request to close or the accepts of the reservation `key` again.
-    /// Returns `false` if the funder has answered them.
+    /// Sends the funding accept, the query, the request to close or the accepts of the reservation
+    /// `key` again. Returns `false` if the funder has answered them.
     pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
-        let unanswered = self.reservations.get(key).filter(|it| it.expects_answer());
+        let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
         if let Some(reservation) = unanswered {
-            reservation.send(services, reservation.make_message(Amount::ZERO));
+            // A funder that answers a query with a lower total draws the claim.
+            let is_idle =
+                reservation.status == BeneficiaryStatus::Open && reservation.holds.is_empty();
+            let known_total = if is_idle { reservation.get_total() } else { Amount::ZERO };
+            self.send(services, reservation, self.make_message(services, reservation, known_total));
         }
         unanswered.is_some()
+    }
+
+    fn expects_answer(&self, reservation: &IncomingReservation) -> bool {
+        reservation.status.expects_answer()
+            || !reservation.holds.is_empty()
+            || self.queries.contains_key(&reservation.get_key())
+    }
+
+    /// This end's position, for a funder whose total is at least `known_total`.
+    fn make_message(
+        &self,
+        services: &Services,
+        reservation: &IncomingReservation,
+        known_total: Amount,
+    ) -> BeneficiaryMessage {
+        BeneficiaryMessage {
+            condition: CompactCondition::new(&reservation.condition),
+            status: reservation.status,
+            claim: HighestClaim::new(reservation.claim.as_ref(), known_total),
+            accepted: reservation.holds.iter().map(|offer| offer.hash).collect(),
+            decision: None,
+            query: self.queries.get(&reservation.get_key()).copied(),
+            history: get_history_state(services, reservation.condition.funder),
+        }
+    }
+
+    fn send(
+        &self,
+        services: &mut Services,
+        reservation: &IncomingReservation,
+        message: BeneficiaryMessage,
+    ) {
+        let topic =
+            self.expects_answer(reservation).then(|| Topic::Beneficiary(reservation.get_key()));
+        let message = Message::Beneficiary(Box::new(message));
+        services.send_to(reservation.condition.funder, &reservation.funder_locator, message, topic);
     }
 
     /// As [`apply`](Self::apply), and tells the funder of a new status that it must answer.
@@ -334,6 +416,7 @@ impl Beneficiary {
         let is_closed = new.status == BeneficiaryStatus::Closed;
         if is_closed {
             new.release_holds(payee, |_| true);
+            self.finish_query(scope.services, new.get_key());
         }
         assert!(new.get_total() <= new.condition.capacity, "no claim exceeds the capacity");
         let has_open_lock = new.redeem_locks(scope.channels);
@@ -350,14 +433,7 @@ impl Beneficiary {
 
 /// Whether this node wants the new funding lock at `location`. If not, it asks for the close (V2).
 fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &FundingCondition) -> bool {
-    scope.check_expiry(condition).is_ok()
+    condition.id.requires_binding()
+        && scope.check_expiry(condition).is_ok()
         && !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location)
-}
-
-/// A node that lost its disk may find a lock long after its expiry, and could not take the funder's
-/// claim before. It waits for that claim, as long as it could still file one (L5).
-fn choose_unrequested_end_time(scope: &Scope<'_>, condition: &FundingCondition) -> Timestamp {
-    let delays = [UNREQUESTED_END_DELAY, CLAIM_PERIOD - OFF_LEDGER_MARGIN];
-    let [earliest, latest] = delays.map(|delay| condition.expiry + delay);
-    (scope.services.clock.get_time(scope.now) + MIN_CLOSE_REQUEST_WAIT).clamp(earliest, latest)
 }

@@ -32,11 +32,21 @@ pub struct FundingLimits {
     pub max_funder_percent: u8,
     /// How long a claim waits for a list that is sent anyway, while the peer is not reachable.
     pub max_redeem_delay_s: u32,
+    /// Takes vouchers after a boot without waiting for the last hop (V3), which gains the sales of that
+    /// wait. It is off because an old disk then shows payments as paid on a virtual channel that has
+    /// closed. Turn it on only for a vendor whose kiosk is gone and whose disk was not restored
+    /// (`journal/vouchers-after-a-boot.md`).
+    pub sell_before_resume: bool,
 }
 
 impl Default for FundingLimits {
     fn default() -> Self {
-        Self { max_channel_percent: 80, max_funder_percent: 25, max_redeem_delay_s: 1800 }
+        Self {
+            max_channel_percent: 80,
+            max_funder_percent: 25,
+            max_redeem_delay_s: 1800,
+            sell_before_resume: false,
+        }
     }
 }
 
@@ -89,6 +99,12 @@ pub enum Defect {
     FailOnRefusal,
     /// A beneficiary takes a voucher whatever its total is.
     AnyVoucherTotal,
+    /// A beneficiary takes any message of a funder for the answer to this boot's query.
+    IgnoreFunderEcho,
+    /// A funder files neither claims nor commits at the ledger.
+    NoFunderFiling,
+    /// A funder fails a voucher when the first of its virtual channels has ended without the claim.
+    FailOnFirstDraw,
 }
 
 impl EngineConfig {

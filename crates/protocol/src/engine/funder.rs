@@ -2,12 +2,14 @@
 //! V7, V10).
 
 mod answers;
+mod messages;
 mod vouchers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant};
+use messages::Reply;
 use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
@@ -16,7 +18,7 @@ use super::completeness::Source;
 use super::outbox::Key;
 use super::payer::Payer;
 use super::reservation_table::{ReservationRecord, ReservationTable};
-use super::{Effect, Scope, Services, Topic};
+use super::{Effect, Scope};
 use crate::amount::Amount;
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, get_claim_total,
@@ -24,15 +26,12 @@ use crate::funding::{
 use crate::keys::NodeKey;
 use crate::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
 use crate::lock::{Hop, ReleaseCause, ReleaseReason};
-use crate::message::{
-    CompactCondition, FunderMessage, FunderRequest, HighestClaim, Message, VoucherCommit,
-};
+use crate::message::VoucherCommit;
 use crate::records::Path;
 use crate::reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
 use crate::store::StoreError;
-use crate::terms::SecretHash;
 
 /// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait
 /// doubles with each reminder.
@@ -42,7 +41,7 @@ const FIRST_REMINDER_UPKEEP_COUNT: u32 = 4;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Funder {
     reservations: ReservationTable<Reservation>,
-    /// The vouchers that may still be committed, one per reservation. They are never stored (P2).
+    /// The vouchers that may still be committed, by the reservation that carries the offer. They are never stored (P2).
     offers: BTreeMap<ReservationKey, LiveOffer>,
     /// The payments that wait for their turn, by payee.
     queues: BTreeMap<Address, VecDeque<VoucherRequest>>,
@@ -86,6 +85,10 @@ impl ReservationRecord for Reservation {
 
     fn get_condition(&self) -> &FundingCondition {
         &self.condition
+    }
+
+    fn get_claim(&self) -> Option<&Arc<FundingClaim>> {
+        self.claim.as_ref()
     }
 }
 
@@ -297,8 +300,10 @@ impl Funder {
 
     /// Follows the first hops, after a resume, a fence or a close.
     pub fn reconcile(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
-        for old in Vec::from_iter(self.reservations.iter().cloned()) {
-            self.apply(scope, payer, &old, old.clone(), None);
+        for key in Vec::from_iter(self.reservations.iter().map(Reservation::get_key)) {
+            if let Some(old) = self.reservations.get(key).cloned() {
+                self.apply(scope, payer, &old, old.clone(), None);
+            }
         }
     }
 
@@ -325,7 +330,7 @@ impl Funder {
                 let count = previous_counts.get(&key).map_or(1, |count| count + 1);
                 self.lag_counts.insert(key, count);
                 if count >= FIRST_REMINDER_UPKEEP_COUNT && count.is_power_of_two() {
-                    self.send(scope.services, reservation, Amount::ZERO, Vec::new());
+                    self.send(scope.services, reservation, Reply::default());
                 }
             }
         }
@@ -342,6 +347,7 @@ impl Funder {
         reason: Option<ReleaseReason>,
     ) -> bool {
         new.follow_first_hop(scope, payer);
+        let failed_commit = new.take_failed_commit(scope.services);
         if new == *old {
             return false;
         }
@@ -351,7 +357,7 @@ impl Funder {
             "a closed virtual channel stays closed"
         );
         if new.phase != Phase::Open || new.get_total() != old.get_total() {
-            self.requeue_offer(new.get_key());
+            self.requeue_offer(&new);
         }
         if new.get_public_phase() != old.get_public_phase() {
             let view = Box::new(new.describe(scope.channels));
@@ -369,57 +375,21 @@ impl Funder {
         let is_finished = new.is_finished();
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;
         if starts_closing {
-            self.send(scope.services, &new, Amount::ZERO, Vec::new());
+            self.send(scope.services, &new, Reply::default());
         }
         if is_finished {
             scope.services.completeness.verify_source(Source::Beneficiary(new.get_key()));
         }
+        let peer = new.get_key().peer;
         self.reservations.put(scope, new, is_finished);
-        starts_closing
-    }
-
-    /// Sends the request of the reservation `key` again. Returns `false` if it has been answered.
-    pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
-        let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
-        if let Some(reservation) = unanswered {
-            self.send(services, reservation, Amount::ZERO, Vec::new());
+        if let Some((old, claim)) = self.reservations.find_missing_claim(peer) {
+            let mut new = old.clone();
+            new.adopt_claim(scope, payer, &claim);
+            self.apply(scope, payer, &old, new, None);
         }
-        unanswered.is_some()
-    }
-
-    fn expects_answer(&self, reservation: &Reservation) -> bool {
-        reservation.phase == Phase::Closing
-            || reservation.commit.is_some() && !reservation.is_commit_refused
-            || self.offers.contains_key(&reservation.get_key())
-    }
-
-    /// Sends this end's position to a beneficiary whose total is at least `known_total`.
-    fn send(
-        &self,
-        services: &mut Services,
-        reservation: &Reservation,
-        known_total: Amount,
-        aborted: Vec<SecretHash>,
-    ) {
-        let key = reservation.get_key();
-        let request = match (reservation.phase, reservation.commit.clone()) {
-            (Phase::Closing | Phase::Closed, commit) => Some(FunderRequest::Close(commit)),
-            (_, Some(commit)) => Some(FunderRequest::Commit(commit)),
-            (_, None) => self.offers.get(&key).map(|live| FunderRequest::Offer(live.offer.clone())),
-        };
-        let last_hop = reservation.path.nodes.iter().nth_back(1).copied();
-        let message = FunderMessage {
-            condition: CompactCondition::new(&reservation.condition),
-            last_hop: last_hop.or(Some(services.identity.address())),
-            claim: HighestClaim::new(reservation.claim.as_ref(), known_total),
-            aborted,
-            request,
-        };
-        services.send_to(
-            reservation.condition.beneficiary,
-            &reservation.beneficiary_locator,
-            Message::Funder(Box::new(message)),
-            self.expects_answer(reservation).then_some(Topic::Funder(key)),
-        );
+        if let Some(commit) = failed_commit {
+            self.fail_draw(scope, payer, peer, &commit.offer);
+        }
+        starts_closing
     }
 }

@@ -107,7 +107,7 @@ pub enum Effect {
         hop_index: usize,
         cause: ReleaseCause,
     },
-    /// No voucher will pay the pending payment `id`. `cause` is present if the payee rejected one.
+    /// No voucher will pay the pending payment `id` soon. `cause` is present if the payee rejected one.
     VoucherFailed { id: PaymentId, cause: Option<ReleaseCause> },
     /// A virtual channel of which this node is an end has a new phase.
     Reservation(Box<ReservationView>),

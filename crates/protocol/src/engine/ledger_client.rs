@@ -133,6 +133,7 @@ impl LedgerClient {
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
+        roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
         prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);
         Ok(())

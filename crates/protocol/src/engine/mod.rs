@@ -146,7 +146,11 @@ impl Engine {
                 roles.beneficiary.handle_message(scope, &mut roles.payee, sender, *message)?;
             }
             Message::Beneficiary(message) => {
-                roles.funder.handle_message(scope, &mut roles.payer, sender, *message)?;
+                roles.funder.handle_message(scope, &mut roles.payer, (sender, nonce), *message)?;
+            }
+            Message::ReturnedReceipt { receipt, is_voucher } => {
+                let receipt = receipt.expand(sender, scope.services.identity.key());
+                roles.payee.handle_returned_receipt(scope, receipt, is_voucher)?;
             }
         }
         let deadlines = times.map(|times| {

@@ -4,6 +4,7 @@ mod decision;
 mod invoices;
 mod outcome;
 mod parts;
+mod receipts;
 mod recovery;
 mod vouchers;
 
@@ -52,6 +53,8 @@ pub(super) struct Payee {
     timeouts: BTreeSet<(Instant, LockReference)>,
     pub invoices: invoices::Invoices,
     unknown_closures: TokenBucket,
+    /// The returned receipts that wait for the channels' resumes (V15).
+    deferred_receipts: BTreeMap<PaymentKey, Receipt>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -95,6 +95,17 @@ impl Engine {
         self.roles.funder.quote_voucher(payee, amount)
     }
 
+    /// The most that one voucher can pay `payee`, on its open reservations together (V16).
+    pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
+        self.roles.funder.get_voucher_limit(payee)
+    }
+
+    /// The channel peers that this node must hear from in this boot, before the reservations that they
+    /// forward can pay it (V3).
+    pub fn list_voucher_waits(&self) -> Vec<Address> {
+        self.roles.beneficiary.list_awaited_peers(&self.services, &self.channels)
+    }
+
     /// A new name for a reservation.
     pub fn draw_reservation_id(&mut self) -> ReservationId {
         ReservationId(self.services.draw_random())
@@ -320,7 +331,9 @@ impl Engine {
 
     /// A visit that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_visit(&mut self, actions: Vec<Action>) -> Signed<Visit> {
+    pub fn prepare_visit(&mut self, mut actions: Vec<Action>) -> Signed<Visit> {
+        actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
+        actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
         self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
     }
 

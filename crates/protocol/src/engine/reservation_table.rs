@@ -1,6 +1,7 @@
 //! The records of one end's virtual channels, and the timer of their upkeep.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -10,7 +11,7 @@ use serde::de::DeserializeOwned;
 use super::Scope;
 use super::outbox::{Key, scan_records};
 use crate::codec::Digest;
-use crate::funding::FundingCondition;
+use crate::funding::{FundingClaim, FundingCondition, get_claim_total};
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 
@@ -30,6 +31,9 @@ pub(super) trait ReservationRecord: Clone + Serialize + DeserializeOwned {
     fn get_key(&self) -> ReservationKey;
 
     fn get_condition(&self) -> &FundingCondition;
+
+    /// The highest claim.
+    fn get_claim(&self) -> Option<&Arc<FundingClaim>>;
 }
 
 /// Active records are in memory and in the store. Finished ones are only in the store, where a late
@@ -77,6 +81,21 @@ impl<R: ReservationRecord> ReservationTable<R> {
         let [first, last] =
             [0, u8::MAX].map(|byte| ReservationKey { peer, digest: Digest([byte; 32]) });
         self.active.range(first..=last).map(|(_, record)| record)
+    }
+
+    /// A copy of an active record of `peer`, and a higher claim for it that follows from the claim of
+    /// another one (V16).
+    pub fn find_missing_claim(&self, peer: Address) -> Option<(R, Arc<FundingClaim>)> {
+        self.iter_with(peer).find_map(|source| {
+            let claim = source.get_claim()?;
+            let lagging = claim.voucher.other_draws.iter().find_map(|draw| {
+                let other = self.get(ReservationKey { peer, digest: draw.condition })?;
+                (get_claim_total(other.get_claim()) < draw.total).then_some(other)
+            })?;
+            let condition = lagging.get_condition();
+            let claim = claim.convert_to_condition(source.get_condition(), condition)?;
+            condition.is_met_by(&claim).then(|| (lagging.clone(), claim))
+        })
     }
 
     /// Stores `record`, and keeps it in memory unless it `is_finished`.

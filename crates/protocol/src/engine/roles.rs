@@ -39,6 +39,10 @@ impl Roles {
         if is_adopted {
             scope.services.record_history_loss(Source::Channel(id));
             self.payee.forget_locks(scope, id)?;
+            if scope.channels[id].own_state().is_closing {
+                // The lost copy may have been the only one that asked the ledger for the close.
+                scope.channels.close_channel(id, false).expect("the channel is known");
+            }
         }
         for event in events {
             self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
@@ -77,7 +81,17 @@ impl Roles {
         if is_recovery {
             self.beneficiary.reconcile(scope, &mut self.payee, Some(id));
         }
-        self.payee.finish_resolved_locks(scope, id)
+        self.payee.finish_resolved_locks(scope, id)?;
+        if is_recovery || has_new_fence {
+            self.handle_deferred_messages(scope)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the vouchers and receipts that waited for a channel (V3, V15).
+    fn handle_deferred_messages(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        self.payee.handle_deferred_receipts(scope)?;
+        self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)
     }
 
     fn handle_lock_event(
@@ -137,7 +151,7 @@ impl Roles {
             self.funder.handle_lock_change(scope, &mut self.payer, lock, reason)
         } else {
             let location = LockReference { channel, index };
-            self.beneficiary.handle_lock_change(scope, &mut self.payee, location, entry)
+            self.beneficiary.handle_lock_change(scope, &mut self.payee, location, (entry, step))
         }
     }
 
@@ -182,7 +196,7 @@ impl Roles {
         self.relay.reconcile_locks(scope, ids);
         self.funder.reconcile(scope, &mut self.payer);
         self.beneficiary.reconcile(scope, &mut self.payee, None);
-        Ok(())
+        self.handle_deferred_messages(scope)
     }
 
     /// Reconciles the locks on channel `id` of which this node is the payer or the payee.

@@ -210,12 +210,19 @@ impl Services {
         });
     }
 
-    pub fn trace_voucher(&mut self, condition: &FundingCondition, offer: &VoucherOffer) {
+    /// Records that `offer` takes `amount` from `condition`, and brings it to `total`.
+    pub fn trace_voucher(
+        &mut self,
+        condition: &FundingCondition,
+        offer: &VoucherOffer,
+        [amount, total]: [crate::Amount; 2],
+    ) {
         self.trace(|| NodeEvent::Voucher {
             payment: PaymentName(offer.payment_id.0),
             hash: to_fingerprint(&offer.hash),
             reservation: Fingerprint(condition.to_digest().truncate()),
-            total: offer.total.0,
+            total: total.0,
+            part: (amount != offer.amount).then_some(amount.0),
         });
     }
 

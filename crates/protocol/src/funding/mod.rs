@@ -1,22 +1,24 @@
-//! Funding locks, and the vouchers and claims that spend them (V1, V6).
+//! Funding locks and their conditions (V1, V6).
 
 mod set;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod voucher;
 
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 pub use set::{FundingChange, FundingSet};
+pub(crate) use voucher::DrawsEncoding;
+pub use voucher::{Draw, FundingClaim, Voucher, get_claim_total};
 
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
-use crate::keys::{Cipher, Identity, NodeKey, Signature};
+use crate::keys::{Cipher, Identity, NodeKey};
 use crate::limits::{CLAIM_PERIOD, MAX_HOP_COUNT, MAX_PAYLOAD_BYTES};
 use crate::lock::{Hop, LockReference};
-use crate::terms::{Condition, Proof, SecretHash, Terms};
 
 define_bytes! {
     /// The random value in a [`FundingCondition`]. Anyone can copy it into another condition, so
@@ -46,69 +48,18 @@ impl FundingCondition {
         self.expiry + CLAIM_PERIOD
     }
 
-    /// Whether the funder signed `voucher` for this condition, with a total of 1 to the capacity.
-    #[must_use]
-    pub fn verify_voucher(&self, voucher: &Voucher) -> bool {
-        let digest = self.hash_voucher(voucher.total, &voucher.hash, &voucher.terms_hash);
-        voucher.total > Amount::ZERO
-            && voucher.total <= self.capacity
-            && self.funder.verify(&digest, &voucher.signature)
-    }
-
-    /// Whether `claim` holds a valid voucher, its secret and the beneficiary's receipt (P7).
-    #[must_use]
-    pub fn is_met_by(&self, claim: &FundingClaim) -> bool {
-        let Voucher { hash, terms_hash, .. } = claim.voucher;
-        self.verify_voucher(&claim.voucher)
-            && Condition { hash, terms_hash, payee: self.beneficiary }.is_met_by(&claim.proof)
-    }
-
-    /// What a lock of `amount` pays in all for `total`: floor(amount × total / capacity), at most
-    /// `amount`. It is monotonic in `amount`, so a relay never pays more than it receives.
+    /// What a lock of `amount` pays in all for `total`.
     pub fn compute_payout(&self, amount: Amount, total: Amount) -> Amount {
-        let product = u128::from(amount.0) * u128::from(total.min(self.capacity).0);
-        let payout = product.checked_div(u128::from(self.capacity.0)).unwrap_or(0);
-        Amount(u64::try_from(payout).expect("the payout is at most the amount"))
-    }
-
-    fn hash_voucher(&self, total: Amount, secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
-        hash("voucher", &(self.to_digest(), total, secret_hash, terms_hash))
+        compute_payout(amount, total, self.capacity)
     }
 }
 
-/// The funder's signature that it has paid `total` in all, if the attempt with `hash` is paid.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Voucher {
-    pub total: Amount,
-    pub hash: SecretHash,
-    pub terms_hash: Digest,
-    pub signature: Signature,
-}
-
-impl Voucher {
-    /// Signs the attempt with `terms` as the funder of `condition`.
-    pub fn sign(
-        funder: &Identity,
-        condition: &FundingCondition,
-        total: Amount,
-        terms: &Terms,
-    ) -> Self {
-        let (hash, terms_hash) = (terms.hash, terms.to_digest());
-        let signature = funder.sign(&condition.hash_voucher(total, &hash, &terms_hash));
-        Self { total, hash, terms_hash, signature }
-    }
-}
-
-/// A voucher with its secret and the beneficiary's receipt. Of two claims the higher total wins.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FundingClaim {
-    pub voucher: Voucher,
-    pub proof: Proof,
-}
-
-/// The total of `claim`, which is zero without one.
-pub fn get_claim_total(claim: Option<&Arc<FundingClaim>>) -> Amount {
-    claim.map_or(Amount::ZERO, |claim| claim.voucher.total)
+/// floor(amount × total / capacity), at most `amount`. It is monotonic in `amount`, so a relay never
+/// pays more than it receives (V1).
+pub(crate) fn compute_payout(amount: Amount, total: Amount, capacity: Amount) -> Amount {
+    let product = u128::from(amount.0) * u128::from(total.min(capacity).0);
+    let payout = product.checked_div(u128::from(capacity.0)).unwrap_or(0);
+    Amount(u64::try_from(payout).expect("the payout is at most the amount"))
 }
 
 /// Money that the offerer sets aside on a channel for one virtual channel (V1). It takes its index

@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
 use crate::amount::Amount;
-use crate::funding::{FundingClaim, FundingCondition, FundingId, Voucher};
+use crate::funding::{Draw, DrawsEncoding, FundingClaim, FundingCondition, FundingId, Voucher};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::ReleaseCause;
+use crate::records::HistoryState;
+use crate::state::BootNonce;
 use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
 
 /// From the funder to the beneficiary.
@@ -23,6 +25,8 @@ pub struct FunderMessage {
     /// Accepted vouchers that the funder has not committed and never will (P5).
     pub aborted: Vec<SecretHash>,
     pub request: Option<FunderRequest>,
+    /// The beneficiary's boot whose [`query`](BeneficiaryMessage::query) this message answers (V13).
+    pub echo: Option<BootNonce>,
 }
 
 /// What a [`FunderMessage`] asks for. It is repeated until it is answered.
@@ -46,9 +50,21 @@ pub struct BeneficiaryMessage {
     pub accepted: Vec<SecretHash>,
     /// The answer to an offer that was not accepted, or to a commit.
     pub decision: Option<(SecretHash, VoucherDecision)>,
+    /// Present until the funder has answered this boot: the total that the store held (V13).
+    pub query: Option<Amount>,
+    /// Whether the beneficiary has a record of every payment by the funder (S10).
+    pub history: HistoryState,
 }
 
 impl FunderRequest {
+    /// The voucher that the request offers or commits.
+    pub fn get_offer(&self) -> Option<&VoucherOffer> {
+        match self {
+            Self::Offer(offer) => Some(offer),
+            _ => self.get_commit().map(|commit| &commit.offer),
+        }
+    }
+
     /// The committed voucher that the request carries.
     pub fn get_commit(&self) -> Option<&VoucherCommit> {
         match self {
@@ -56,6 +72,16 @@ impl FunderRequest {
             Self::Commit(commit) => Some(commit),
             Self::Close(commit) => commit.as_ref(),
         }
+    }
+}
+
+impl BeneficiaryMessage {
+    /// Whether the message only asks for the funder's position (V13). No payment waits for it.
+    pub fn is_bare_query(&self) -> bool {
+        self.query.is_some()
+            && self.status == BeneficiaryStatus::Open
+            && self.accepted.is_empty()
+            && self.decision.is_none()
     }
 }
 
@@ -94,6 +120,8 @@ pub enum VoucherDecision {
     PaidEarlier(CompactReceipt),
     /// The commit is not paid.
     Refused,
+    /// The offer waits for the last hop (V3). With `has_usable_channel`, a lock could pay meanwhile.
+    Deferred { has_usable_channel: bool },
 }
 
 /// The sender's highest claim (V4). A receiver with a lower total decides nothing until it has the
@@ -156,6 +184,7 @@ impl CompactCondition {
 
 /// A voucher and its terms, without what follows from the condition.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "OfferEncoding", into = "OfferEncoding")]
 pub struct VoucherOffer {
     pub payment_id: PaymentId,
     pub invoice_id: Option<InvoiceId>,
@@ -163,20 +192,37 @@ pub struct VoucherOffer {
     pub amount: Amount,
     pub deadline: Timestamp,
     pub total: Amount,
+    pub other_draws: Vec<Draw>,
     pub signature: Signature,
 }
 
+/// An offer with one draw encodes as in format version 2, whose records hold offers and commits.
+#[derive(Serialize, Deserialize)]
+struct OfferEncoding(
+    (PaymentId, Option<InvoiceId>, SecretHash, Amount, Timestamp),
+    DrawsEncoding,
+    Signature,
+);
+
+impl From<VoucherOffer> for OfferEncoding {
+    fn from(offer: VoucherOffer) -> Self {
+        let terms = (offer.payment_id, offer.invoice_id, offer.hash, offer.amount, offer.deadline);
+        Self(terms, DrawsEncoding(offer.total, offer.other_draws), offer.signature)
+    }
+}
+
+impl From<OfferEncoding> for VoucherOffer {
+    fn from(OfferEncoding(terms, draws, signature): OfferEncoding) -> Self {
+        let (payment_id, invoice_id, hash, amount, deadline) = terms;
+        let DrawsEncoding(total, other_draws) = draws;
+        Self { payment_id, invoice_id, hash, amount, deadline, total, other_draws, signature }
+    }
+}
+
 impl VoucherOffer {
-    /// Signs `terms` as the funder of `condition`, who has then paid `total` in all.
-    pub fn sign(
-        funder: &Identity,
-        condition: &FundingCondition,
-        total: Amount,
-        terms: &Terms,
-    ) -> Self {
-        let Terms { payment_id, invoice_id, hash, amount, deadline, .. } = *terms;
-        let signature = Voucher::sign(funder, condition, total, terms).signature;
-        Self { payment_id, invoice_id, hash, amount, deadline, total, signature }
+    /// Whether the voucher raises the total of `condition`, besides that of its own.
+    pub(crate) fn has_other_draw(&self, condition: &FundingCondition) -> bool {
+        self.other_draws.iter().any(|draw| draw.condition == condition.to_digest())
     }
 
     /// The terms of the attempt.
@@ -189,7 +235,8 @@ impl VoucherOffer {
     /// The voucher. It is not verified.
     pub fn to_voucher(&self, condition: &FundingCondition) -> Voucher {
         let terms_hash = self.to_terms(condition).to_digest();
-        Voucher { total: self.total, hash: self.hash, terms_hash, signature: self.signature }
+        let Self { total, hash, signature, .. } = *self;
+        Voucher { total, other_draws: self.other_draws.clone(), hash, terms_hash, signature }
     }
 }
 
@@ -201,6 +248,55 @@ pub struct VoucherCommit {
 }
 
 impl VoucherCommit {
+    /// Signs a voucher with `draws`, one of which is on `condition`, as their funder. Its hash follows
+    /// from `secret` and the draws (V12), and replaces that of `terms`.
+    pub fn sign(
+        funder: &Identity,
+        condition: &FundingCondition,
+        mut draws: Vec<Draw>,
+        (mut terms, secret): (Terms, Secret),
+    ) -> Self {
+        draws.sort_unstable();
+        terms.hash = secret.bind_to_draws(&draws).to_hash();
+        let Voucher { total, other_draws, hash, signature, .. } =
+            Voucher::sign(funder, condition, &draws, &terms);
+        let Terms { payment_id, invoice_id, amount, deadline, .. } = terms;
+        let offer = VoucherOffer {
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            total,
+            other_draws,
+            signature,
+        };
+        Self { offer, secret }
+    }
+
+    /// The preimage of the voucher's hash, if the secret yields it on `condition`.
+    pub fn derive_preimage(&self, condition: &FundingCondition) -> Option<Secret> {
+        condition.derive_preimage(&self.offer.to_voucher(condition), self.secret)
+    }
+
+    /// Whether this is a voucher of the funder of `condition`, with its secret.
+    #[must_use]
+    pub fn verify(&self, condition: &FundingCondition) -> bool {
+        condition.verify_voucher(&self.offer.to_voucher(condition))
+            && self.derive_preimage(condition).is_some()
+    }
+
+    /// This commit on `condition` as a commit on `other`, if it draws on that too (V16).
+    pub fn convert_to_condition(
+        &self,
+        condition: &FundingCondition,
+        other: &FundingCondition,
+    ) -> Option<Self> {
+        let draws = Draw::new(condition, self.offer.total).join_draws(&self.offer.other_draws);
+        let (total, other_draws) = Draw::split_draws(draws, other)?;
+        Some(Self { offer: VoucherOffer { total, other_draws, ..self.offer }, secret: self.secret })
+    }
+
     /// The claim that the signature `receipt` completes. It is not verified.
     pub fn to_claim(&self, condition: &FundingCondition, receipt: Signature) -> FundingClaim {
         let proof = crate::terms::Proof { secret: self.secret, receipt };

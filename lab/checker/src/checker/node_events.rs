@@ -37,12 +37,14 @@ impl Checker {
                 (reservation.funder, reservation.route) = (Some(node), route);
                 (reservation.capacity, reservation.fee) = (capacity, fee);
             }
-            NodeEvent::Voucher { payment, hash, reservation, total } => {
+            NodeEvent::Voucher { payment, hash, reservation, total, part } => {
                 let index = funding::get_reservation_index(&mut self.run, reservation, time);
                 let route = self.run.reservations[index].route.clone();
                 let attempt = self.get_attempt_mut(node, payment, hash);
-                attempt.route = route;
-                attempt.voucher = Some(Voucher { reservation_index: index, total });
+                if attempt.vouchers.is_empty() {
+                    attempt.route = route;
+                }
+                attempt.vouchers.push(Voucher { reservation_index: index, total, part });
             }
             NodeEvent::AttemptFailed { payment, hash, hop_index, ref cause } => {
                 let failure = (time, hop_index, cause.clone());
@@ -217,7 +219,7 @@ impl Checker {
                 commit_time: None,
                 part: None,
                 secret_time: None,
-                voucher: None,
+                vouchers: Vec::new(),
                 name,
             });
             attempts.len() - 1

@@ -42,7 +42,8 @@ pub(super) fn decide_totals(run: &mut Run, findings: &mut Findings) {
         let reservation_index = run.funding_locks[index].reservation_index;
         let reservation = &run.reservations[reservation_index];
         let payments = reservation.payment_indices.iter().map(|index| &run.payments[index]);
-        let vouchers = payments.filter_map(|payment| run.find_paid_voucher(payment)?.voucher);
+        let vouchers =
+            payments.filter_map(|it| run.find_paid_voucher(it)).flat_map(|it| &it.vouchers);
         let own_vouchers = vouchers.filter(|it| it.reservation_index == reservation_index);
         let lock_totals = run.iter_funding_locks(reservation).map(|lock| lock.total);
         let total = lock_totals.chain(own_vouchers.map(|voucher| voucher.total)).max();
@@ -179,21 +180,26 @@ fn check_relays(
     }
 }
 
-/// Sums the amounts of the payments that offered a voucher on `reservation` and pass `is_included`.
-fn sum_payments(
-    run: &Run,
-    reservation: &Reservation,
-    is_included: impl Fn(&Payment) -> bool,
-) -> u128 {
-    let payments = reservation.payment_indices.iter().map(|index| &run.payments[index]);
-    let requests = payments.filter(|it| is_included(it)).filter_map(|it| it.request);
-    requests.map(|request| u128::from(request.amount)).sum()
+/// Sums what the payments that pass `is_included` took from the reservation at `index`. For one that no
+/// voucher is known to have paid, that is the most that any of its vouchers offered there.
+fn sum_payments(run: &Run, index: usize, is_included: impl Fn(&Payment) -> bool) -> u128 {
+    let find_part = |payment: &Payment| {
+        let (amount, paid) = (payment.request?.amount, run.find_paid_voucher(payment));
+        let paid = paid.filter(|_| is_paid_on(run, payment, index));
+        let attempts =
+            run.iter_attempts(payment).filter(|it| paid.is_none_or(|paid| paid.hash == it.hash));
+        let vouchers =
+            attempts.flat_map(|it| &it.vouchers).filter(|it| it.reservation_index == index);
+        vouchers.map(|voucher| u128::from(voucher.part.unwrap_or(amount))).max()
+    };
+    let payments = run.reservations[index].payment_indices.iter().map(|it| &run.payments[it]);
+    payments.filter(|it| is_included(it)).filter_map(find_part).sum()
 }
 
 /// Returns whether a voucher on the reservation at `index` paid `payment`.
 fn is_paid_on(run: &Run, payment: &Payment, index: usize) -> bool {
-    let voucher = run.find_paid_voucher(payment).and_then(|attempt| attempt.voucher);
-    voucher.is_some_and(|voucher| voucher.reservation_index == index)
+    let attempt = run.find_paid_voucher(payment);
+    attempt.is_some_and(|it| it.vouchers.iter().any(|voucher| voucher.reservation_index == index))
 }
 
 /// Checks that the last hop paid an honest beneficiary for every payment that a client saw paid.
@@ -204,7 +210,7 @@ fn check_beneficiary_credit(run: &Run, index: usize, context: Context, findings:
         return;
     };
     let is_funder_honest = reservation.funder.is_some_and(|node| run.is_honest(node));
-    let expected = sum_payments(run, reservation, |payment| {
+    let expected = sum_payments(run, index, |payment| {
         is_paid_on(run, payment, index) && (is_funder_honest || payment.paid.is_some())
     });
     let locks = run.iter_funding_locks(reservation).filter(|lock| lock.nodes[1] == beneficiary);
@@ -223,7 +229,7 @@ fn check_beneficiary_credit(run: &Run, index: usize, context: Context, findings:
 fn check_funder_debit(run: &Run, index: usize, context: Context, findings: &mut Findings) {
     let reservation = &run.reservations[index];
     let Some(funder) = reservation.funder.filter(|&node| run.is_honest(node)) else { return };
-    let limit = sum_payments(run, reservation, |payment| {
+    let limit = sum_payments(run, index, |payment| {
         payment.find_answer(PaymentStatus::Failed).is_none()
             && (payment.receipt_hash.is_none() || is_paid_on(run, payment, index))
     });

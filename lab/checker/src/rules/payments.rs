@@ -189,7 +189,7 @@ impl Case<'_> {
     /// Returns whether something that lets a committed payment fail had happened by `time`.
     fn may_fail_after_commit(&self, time: Time) -> bool {
         // A restored funder may pay on a virtual channel that it had closed before (V7).
-        let vouchers = self.iter_attempts().filter_map(|attempt| attempt.voucher);
+        let vouchers = self.iter_attempts().flat_map(|attempt| &attempt.vouchers);
         let start_times = vouchers.map(|it| self.run.reservations[it.reservation_index].start_time);
         let start_time = start_times.fold(self.request.time, Time::min);
         let loss_time = self.run.get_node(self.request.payer).find_disk_loss(start_time);

@@ -24,7 +24,13 @@ impl History {
         let event = NodeEvent::Reservation { reservation, route, capacity, fee };
         history.push(Entry::Node { node: PAYER, event });
         history.change_funding_lock(0, 0, Added).change_funding_lock(1, 0, Added);
-        let event = NodeEvent::Voucher { payment: PAYMENT, hash: HASH, reservation, total: AMOUNT };
+        let event = NodeEvent::Voucher {
+            payment: PAYMENT,
+            hash: HASH,
+            reservation,
+            total: AMOUNT,
+            part: None,
+        };
         history.push(Entry::Node { node: PAYER, event });
         history
     }

@@ -52,8 +52,15 @@ fn open_with_invoice(world: &mut World) {
 }
 
 pub(super) fn list_models() -> Vec<Model> {
-    [list_honest_models(), list_invoice_models(), list_ledger_models(), list_dishonest_models()]
-        .concat()
+    [
+        list_honest_models(),
+        list_invoice_models(),
+        list_recovery_models(),
+        list_top_up_models(),
+        list_ledger_models(),
+        list_dishonest_models(),
+    ]
+    .concat()
 }
 
 fn list_honest_models() -> Vec<Model> {
@@ -159,6 +166,81 @@ fn list_invoice_models() -> Vec<Model> {
             })
             .with_script(&[FIRST])
             .with_script(&[PayByVoucher([3, 2], 3)]),
+    ]
+}
+
+/// A beneficiary that boots, and learns what it has lost (V3, V13, V14).
+fn list_recovery_models() -> Vec<Model> {
+    vec![
+        // Both ends are restored after their virtual channel has closed.
+        Model::new("closed-and-restored", 3, 1, &[Network, Reboot])
+            .with_preparation(|world| {
+                open(world);
+                world.close_reservation(0, 0);
+                world.deliver_all();
+                world.restore(0);
+                world.restore(2);
+            })
+            .with_script(&[FIRST])
+            .without_payment(),
+        // An answer to the earlier boot is still in flight when the disk that took a voucher is lost.
+        Model::new("replayed-answer", 3, 1, &[DiskLoss(&[2])]).with_preparation(|world| {
+            open(world);
+            world.reboot(2);
+            world.deliver_one(2, Kind::Beneficiary);
+            let answer = world.take_packet(0, Kind::Funder);
+            world.deliver_all();
+            let invoice = world.create_invoice(2, 3);
+            world.back_up(2);
+            world.pay_by_voucher([0, 2], 3, Some(invoice));
+            world.deliver_matching(|packet| !packet.is_channel_message());
+            world.send(answer);
+        }),
+        // The two ends may have no contact until the beneficiary ends the lock unasked.
+        Model::new("filed-by-funder", 3, 1, &[DiskLoss(&[2])])
+            .with_preparation(|world| {
+                open_scattered(world);
+                world.pay_by_voucher([0, 2], 3, None);
+                world.deliver_one(0, Kind::Funder);
+                world.deliver_one(2, Kind::Beneficiary);
+                world.deliver_one(0, Kind::Funder);
+            })
+            .with_script(&[const { PassVisitInterval }; 2]),
+    ]
+}
+
+/// A second virtual channel of 5 cents crosses a direct channel, and 13 cents need both (V16).
+fn list_top_up_models() -> Vec<Model> {
+    const BOTH: Request = PayByVoucher([0, 2], 13);
+    fn top_up(world: &mut World) {
+        world.reserve(&[0, 2], 5);
+        open_scattered(world);
+    }
+    let create_model = |name, fault_count, faults: &[Fault]| {
+        Model::new(name, 3, fault_count, faults).with_channels(&[[0, 1], [1, 2], [0, 2]])
+    };
+    vec![
+        create_model("top-up", 1, &[Network, Stall]).with_preparation(top_up).with_script(&[
+            BOTH,
+            PayByVoucher([0, 2], 1),
+            CloseReservation(0),
+        ]),
+        create_model("top-up-disk", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_channels(&[[0, 1], [1, 2]])
+            .with_preparation(|world| {
+                world.reserve(PATH, 5);
+                open_scattered(world);
+            })
+            .with_script(&[BOTH]),
+        create_model("top-up-dishonest-beneficiary", 2, &[ForgedAnswers(&[0, 2]), Forgery])
+            .with_preparation(|world| {
+                top_up(world);
+                world.set_reachable(2, true);
+                world.pay_by_voucher([0, 2], 13, None);
+                world.deliver_one(0, Kind::Funder);
+                world.deliver_one(2, Kind::Beneficiary);
+                world.make_dishonest(2);
+            }),
     ]
 }
 
@@ -285,6 +367,13 @@ pub(super) fn list_walk_models() -> Vec<Model> {
                     .concat(),
             )
             .with_script(&[Pay(&[1, 2], 40), Pay(&[2, 1, 0], 50), Reserve(&[0, 1, 2], 7), FIRST])
+            .with_script(
+                &[
+                    &[Reserve(&[4, 2, 1], 5), Reserve(&[4, 2, 3, 1], 6)][..],
+                    &[const { PayByVoucher([4, 1], 8) }; 6],
+                ]
+                .concat(),
+            )
             .with_script(&[CloseReservation(3), CloseReservation(0)])
             .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2)])
             .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1)])

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
+use meshpay_protocol::funding::{Draw, FundingClaim, FundingCondition, FundingEntry, FundingLock};
 use meshpay_protocol::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
-    HighestClaim, VoucherCommit, VoucherDecision, VoucherOffer,
+    HighestClaim, VoucherCommit, VoucherDecision,
 };
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{Amount, Message, PaymentStatus, Receipt};
+use meshpay_protocol::{Amount, HistoryState, Message, PaymentStatus, Receipt};
 
 use super::{DAY, NodeIndex, World};
 
@@ -29,9 +29,8 @@ impl World {
     ) -> VoucherCommit {
         let ends = [condition.funder, condition.beneficiary].map(|key| self.find_node(&key));
         let (_, terms, proof) = self.forge_lock(&ends, cents, seed);
-        let offer =
-            VoucherOffer::sign(self.get_identity(ends[0]), condition, Amount(total), &terms);
-        VoucherCommit { offer, secret: proof.secret }
+        let draws = vec![Draw::new(condition, Amount(total))];
+        VoucherCommit::sign(self.get_identity(ends[0]), condition, draws, (terms, proof.secret))
     }
 
     /// A claim of `total` that both ends of `condition` sign together.
@@ -56,6 +55,7 @@ impl World {
             claim: HighestClaim::Total(Amount::ZERO),
             aborted: Vec::new(),
             request: Some(request),
+            echo: None,
         }))
     }
 
@@ -77,6 +77,8 @@ impl World {
                     claim: HighestClaim::Total(Amount::ZERO),
                     accepted: Vec::new(),
                     decision: decision.clone(),
+                    query: None,
+                    history: HistoryState::Complete,
                 },
             )
         });

@@ -78,7 +78,6 @@ impl World {
         self.check_repeats_while_cut_off()?;
         // A payee waits for the secret only for the grace period (P11).
         let are_secrets_in_time = self.elapsed < HOLD_DURATION;
-        self.faults_end.get_or_insert(self.elapsed);
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
@@ -195,7 +194,6 @@ impl World {
             let sale_count = self.count_sales(index);
             let is_paid = sale_count > 0 || payment.shown.contains(&Status::Saved);
             let is_failed = payment.shown.contains(&Status::Failed) || payment.was_not_found;
-            let is_failed = is_failed && !self.may_have_ended_unasked(payment.payee);
             require(!(is_paid && is_failed), Violation::FailedButPaid(index))?;
             let is_refused_by_clock = payment.causes.contains(&ReleaseCause::DeadlineTooFar);
             let is_excused = self.elapsed > 7 * DAY || !self.are_all_honest();
@@ -250,10 +248,7 @@ impl World {
 
     fn check_invoice(&self, node: NodeIndex) -> Result<(), Violation> {
         let status = self.get_newest_invoice(node).and_then(|id| self.get_invoice_status(node, id));
-        // No channel shows whether a beneficiary has booted from a store that lacks a voucher.
-        let may_have_lost_history = self.hosts[node].has_lost_disk
-            || self.needs_ledger()
-            || self.is_beneficiary(node) && self.hosts[node].node.boot_count > 0;
+        let may_have_lost_history = self.hosts[node].has_lost_disk || self.needs_ledger();
         let is_expected = match status {
             Some(InvoiceStatus::Checking) => false,
             Some(InvoiceStatus::Unknown) => may_have_lost_history,
@@ -298,7 +293,7 @@ impl World {
         let must_be_paid = payment.shown.contains(&Status::Committed)
             && self.are_all_honest()
             && !self.hosts[payment.payer].has_lost_disk
-            && (are_secrets_in_time || payment.is_virtual && !self.has_passed_unrequested_end())
+            && (are_secrets_in_time || payment.is_virtual)
             && !self
                 .observations
                 .cancelled_invoices
@@ -340,10 +335,7 @@ impl World {
             }
         }
         let gain = self.compute_gain(node);
-        let is_explained = (gain >= min_gain || self.may_have_ended_unasked(node))
-            && (gain <= max_gain
-                || !self.are_all_honest()
-                || self.iter_nodes().any(|other| self.may_have_ended_unasked(other)));
+        let is_explained = gain >= min_gain && (gain <= max_gain || !self.are_all_honest());
         require(is_explained, Violation::WrongBalance { node, gain })
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use meshpay_protocol::funding::FundingEntry;
-use meshpay_protocol::limits::UNREQUESTED_END_DELAY;
 use meshpay_protocol::{
     Amount, InvoiceId, ReservationId, ReservationOrder, ReservationPhase, ReservationView,
 };
@@ -94,24 +93,6 @@ impl World {
     /// Lets every reservation expire.
     pub fn pass_expiry(&mut self) {
         self.advance_time(LIFETIME + UPKEEP_DURATION);
-    }
-
-    /// Whether `node` lost its disk as a beneficiary, and so much time has passed that it may have
-    /// ended a lock without the funder's claim (V7).
-    pub(super) fn may_have_ended_unasked(&self, node: NodeIndex) -> bool {
-        self.hosts[node].has_lost_disk
-            && self.has_passed_unrequested_end()
-            && self.is_beneficiary(node)
-    }
-
-    /// Whether the faults lasted until a beneficiary may end a lock unasked. No earlier time fails a
-    /// commit (V5).
-    pub(super) fn has_passed_unrequested_end(&self) -> bool {
-        self.faults_end.unwrap_or(self.elapsed) >= LIFETIME + UNREQUESTED_END_DELAY
-    }
-
-    pub(super) fn is_beneficiary(&self, node: NodeIndex) -> bool {
-        self.observations.reservation_paths.iter().any(|path| path.last() == Some(&node))
     }
 
     /// Checks that the channels catch up with what was paid, and then lets the reservations expire.

@@ -16,7 +16,9 @@ mod pruning;
 mod restart;
 mod split;
 mod timeout;
+mod top_up;
 mod voucher;
+mod voucher_recovery;
 
 use std::sync::Arc;
 

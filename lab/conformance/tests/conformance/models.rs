@@ -84,6 +84,9 @@ mod defects {
         failing_on_a_refusal_alone_is_found: FailOnRefusal, "dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         any_voucher_total_is_found: AnyVoucherTotal, "dishonest-funder", Violation::WrongBalance { node: 2, .. },
         showing_paid_before_the_countersignature_is_found: ConfirmBeforeCountersignature, "abort-after-wipe", Violation::WrongBalance { node: 2, gain: 0 },
+        replayed_answer_is_found: IgnoreFunderEcho, "replayed-answer", Violation::WrongInvoiceStatus(2),
+        missing_filing_is_found: NoFunderFiling, "filed-by-funder", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        failing_on_the_first_draw_is_found: FailOnFirstDraw, "top-up-dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -3,7 +3,8 @@
 use meshpay_conformance::{
     DAY, Forgery, HOLD_DURATION, Kind, LIFETIME, Packet, Setup, Status, World,
 };
-use meshpay_protocol::message::{FunderRequest, VoucherCommit, VoucherOffer};
+use meshpay_protocol::funding::Draw;
+use meshpay_protocol::message::{FunderRequest, VoucherCommit};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{
     Amount, FundingLimits, InvoiceId, InvoiceStatus, Message, ReservationPhase,
@@ -23,7 +24,7 @@ pub fn deliver_commit(world: &mut World, commit: VoucherCommit) {
 
 /// Starts a payment and lets the funder commit. Returns the offer, and the undelivered commit.
 #[track_caller]
-fn commit_voucher(world: &mut World, cents: u64, invoice: Option<InvoiceId>) -> [Packet; 2] {
+pub fn commit_voucher(world: &mut World, cents: u64, invoice: Option<InvoiceId>) -> [Packet; 2] {
     let payment = world.pay_by_voucher(ENDS, cents, invoice);
     let offer = world.take_packet(FUNDER, Kind::Funder);
     world.deliver(&offer);
@@ -43,22 +44,21 @@ fn pay_and_wipe_beneficiary(world: &mut World, cents: u64) -> [Packet; 2] {
 }
 
 /// Lets the channels resume, and loses what the two ends say to each other meanwhile.
-fn resume_channels(world: &mut World) {
+pub fn resume_channels(world: &mut World) {
     world.deliver_channel_messages();
     world.drop_packets();
 }
 
-fn assert_saved(world: &mut World, payment: usize, expected_gains: &[i64]) {
+pub fn assert_saved(world: &mut World, payment: usize, expected_gains: &[i64]) {
     assert_eq!(world.assert_heals(), expected_gains);
     assert_eq!((world.get_status(payment), world.count_sales(payment)), (Some(Status::Saved), 1));
 }
 
 /// X44
 #[test]
-fn voucher_needs_no_resume() {
+fn funder_needs_no_resume() {
     let mut world = create_open(3);
     world.reboot(FUNDER);
-    world.reboot(BENEFICIARY);
     let invoice = world.create_invoice(BENEFICIARY, 1);
     let payment = world.pay_by_voucher(ENDS, 1, Some(invoice));
     world.deliver_matching(is_direct);
@@ -400,9 +400,10 @@ fn commit_pays_an_invoice_only_in_full_and_once() {
     for (seed, cents, total, expected_total) in [(1, 2, 2, 0), (2, 3, 3, 3), (3, 3, 6, 3)] {
         let (_, terms, proof) =
             world.forge_lock_with(&ENDS, cents, seed, |terms| terms.invoice_id = Some(invoice));
-        let offer =
-            VoucherOffer::sign(world.get_identity(FUNDER), &condition, Amount(total), &terms);
-        deliver_commit(&mut world, VoucherCommit { offer, secret: proof.secret });
+        let (funder, draws) =
+            (world.get_identity(FUNDER), vec![Draw::new(&condition, Amount(total))]);
+        let commit = VoucherCommit::sign(funder, &condition, draws, (terms, proof.secret));
+        deliver_commit(&mut world, commit);
         assert_eq!(world.get_reservation(BENEFICIARY, 0).unwrap().paid, Amount(expected_total));
     }
 }

@@ -1,192 +1,192 @@
-//! How the beneficiary decides on offers, commits and close requests (V3 to V5, V7).
+//! How the beneficiary decides on offers and commits (V3, V5, V16).
 
 use std::sync::Arc;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::engine::payee::{Payability, Payee};
+use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Scope};
-use crate::keys::NodeKey;
+use crate::funding::FundingClaim;
 use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT};
 use crate::lock::ReleaseCause;
 use crate::message::{
-    BeneficiaryMessage, BeneficiaryStatus, CompactReceipt, FunderMessage, FunderRequest,
-    HighestClaim, Message, VoucherCommit, VoucherDecision, VoucherOffer,
+    BeneficiaryStatus, CompactReceipt, VoucherCommit, VoucherDecision, VoucherOffer,
 };
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 use crate::terms::{Receipt, Terms};
 
-impl IncomingReservation {
-    /// The test of V5 that offers and commits share.
-    fn check_voucher(
+/// Whether the virtual channels that a voucher draws on cover its amount.
+enum Coverage {
+    /// They do. The status is the most advanced of theirs.
+    Covered(BeneficiaryStatus),
+    /// This node lacks a last hop's answer, a record or a claim.
+    Undecided,
+    Refused(ReleaseCause),
+}
+
+impl Beneficiary {
+    /// The test of V5 that offers and commits share, on `reservation` and the other draws of `offer`.
+    fn check_coverage(
         &self,
         scope: &Scope<'_>,
-        payee: &Payee,
+        reservation: &IncomingReservation,
         offer: &VoucherOffer,
-    ) -> Result<Payability, StoreError> {
-        let payability = payee.check_voucher(scope, &offer.to_terms(&self.condition))?;
-        let is_next = offer.amount > Amount::ZERO
-            && self.get_total().checked_add(offer.amount) == Some(offer.total);
-        Ok(match payability {
-            Payability::Payable if self.status == BeneficiaryStatus::Closed => {
-                Payability::Refused(ReleaseCause::UnknownPeer)
-            }
-            Payability::Payable if self.refused.contains(&offer.hash) => {
-                Payability::Refused(ReleaseCause::Aborted)
-            }
-            Payability::Payable
-                if !(is_next || scope.services.config.has_defect(Defect::AnyVoucherTotal))
-                    || !self.condition.verify_voucher(&offer.to_voucher(&self.condition)) =>
+    ) -> Result<Coverage, StoreError> {
+        let (condition, peer) = (&reservation.condition, reservation.get_key().peer);
+        if !condition.verify_voucher(&offer.to_voucher(condition)) {
+            return Ok(Coverage::Refused(ReleaseCause::InvalidTerms));
+        }
+        let mut others = Vec::new();
+        for draw in &offer.other_draws {
+            let key = ReservationKey { peer, digest: draw.condition };
+            others.extend(self.reservations.find(scope, key)?.map(|other| (other, draw.total)));
+        }
+        let draws = others.iter().map(|(other, total)| (other, *total));
+        let draws = Vec::from_iter(draws.chain([(reservation, offer.total)]));
+        let ignores_total = scope.services.config.has_defect(Defect::AnyVoucherTotal);
+        for (drawn, total) in &draws {
+            let is_higher = drawn.get_total() < *total || ignores_total;
+            if drawn.status == BeneficiaryStatus::Closed {
+                return Ok(Coverage::Refused(ReleaseCause::UnknownPeer));
+            } else if drawn.refused.contains(&offer.hash) {
+                return Ok(Coverage::Refused(ReleaseCause::Aborted));
+            } else if !is_higher
+                || *total > drawn.condition.capacity
+                || drawn.condition.funder != condition.funder
             {
-                Payability::Refused(ReleaseCause::InvalidTerms)
+                return Ok(Coverage::Refused(ReleaseCause::InvalidTerms));
             }
-            other => other,
+        }
+        let sum: Amount =
+            draws.iter().map(|(it, total)| total.saturating_sub(it.get_total())).sum();
+        let status = draws.iter().fold(reservation.status, |status, (it, _)| status.max(it.status));
+        let is_caught_up = others.len() == offer.other_draws.len()
+            && draws.iter().all(|(it, _)| it.is_caught_up(scope.services, scope.channels));
+        Ok(if !is_caught_up || sum > offer.amount && !ignores_total {
+            Coverage::Undecided
+        } else if sum < offer.amount && !ignores_total {
+            Coverage::Refused(ReleaseCause::InvalidTerms)
+        } else {
+            Coverage::Covered(status)
         })
     }
 
     /// Accepts `offer`, or returns why not.
-    fn handle_offer(
-        &mut self,
+    pub(super) fn handle_offer(
+        &self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
+        reservation: &mut IncomingReservation,
         offer: &VoucherOffer,
     ) -> Result<Option<VoucherDecision>, StoreError> {
-        if self.holds.contains(offer) {
+        if reservation.holds.contains(offer) {
             return Ok(None);
         }
-        let terms = offer.to_terms(&self.condition);
-        let clock = &scope.services.clock;
-        let result = match self.check_voucher(scope, payee, offer)? {
+        let terms = offer.to_terms(&reservation.condition);
+        let payee_cause = match payee.check_voucher(scope, &terms)? {
             Payability::Paid(receipt) => return Ok(Some(describe_receipt(&receipt, &terms))),
-            Payability::Undecided(cause) | Payability::Refused(cause) => Err(cause),
-            _ if self.status == BeneficiaryStatus::CloseRequested => Err(ReleaseCause::UnknownPeer),
-            _ if self.holds.len() >= MAX_PARALLEL_ATTEMPT_COUNT => Err(ReleaseCause::TooManyLocks),
-            _ => match payee.invoices.check_new_lock(scope, &terms)? {
-                Some(cause) => Err(cause),
-                None => clock.check_deadline(scope.now, terms.deadline, MAX_DEADLINE_DISTANCE),
-            },
+            Payability::Undecided(cause) | Payability::Refused(cause) => Some(cause),
+            Payability::Payable => payee.invoices.check_new_lock(scope, &terms)?,
+        };
+        let result = match (payee_cause, self.check_coverage(scope, reservation, offer)?) {
+            (Some(cause), _) | (_, Coverage::Refused(cause)) => Err(cause),
+            (_, Coverage::Undecided) => {
+                let has_usable_channel = scope.channels.iter().any(|channel| {
+                    channel.id != reservation.last_hop
+                        && channel.is_resumed
+                        && channel.accepts_locks()
+                });
+                return Ok(Some(VoucherDecision::Deferred { has_usable_channel }));
+            }
+            (_, Coverage::Covered(BeneficiaryStatus::CloseRequested)) => {
+                Err(ReleaseCause::UnknownPeer)
+            }
+            _ if reservation.holds.len() >= MAX_PARALLEL_ATTEMPT_COUNT => {
+                Err(ReleaseCause::TooManyLocks)
+            }
+            _ => scope.services.clock.check_deadline(
+                scope.now,
+                terms.deadline,
+                MAX_DEADLINE_DISTANCE,
+            ),
         };
         if result.is_ok() {
             payee.set_voucher_hold(&terms, true);
-            self.holds.extend(offer.invoice_id.map(|_| offer.clone()));
+            reservation.holds.extend(offer.invoice_id.map(|_| offer.clone()));
             scope.services.trace_accept((terms.payer, terms.payment_id), &terms.hash);
         }
         Ok(result.err().map(VoucherDecision::Rejected))
     }
 
-    /// Pays or refuses `commit`. Returns `None` while that depends on an unresolved lock.
-    fn handle_commit(
+    /// Pays or refuses `commit`. Returns `None` while that depends on a lock, a last hop or a claim.
+    pub(super) fn handle_commit(
         &mut self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
+        reservation: &mut IncomingReservation,
         commit: &VoucherCommit,
     ) -> Result<Option<VoucherDecision>, StoreError> {
-        let (offer, terms) = (&commit.offer, commit.offer.to_terms(&self.condition));
-        let voucher = offer.to_voucher(&self.condition);
+        let (offer, condition) = (&commit.offer, reservation.condition);
+        let (terms, voucher) = (offer.to_terms(&condition), offer.to_voucher(&condition));
         // An earlier boot paid it, and the claim came back from the last hop or the ledger.
-        if let Some(claim) = self.claim.as_ref().filter(|claim| claim.voucher == voucher) {
+        if let Some(claim) = reservation.claim.as_ref().filter(|claim| claim.voucher == voucher) {
             let signature = claim.proof.receipt;
             payee.confirm_payment(scope, Receipt { terms, signature })?;
             return Ok(Some(VoucherDecision::Paid(signature)));
         }
-        let decision = match self.check_voucher(scope, payee, offer)? {
-            Payability::Paid(receipt) => describe_receipt(&receipt, &terms),
-            Payability::Undecided(_) => return Ok(None),
-            Payability::Payable if commit.secret.to_hash() == offer.hash => {
+        let coverage = self.check_coverage(scope, reservation, offer)?;
+        let decision = match (payee.check_voucher(scope, &terms)?, coverage) {
+            (Payability::Paid(receipt), _) => describe_receipt(&receipt, &terms),
+            (Payability::Undecided(_), _) | (Payability::Payable, Coverage::Undecided) => {
+                return Ok(None);
+            }
+            (Payability::Payable, Coverage::Covered(_))
+                if commit.derive_preimage(&condition).is_some() =>
+            {
                 scope.services.trace_secret((terms.payer, terms.payment_id), &terms.hash);
                 let receipt = Receipt::sign(&scope.services.identity, terms);
                 let signature = receipt.signature;
                 payee.confirm_payment(scope, receipt)?;
-                self.claim = Some(Arc::new(commit.to_claim(&self.condition, signature)));
-                self.release_holds(payee, |_| true);
+                self.record_claim(
+                    scope,
+                    payee,
+                    reservation,
+                    commit.to_claim(&condition, signature),
+                );
                 VoucherDecision::Paid(signature)
             }
-            Payability::Payable | Payability::Refused(_) => {
-                if !self.refused.contains(&offer.hash) {
-                    self.refused.insert(0, offer.hash);
-                    self.refused.truncate(MAX_PARALLEL_ATTEMPT_COUNT);
+            (Payability::Payable | Payability::Refused(_), _) => {
+                if !reservation.refused.contains(&offer.hash) {
+                    reservation.refused.insert(0, offer.hash);
+                    reservation.refused.truncate(MAX_PARALLEL_ATTEMPT_COUNT);
                 }
                 VoucherDecision::Refused
             }
         };
-        self.release_holds(payee, |hash| *hash == offer.hash);
+        reservation.release_holds(payee, |hash| *hash == offer.hash);
         Ok(Some(decision))
     }
 
-    /// Applies `request`, and returns the answer, unless that must wait.
-    fn handle_request(
+    /// Gives the new `claim` to `reservation` and, in the same write, to its other draws (V16).
+    fn record_claim(
         &mut self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
-        request: &FunderRequest,
-        funder_total: Amount,
-    ) -> Result<Option<BeneficiaryMessage>, StoreError> {
-        let decision = match (request, request.get_commit()) {
-            (FunderRequest::Offer(offer), _) => {
-                self.handle_offer(scope, payee, offer)?.map(|decision| (offer.hash, decision))
-            }
-            (_, Some(commit)) => match self.handle_commit(scope, payee, commit)? {
-                Some(decision) => Some((commit.offer.hash, decision)),
-                None => return Ok(None),
-            },
-            (_, None) => None,
-        };
-        if matches!(request, FunderRequest::Close(_)) {
-            self.advance_status(BeneficiaryStatus::Closed);
-            self.release_holds(payee, |_| true);
+        reservation: &mut IncomingReservation,
+        claim: FundingClaim,
+    ) {
+        for draw in &claim.voucher.other_draws {
+            let key = ReservationKey { digest: draw.condition, ..reservation.get_key() };
+            let old = self.reservations.get(key).expect("a covered draw is active").clone();
+            let claim = claim.convert_to_condition(&reservation.condition, &old.condition);
+            let mut new = IncomingReservation { claim, ..old.clone() };
+            new.release_holds(payee, |_| true);
+            self.apply_and_announce(scope, payee, Some(&old), new);
         }
-        // The funder completes the claim of its own commit from the receipt.
-        let paid = request
-            .get_commit()
-            .filter(|_| matches!(decision, Some((_, VoucherDecision::Paid(_)))));
-        let mut answer = self.make_message(paid.map_or(funder_total, |commit| commit.offer.total));
-        if let (FunderRequest::Offer(offer), None) = (request, &decision)
-            && offer.invoice_id.is_none()
-        {
-            answer.accepted.push(offer.hash);
-        }
-        Ok(Some(BeneficiaryMessage { decision, ..answer }))
-    }
-}
-
-impl Beneficiary {
-    pub fn handle_message(
-        &mut self,
-        scope: &mut Scope<'_>,
-        payee: &mut Payee,
-        sender: NodeKey,
-        message: FunderMessage,
-    ) -> Result<(), StoreError> {
-        let condition = message.condition.expand(sender, scope.services.identity.key());
-        let key = ReservationKey::at_beneficiary(&condition);
-        let Some(old) = self.reservations.find(scope, key)? else {
-            answer_without_record(scope, sender, &message);
-            return Ok(());
-        };
-        let mut new = old.clone();
-        new.advance_status(BeneficiaryStatus::Open);
-        new.follow_last_hops(scope);
-        if let Some(claim) = message.claim.verify_above(&condition, new.get_total()) {
-            new.adopt_claim(scope, payee, claim)?;
-        }
-        new.release_holds(payee, |hash| message.aborted.contains(hash));
-        let funder_total = message.claim.get_total();
-        let answer = match (&message.claim, &message.request) {
-            // The answer shows the lower total, and so draws the claim.
-            (HighestClaim::Total(_), _) if funder_total > new.get_total() => {
-                Some(new.make_message(funder_total))
-            }
-            (_, Some(request)) => new.handle_request(scope, payee, request, funder_total)?,
-            (_, None) => None,
-        };
-        self.apply(scope, payee, Some(&old), &mut new);
-        if let Some(answer) = answer {
-            new.send(scope.services, answer);
-        } else if new.status != old.status {
-            self.retransmit(scope.services, key);
-        }
-        Ok(())
+        reservation.claim = Some(Arc::new(claim));
+        reservation.release_holds(payee, |_| true);
     }
 }
 
@@ -197,20 +197,4 @@ fn describe_receipt(receipt: &Receipt, terms: &Terms) -> VoucherDecision {
     } else {
         VoucherDecision::PaidEarlier(CompactReceipt::new(receipt))
     }
-}
-
-/// The record may be missing only because this node's disk is old. So a commit is refused only once
-/// the last hop has resumed without the funding lock (V3).
-fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: &FunderMessage) {
-    let (Some(last_hop), Some(request)) = (message.last_hop, &message.request) else { return };
-    let is_absent = scope.channels.check_up_to_date(scope.services, last_hop);
-    let refused = request.get_commit().filter(|_| is_absent);
-    let answer = BeneficiaryMessage {
-        condition: message.condition,
-        status: if is_absent { BeneficiaryStatus::Absent } else { BeneficiaryStatus::Resuming },
-        claim: HighestClaim::Total(Amount::ZERO),
-        accepted: Vec::new(),
-        decision: refused.map(|commit| (commit.offer.hash, VoucherDecision::Refused)),
-    };
-    scope.services.send_to(sender, &[], Message::Beneficiary(Box::new(answer)), None);
 }

@@ -84,7 +84,7 @@ impl ChannelSet {
     /// Whether channel `id` may merge `update`, which is part of `snapshot` in a resume. An end that only
     /// refunds leaves funding locks to the ledger, since a beneficiary never releases one (V2).
     pub(super) fn check_mergeable(
-        &self,
+        &mut self,
         services: &mut Services,
         id: ChannelId,
         update: &Update,
@@ -100,6 +100,10 @@ impl ChannelSet {
         let is_mergeable = !self[id].is_refund_only() || !has_funding();
         if !is_mergeable {
             self.send_close_notice(services, id);
+            if snapshot.is_some() && self[id].close_intent == CloseIntent::None {
+                // This is the resume for which a withheld consent waits, so no other will come (L8).
+                self.close_channel(id, false).expect("the channel is known");
+            }
         }
         is_mergeable
     }

@@ -52,6 +52,17 @@ impl ChannelSet {
         })
     }
 
+    /// Whether no other copy of the store can hold the end of a funding lock that channel `id` shows
+    /// as open: this boot's fence is countersigned (S5), or this boot has the ledger's outcome (L6).
+    pub fn is_caught_up(&self, id: ChannelId) -> bool {
+        let channel = &self[id];
+        if channel.is_closed() {
+            self.is_complete
+        } else {
+            channel.is_resumed && !channel.needs_fence
+        }
+    }
+
     /// The open incoming funding locks whose route continues with `peer`.
     pub fn iter_funding_locks_toward(&self, peer: Address) -> impl Iterator<Item = LockReference> {
         self.funding_index.iter_by_next_hop(peer)

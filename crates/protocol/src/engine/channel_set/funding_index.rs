@@ -77,7 +77,7 @@ impl FundingIndex {
         &self,
         id: ReservationId,
     ) -> impl Iterator<Item = (LockReference, Side)> {
-        let ids = FundingId::new(id, [0; 8])..=FundingId::new(id, [u8::MAX; 8]);
+        let ids = id.to_funding_ids();
         self.by_id.range(ids).flat_map(|(_, entries)| entries).copied()
     }
 

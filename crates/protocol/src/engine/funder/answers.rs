@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use super::{Funder, Phase, Reservation};
+use meshpay_base::Address;
+
+use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
 use crate::engine::completeness::Source;
 use crate::engine::payer::Payer;
-use crate::engine::{Defect, Scope};
+use crate::engine::{Defect, Scope, Services};
 use crate::funding::FundingClaim;
 use crate::keys::NodeKey;
 use crate::lock::ReleaseCause;
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
-    VoucherDecision,
+    VoucherCommit, VoucherDecision, VoucherOffer,
 };
 use crate::reservation::ReservationKey;
+use crate::state::BootNonce;
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 
@@ -41,8 +44,7 @@ impl Reservation {
         }
     }
 
-    /// Takes the first hop's claim, closes where V7 demands it, and fails a refused commit once the
-    /// lock has ended without its claim (V10).
+    /// Takes the first hop's claim, and closes where V7 demands it.
     pub(super) fn follow_first_hop(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
         match self.find_lock(scope.channels).cloned() {
             Some(entry) => {
@@ -61,11 +63,12 @@ impl Reservation {
         {
             self.close();
         }
-        let is_safe =
-            self.has_lock_ended || scope.services.config.has_defect(Defect::FailOnRefusal);
-        if let Some(commit) = self.commit.take_if(|_| self.is_commit_refused && is_safe) {
-            payer.fail_voucher(scope, &commit.offer);
-        }
+    }
+
+    /// Removes a refused commit once the lock has ended without its claim (V10).
+    pub(super) fn take_failed_commit(&mut self, services: &Services) -> Option<VoucherCommit> {
+        let is_safe = self.has_lock_ended || services.config.has_defect(Defect::FailOnRefusal);
+        self.commit.take_if(|_| self.is_commit_refused && is_safe)
     }
 
     /// Applies the beneficiary's `decision` on the attempt `hash`, if that is the commit.
@@ -90,7 +93,7 @@ impl Reservation {
                 self.commit.take_if(|commit| !payer.is_active(commit.offer.payment_id));
             }
             VoucherDecision::Refused => self.is_commit_refused = true,
-            VoucherDecision::Rejected(_) => {}
+            VoucherDecision::Rejected(_) | VoucherDecision::Deferred { .. } => {}
         }
     }
 
@@ -115,11 +118,41 @@ impl Reservation {
 }
 
 impl Funder {
+    /// Acts on one draw of the committed `offer` to `payee` that can no longer be paid. The others then
+    /// count as refused, and the payment fails with the last of them (V10, V16).
+    pub(super) fn fail_draw(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        payee: Address,
+        offer: &VoucherOffer,
+    ) {
+        let has_draw =
+            |it: &&Reservation| it.commit.as_ref().is_some_and(|it| it.offer.hash == offer.hash);
+        let find_unrefused = |funder: &Self| {
+            funder
+                .reservations
+                .iter_with(payee)
+                .filter(has_draw)
+                .find(|it| !it.is_commit_refused)
+                .cloned()
+        };
+        while let Some(old) = find_unrefused(self) {
+            let new = Reservation { is_commit_refused: true, ..old.clone() };
+            self.apply(scope, payer, &old, new, None);
+        }
+        if !self.reservations.iter_with(payee).any(|it| has_draw(&it))
+            || scope.services.config.has_defect(Defect::FailOnFirstDraw)
+        {
+            payer.fail_voucher(scope, offer);
+        }
+    }
+
     pub fn handle_message(
         &mut self,
         scope: &mut Scope<'_>,
         payer: &mut Payer,
-        sender: NodeKey,
+        (sender, nonce): (NodeKey, BootNonce),
         message: BeneficiaryMessage,
     ) -> Result<(), StoreError> {
         let own_key = scope.services.identity.key();
@@ -129,7 +162,7 @@ impl Funder {
             answer_without_record(scope, sender, message);
             return Ok(());
         };
-        let BeneficiaryMessage { status, claim, accepted, decision, .. } = message;
+        let BeneficiaryMessage { status, claim, accepted, decision, query, history, .. } = message;
         let mut new = old.clone();
         if let Some((_, VoucherDecision::PaidEarlier(receipt))) = &decision {
             payer.handle_receipt(scope, receipt.clone().expand(own_key, sender));
@@ -143,7 +176,7 @@ impl Funder {
         new.handle_status(status, claim.get_total());
         new.follow_first_hop(scope, payer);
         if new.phase == Phase::Open && new.get_total() == old.get_total() {
-            self.commit_offer(scope, payer, &mut new, &accepted);
+            self.commit_offer(scope, payer, &mut new, &accepted, history);
             // The cause may be the hold of an abandoned voucher. The answer aborts that one and
             // repeats the offer, so the beneficiary decides again.
             let decision = decision.filter(|(_, it)| accepted.is_empty() || !is_due_to_hold(it));
@@ -155,12 +188,14 @@ impl Funder {
         }));
         let has_record = !matches!(status, BeneficiaryStatus::Absent | BeneficiaryStatus::Resuming);
         let is_answer_due = status.expects_answer()
+            || query.is_some()
             || !accepted.is_empty()
             || has_record && claim.get_total() < new.get_total();
+        let reply = Reply { known_total: claim.get_total(), aborted, echo: query.map(|_| nonce) };
         if !self.apply(scope, payer, &old, new.clone(), None) && is_answer_due {
-            self.send(scope.services, &new, claim.get_total(), aborted);
+            self.send(scope.services, &new, reply);
         }
-        Ok(())
+        query.map_or(Ok(()), |stored_total| new.return_receipts(scope, stored_total))
     }
 }
 
@@ -175,13 +210,14 @@ fn is_due_to_hold(decision: &VoucherDecision) -> bool {
 /// Closes a virtual channel of which this node has no record (V7). It stores nothing, since any
 /// node can name such a channel.
 fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: BeneficiaryMessage) {
-    if message.status.expects_answer() || !message.accepted.is_empty() {
+    if message.status.expects_answer() || message.query.is_some() || !message.accepted.is_empty() {
         let answer = FunderMessage {
             condition: message.condition,
             last_hop: None,
             claim: HighestClaim::Total(Amount::ZERO),
             aborted: Vec::new(),
             request: Some(FunderRequest::Close(None)),
+            echo: None,
         };
         scope.services.send_to(sender, &[], Message::Funder(Box::new(answer)), None);
     }

@@ -1,18 +1,22 @@
-//! Pays with vouchers: one at a time on each virtual channel (V4).
+//! Pays with vouchers: one at a time on each virtual channel (V4, V16).
+
+use std::cmp::Reverse;
 
 use meshpay_base::Address;
 
-use super::{Funder, Phase, Reservation};
+use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
 use crate::engine::payer::Payer;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Effect, Scope};
+use crate::funding::Draw;
 use crate::keys::NodeKey;
+use crate::limits::MAX_DRAW_COUNT;
 use crate::lock::ReleaseCause;
 use crate::message::{BeneficiaryStatus, VoucherCommit, VoucherDecision, VoucherOffer};
-use crate::records::Path;
+use crate::records::{HistoryState, Path};
 use crate::reservation::ReservationKey;
-use crate::terms::{PaymentId, Secret, SecretHash};
+use crate::terms::{PaymentId, SecretHash};
 
 /// A pending payment that is to be paid with a voucher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,40 +30,111 @@ pub(super) struct VoucherRequest {
 /// A voucher that is offered, and neither committed nor aborted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LiveOffer {
-    pub offer: VoucherOffer,
-    secret: Secret,
+    /// Its secret is not revealed yet.
+    commit: VoucherCommit,
     request: VoucherRequest,
+    /// The fee of all draws.
+    fee: Amount,
+}
+
+impl LiveOffer {
+    pub fn get_offer(&self) -> &VoucherOffer {
+        &self.commit.offer
+    }
+}
+
+/// What one voucher would take from each reservation. The first carries the offer.
+struct DrawPlan<'a>(Vec<(&'a Reservation, Amount)>);
+
+impl<'a> DrawPlan<'a> {
+    /// Takes `amount` from as few of `reservations` as possible. The last draw is on the smallest
+    /// remainder that covers it, so that the others still cover large payments.
+    fn new(
+        reservations: impl Iterator<Item = &'a Reservation>,
+        mut amount: Amount,
+    ) -> Option<Self> {
+        let (mut unused, mut draws) = (Vec::from_iter(reservations), Vec::new());
+        unused.sort_by_key(|it| it.get_remainder());
+        while draws.len() < MAX_DRAW_COUNT {
+            if let Some(last) = unused.iter().find(|it| it.get_remainder() >= amount) {
+                draws.push((*last, amount));
+                return Some(Self(draws));
+            }
+            let largest = unused.pop()?;
+            draws.push((largest, largest.get_remainder()));
+            amount = amount.saturating_sub(largest.get_remainder());
+        }
+        None
+    }
+
+    fn compute_fee(&self) -> Amount {
+        self.0.iter().map(|(reservation, amount)| reservation.compute_fee(*amount)).sum()
+    }
 }
 
 impl Reservation {
-    /// The total and the fee of a voucher for `amount`, if the capacity allows it.
-    fn price_voucher(&self, amount: Amount) -> Option<(Amount, Amount)> {
-        let total = self.get_total().checked_add(amount)?;
-        let cost = self.compute_payout(total).saturating_sub(self.compute_payout(self.get_total()));
-        (total <= self.condition.capacity).then(|| (total, cost.saturating_sub(amount)))
+    fn get_remainder(&self) -> Amount {
+        self.condition.capacity.saturating_sub(self.get_total())
     }
 
-    /// The fee of a voucher for `amount` to `payee`, if this reservation can pay it.
-    fn compute_voucher_fee(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
-        let is_usable = self.phase == Phase::Open && self.condition.beneficiary == payee;
-        self.price_voucher(amount).filter(|_| is_usable).map(|(_, fee)| fee)
+    fn compute_next_total(&self, amount: Amount) -> Amount {
+        self.get_total().checked_add(amount).expect("a draw is at most the remainder")
     }
 
-    fn can_pay(&self, request: &VoucherRequest) -> bool {
-        self.compute_voucher_fee(request.payee, request.amount)
-            .is_some_and(|fee| fee <= request.max_fee)
+    /// What the relays earn if `amount` of the remainder is paid.
+    fn compute_fee(&self, amount: Amount) -> Amount {
+        let [before, after] =
+            [self.get_total(), self.compute_next_total(amount)].map(|it| self.compute_payout(it));
+        after.saturating_sub(before).saturating_sub(amount)
     }
 }
 
 impl Funder {
-    /// The highest fee that a voucher for `amount` to `payee` may cost, if a reservation covers it.
-    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
+    fn iter_usable(&self, payee: NodeKey) -> impl Iterator<Item = &Reservation> {
         let reservations = self.reservations.iter_with(payee.to_address());
-        reservations.filter_map(|it| it.compute_voucher_fee(payee, amount)).max()
+        reservations.filter(move |it| it.phase == Phase::Open && it.condition.beneficiary == payee)
     }
 
-    /// Pays the pending payment `id` with a voucher, if a reservation covers it. Returns whether one
-    /// does. Should that change, [`Effect::VoucherFailed`] follows.
+    /// The most that one voucher can pay `payee`.
+    pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
+        let mut remainders =
+            Vec::from_iter(self.iter_usable(payee).map(Reservation::get_remainder));
+        remainders.sort_unstable_by_key(|remainder| Reverse(*remainder));
+        remainders.into_iter().take(MAX_DRAW_COUNT).sum()
+    }
+
+    /// The fee of a voucher for `amount` to `payee`, if the reservations there cover it.
+    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
+        DrawPlan::new(self.iter_usable(payee), amount).map(|plan| plan.compute_fee())
+    }
+
+    /// The draws for `request`, with `only_idle` among the reservations that have no voucher under way.
+    fn plan_draws(&self, request: &VoucherRequest, only_idle: bool) -> Option<DrawPlan<'_>> {
+        let iter_candidates =
+            || self.iter_usable(request.payee).filter(|it| !only_idle || self.is_idle(it));
+        // The best fit may have the dearest route.
+        let singles =
+            iter_candidates().filter_map(|it| DrawPlan::new([it].into_iter(), request.amount));
+        let mut plans = DrawPlan::new(iter_candidates(), request.amount).into_iter().chain(singles);
+        plans.find(|plan| plan.compute_fee() <= request.max_fee)
+    }
+
+    fn is_idle(&self, reservation: &Reservation) -> bool {
+        reservation.commit.is_none() && self.find_offer(reservation).is_none()
+    }
+
+    /// The key of the live voucher that draws on `reservation`.
+    fn find_offer(&self, reservation: &Reservation) -> Option<ReservationKey> {
+        let own_key = reservation.get_key();
+        let mut offers = self.offers.iter().filter(|(key, _)| key.peer == own_key.peer);
+        let found = offers.find(|(key, live)| {
+            **key == own_key || live.get_offer().has_other_draw(&reservation.condition)
+        });
+        found.map(|(key, _)| *key)
+    }
+
+    /// Pays the pending payment `id` with a voucher, if the reservations cover it. Returns whether
+    /// they do. Should that change, [`Effect::VoucherFailed`] follows.
     pub fn request_voucher(
         &mut self,
         scope: &mut Scope<'_>,
@@ -70,16 +145,12 @@ impl Funder {
         let Some(order) = payer.get_pending_order(id) else { return false };
         let request = VoucherRequest { id, payee: order.payee, amount: order.amount, max_fee };
         let peer = order.payee.to_address();
-        // Only an ordinary accept tells whether the payee has lost its history too (S10).
-        if order.invoice_id.is_none()
-            && payer.get_history_state(scope, id) == crate::HistoryState::Lost
-            || !self.reservations.iter_with(peer).any(|it| it.can_pay(&request))
-        {
+        if self.plan_draws(&request, false).is_none() {
             return false;
         }
         if !self.queues.contains_key(&peer) {
             // The payee may be in reach just now, so what holds up this payment is repeated at once.
-            for reservation in self.reservations.iter_with(peer).filter(|it| it.can_pay(&request)) {
+            for reservation in self.iter_usable(request.payee) {
                 self.retransmit(scope.services, reservation.get_key());
             }
         }
@@ -110,60 +181,87 @@ impl Funder {
         if payer.get_pending_order(request.id).is_none() {
             return true;
         }
-        let suitable = self.reservations.iter_with(request.payee.to_address());
-        let suitable = suitable.filter(|reservation| reservation.can_pay(&request));
-        // The smallest remainder is used up first, so that the others still cover large payments.
-        let chosen = suitable.min_by_key(|it| {
-            (self.expects_answer(it), it.condition.capacity.saturating_sub(it.get_total()))
-        });
-        let Some(reservation) = chosen else {
-            scope.services.outbox.push(Effect::VoucherFailed { id: request.id, cause: None });
-            return true;
+        let Some(plan) = self.plan_draws(&request, true) else {
+            let is_covered = self.plan_draws(&request, false).is_some();
+            if !is_covered {
+                scope.services.outbox.push(Effect::VoucherFailed { id: request.id, cause: None });
+            }
+            return !is_covered;
         };
-        if self.expects_answer(reservation) {
-            return false;
+        let draws = plan
+            .0
+            .iter()
+            .map(|(it, amount)| Draw::new(&it.condition, it.compute_next_total(*amount)));
+        let (first, fee) = (plan.0[0].0.clone(), plan.compute_fee());
+        let attempt = payer.draw_attempt(scope, request.id);
+        let identity = &scope.services.identity;
+        let commit = VoucherCommit::sign(identity, &first.condition, draws.collect(), attempt);
+        for (reservation, amount) in &plan.0 {
+            let amounts = [*amount, reservation.compute_next_total(*amount)];
+            scope.services.trace_voucher(&reservation.condition, &commit.offer, amounts);
         }
-        let (terms, secret) = payer.draw_attempt(scope, request.id);
-        let (total, _) = reservation.price_voucher(terms.amount).expect("the reservation can pay");
-        let condition = &reservation.condition;
-        let offer = VoucherOffer::sign(&scope.services.identity, condition, total, &terms);
-        scope.services.trace_voucher(condition, &offer);
-        self.offers.insert(reservation.get_key(), LiveOffer { offer, secret, request });
-        self.send(scope.services, reservation, reservation.get_total(), Vec::new());
+        self.offers.insert(first.get_key(), LiveOffer { commit, request, fee });
+        self.send_request(scope, &first);
         true
     }
 
-    /// Aborts the uncommitted voucher of the reservation `key`. Its payment is next in turn.
-    pub(super) fn requeue_offer(&mut self, key: ReservationKey) {
-        if let Some(live) = self.offers.remove(&key) {
-            self.queues.entry(key.peer).or_default().push_front(live.request);
+    /// Sends the new request of `reservation`, without the claim that the beneficiary should have.
+    fn send_request(&self, scope: &mut Scope<'_>, reservation: &Reservation) {
+        let reply = Reply { known_total: reservation.get_total(), ..Reply::default() };
+        self.send(scope.services, reservation, reply);
+    }
+
+    /// Aborts the uncommitted voucher that draws on `reservation`. Its payment is next in turn.
+    pub(super) fn requeue_offer(&mut self, reservation: &Reservation) {
+        if let Some(live) = self.find_offer(reservation).and_then(|key| self.offers.remove(&key)) {
+            self.queues
+                .entry(live.request.payee.to_address())
+                .or_default()
+                .push_front(live.request);
         }
     }
 
-    /// Commits the live voucher of the open `reservation` if it is `accepted` in time (P5).
+    /// Commits the live voucher of the open `reservation` if it is `accepted` in time (P5). Its other
+    /// draws are stored in the same write, and each repeats the commit by itself (V16).
     pub(super) fn commit_offer(
         &mut self,
         scope: &mut Scope<'_>,
         payer: &mut Payer,
         reservation: &mut Reservation,
         accepted: &[SecretHash],
+        payee_history: HistoryState,
     ) {
         let key = reservation.get_key();
-        if !self.offers.get(&key).is_some_and(|live| accepted.contains(&live.offer.hash)) {
+        if !self.offers.get(&key).is_some_and(|live| accepted.contains(&live.get_offer().hash)) {
             return;
         }
-        let LiveOffer { offer, secret, .. } = self.offers.remove(&key).expect("the offer is live");
-        let (total, fee) = reservation.price_voucher(offer.amount).expect("the offer fits");
-        assert_eq!(total, offer.total, "a live voucher follows the highest claim");
-        assert!(reservation.commit.is_none(), "no voucher is offered beside a committed one");
-        if payer.commit_voucher(
-            scope,
-            offer.payment_id,
-            secret,
-            Path { part_count: 1, fee, ..reservation.path.clone() },
-        ) {
-            reservation.commit = Some(VoucherCommit { offer, secret });
+        let LiveOffer { commit, fee, request } =
+            self.offers.remove(&key).expect("the offer is live");
+        let preimage = commit.derive_preimage(&reservation.condition).expect("the secret is bound");
+        let path = Path { fee, ..reservation.path.clone() };
+        payer.abandon_if_forgotten(scope, request.id, payee_history);
+        if !payer.commit_voucher(scope, request.id, preimage, path) {
+            return;
         }
+        let mut drawn = vec![commit.offer.total.saturating_sub(reservation.get_total())];
+        for draw in &commit.offer.other_draws {
+            let other = self.reservations.get(ReservationKey { digest: draw.condition, ..key });
+            let mut other = other.expect("a live voucher draws on open reservations").clone();
+            let converted = commit.convert_to_condition(&reservation.condition, &other.condition);
+            assert!(std::mem::replace(&mut other.commit, converted).is_none(), "the draw was idle");
+            drawn.push(draw.total.saturating_sub(other.get_total()));
+            self.send_request(scope, &other);
+            self.reservations.put(scope, other, false);
+        }
+        assert_eq!(
+            drawn.into_iter().sum::<Amount>(),
+            request.amount,
+            "the draws follow the highest claims"
+        );
+        assert!(
+            reservation.commit.replace(commit).is_none(),
+            "no voucher is offered beside a commit"
+        );
     }
 
     /// Leaves to ordinary attempts what the beneficiary of the open `reservation` does not take.
@@ -175,10 +273,20 @@ impl Funder {
         decision: Option<(SecretHash, VoucherDecision)>,
     ) {
         let key = reservation.get_key();
-        if let Some((hash, VoucherDecision::Rejected(cause))) = decision
-            && self.offers.get(&key).is_some_and(|live| live.offer.hash == hash)
+        if let Some((hash, decision)) = decision
+            && let Some(live) = self.offers.get(&key).filter(|live| live.get_offer().hash == hash)
         {
-            self.fail_offer(scope, key, Some(cause));
+            match decision {
+                VoucherDecision::Rejected(cause) => self.fail_offer(scope, key, Some(cause)),
+                // The voucher stays live, and races with the attempts (V10).
+                VoucherDecision::Deferred { has_usable_channel: true } => {
+                    scope
+                        .services
+                        .outbox
+                        .push(Effect::VoucherFailed { id: live.request.id, cause: None });
+                }
+                _ => {}
+            }
         }
         if status == BeneficiaryStatus::Resuming {
             self.fail_offer(scope, key, None);

@@ -33,9 +33,6 @@ pub(in crate::engine) struct Invoices {
     /// The invoices that [`Invoices::finish_changed`] looks at.
     changed: BTreeSet<InvoiceId>,
     next_sequence: u64,
-    /// Whether a voucher may have paid the invoices of earlier boots on a newer copy of the store.
-    /// No channel would show that.
-    may_miss_vouchers: bool,
 }
 
 /// What keeps other payments away from an invoice, and its outcome open.
@@ -222,11 +219,6 @@ impl Invoices {
         holders.any(|key| *key != (terms.payer, terms.payment_id))
     }
 
-    /// Notes that a virtual channel was open in an earlier boot.
-    pub fn expect_vouchers(&mut self) {
-        self.may_miss_vouchers = true;
-    }
-
     /// Notes whether `hold` may still pay the invoice of `terms`.
     pub(super) fn set_hold(&mut self, terms: &Terms, hold: Hold, is_held: bool) {
         let Some(id) = terms.invoice_id else { return };
@@ -314,12 +306,9 @@ impl Invoices {
     /// Stores the outcome of each invoice that nothing can pay any more, and announces the changes.
     /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
     pub fn finish_changed(&mut self, services: &mut Services) {
-        let store_state = match self.may_miss_vouchers {
-            true => HistoryState::Lost,
-            false => services
-                .completeness
-                .get_state(HistoryScope::Received(None), services.completeness.get_previous_boot()),
-        };
+        let completeness = &services.completeness;
+        let store_state =
+            completeness.get_state(HistoryScope::Received(None), completeness.get_previous_boot());
         if store_state != HistoryState::Unverified {
             for id in std::mem::take(&mut self.unverified) {
                 if store_state == HistoryState::Lost {

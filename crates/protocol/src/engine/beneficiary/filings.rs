@@ -1,0 +1,87 @@
+//! Asks the ledger for what absent funders have filed, and ends their locks with its answer (V14).
+
+use meshpay_base::Timestamp;
+
+use super::{Beneficiary, IncomingReservation};
+use crate::amount::Amount;
+use crate::engine::payee::Payee;
+use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::{Effect, Scope, Services};
+use crate::ledger::{AccountView, Action, FundingFilings};
+use crate::limits::UNVERIFIED_END_DELAY;
+use crate::message::{
+    BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest, HighestClaim,
+};
+use crate::reservation::ReservationKey;
+use crate::store::StoreError;
+
+/// The conditions that one visit asks for. Each has about 90 bytes.
+const MAX_QUERY_COUNT: usize = 1024;
+
+impl Beneficiary {
+    /// Whether an answer of the ledger at `time` closes `reservation`.
+    fn is_end_due(&self, reservation: &IncomingReservation, time: Timestamp) -> bool {
+        let end_time = reservation.unrequested_end_time;
+        reservation.status != BeneficiaryStatus::Closed
+            && end_time <= time
+            && (end_time + UNVERIFIED_END_DELAY <= time
+                || !self.queries.contains_key(&reservation.get_key()))
+    }
+
+    /// The queries for the virtual channels that are due to end, and then for those whose funder has
+    /// not answered in this boot.
+    pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
+        let time = services.clock.get_signed_time();
+        let due = self.reservations.iter().filter(|it| self.is_end_due(it, time));
+        let unanswered = self.queries.keys().filter_map(|key| self.reservations.get(*key));
+        let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
+        let selected = selected.take(MAX_QUERY_COUNT);
+        selected.map(|it| Action::QueryFilings { condition: it.condition }).collect()
+    }
+
+    /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
+    pub fn handle_filings(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        view: &AccountView,
+    ) -> Result<(), StoreError> {
+        let mut waiting_count = 0;
+        for FundingFilings { condition, claim, commit } in &view.funding_filings {
+            let key = ReservationKey::at_beneficiary(condition);
+            let Some(old) = self.reservations.get(key).cloned() else { continue };
+            let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
+            let message = FunderMessage {
+                condition: CompactCondition::new(condition),
+                last_hop: None,
+                claim: HighestClaim::new(claim.as_ref(), Amount::ZERO),
+                aborted: Vec::new(),
+                request: match self.is_end_due(&old, view.time) {
+                    true => Some(FunderRequest::Close(commit)),
+                    false => commit.map(FunderRequest::Commit),
+                },
+                echo: None,
+            };
+            let mut new = old.clone();
+            self.apply_message(scope, payee, &old, &mut new, &message)?;
+            // A commit that no channel can decide any more must not keep the lock open until L4.
+            if self.is_end_due(&new, view.time)
+                && scope.channels.iter().all(|it| scope.channels.is_caught_up(it.id))
+            {
+                let message =
+                    FunderMessage { request: Some(FunderRequest::Close(None)), ..message };
+                self.apply_message(scope, payee, &new.clone(), &mut new, &message)?;
+            }
+            if new.status != old.status {
+                self.retransmit(scope.services, key);
+            }
+            waiting_count += usize::from(self.is_end_due(&new, view.time));
+        }
+        let due_count =
+            self.reservations.iter().filter(|it| self.is_end_due(it, view.time)).count();
+        if waiting_count < due_count.min(MAX_QUERY_COUNT) {
+            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        }
+        Ok(())
+    }
+}

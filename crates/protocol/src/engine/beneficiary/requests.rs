@@ -1,0 +1,206 @@
+//! How the beneficiary answers a funder's message (V3, V4, V7, V13).
+
+use meshpay_base::Address;
+
+use super::{Beneficiary, IncomingReservation};
+use crate::amount::Amount;
+use crate::engine::payee::{Payee, get_history_state};
+use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::{Defect, Scope};
+use crate::keys::NodeKey;
+use crate::message::{
+    BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
+    VoucherDecision, VoucherOffer,
+};
+use crate::reservation::ReservationKey;
+use crate::store::StoreError;
+
+/// What became of a funder's request.
+pub(super) enum Reaction {
+    /// There was none, or it waits for the funder's claim.
+    Ignored,
+    /// Its commit is not decided yet.
+    Waiting,
+    /// Its offer is accepted, or its close without a commit is done.
+    Accepted,
+    Decided(VoucherDecision),
+}
+
+impl Beneficiary {
+    pub fn handle_message(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        sender: NodeKey,
+        message: FunderMessage,
+    ) -> Result<(), StoreError> {
+        let condition = message.condition.expand(sender, scope.services.identity.key());
+        let key = ReservationKey::at_beneficiary(&condition);
+        let Some(old) = self.reservations.find(scope, key)? else {
+            answer_without_record(scope, sender, &message);
+            return Ok(());
+        };
+        let mut new = old.clone();
+        new.advance_status(BeneficiaryStatus::Open);
+        let reaction = self.apply_message(scope, payee, &old, &mut new, &message)?;
+        if !self.answer_message(scope, &new, &message, reaction)? && new.status != old.status {
+            self.retransmit(scope.services, key);
+        }
+        if new.get_total() > old.get_total() {
+            self.handle_deferred_requests(scope, payee, Some(key.peer))?;
+        }
+        Ok(())
+    }
+
+    /// Handles the waiting requests again, or only those of `funder`.
+    pub fn handle_deferred_requests(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        funder: Option<Address>,
+    ) -> Result<(), StoreError> {
+        let is_selected = |key: &ReservationKey| funder.is_none_or(|funder| funder == key.peer);
+        let requests = self.deferred_requests.extract_if(.., |key, _| is_selected(key));
+        for (key, message) in Vec::from_iter(requests) {
+            if let Some(reservation) = self.reservations.find(scope, key)? {
+                self.handle_message(scope, payee, reservation.condition.funder, message)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the funder's position in `message` to `new`, and stores that in place of `old`.
+    pub(super) fn apply_message(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        old: &IncomingReservation,
+        new: &mut IncomingReservation,
+        message: &FunderMessage,
+    ) -> Result<Reaction, StoreError> {
+        let key = new.get_key();
+        new.follow_last_hops(scope);
+        if let Some(claim) = message.claim.verify_above(&new.condition, new.get_total()) {
+            new.adopt_claim(scope, payee, claim)?;
+        }
+        new.release_holds(payee, |hash| message.aborted.contains(hash));
+        let lacks_claim = message.claim.get_total() > new.get_total();
+        let reaction = match &message.request {
+            Some(request) if !lacks_claim => self.apply_request(scope, payee, new, request)?,
+            _ => Reaction::Ignored,
+        };
+        match reaction {
+            Reaction::Waiting | Reaction::Decided(VoucherDecision::Deferred { .. }) => {
+                self.deferred_requests.insert(key, message.clone());
+            }
+            Reaction::Accepted | Reaction::Decided(_) => drop(self.deferred_requests.remove(&key)),
+            Reaction::Ignored => {}
+        }
+        let is_fresh = message.echo == Some(scope.services.boot_nonce)
+            || scope.services.config.has_defect(Defect::IgnoreFunderEcho);
+        if is_fresh && !lacks_claim && !matches!(reaction, Reaction::Waiting) {
+            self.finish_query(scope.services, key);
+        }
+        self.apply(scope, payee, Some(old), new);
+        self.complete_claims(scope, payee, key.peer)?;
+        Ok(reaction)
+    }
+
+    fn apply_request(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        reservation: &mut IncomingReservation,
+        request: &FunderRequest,
+    ) -> Result<Reaction, StoreError> {
+        let decision = match (request, request.get_commit()) {
+            (FunderRequest::Offer(offer), _) => {
+                self.handle_offer(scope, payee, reservation, offer)?
+            }
+            (_, Some(commit)) => match self.handle_commit(scope, payee, reservation, commit)? {
+                None => return Ok(Reaction::Waiting),
+                decision => decision,
+            },
+            (_, None) => None,
+        };
+        if matches!(request, FunderRequest::Close(_)) {
+            reservation.advance_status(BeneficiaryStatus::Closed);
+        }
+        Ok(decision.map_or(Reaction::Accepted, Reaction::Decided))
+    }
+
+    /// Tells the funder of the `reaction` to its `message`. Returns whether there was anything to tell.
+    fn answer_message(
+        &self,
+        scope: &mut Scope<'_>,
+        reservation: &IncomingReservation,
+        message: &FunderMessage,
+        reaction: Reaction,
+    ) -> Result<bool, StoreError> {
+        let offer = message.request.as_ref().and_then(FunderRequest::get_offer);
+        let mut known_total = message.claim.get_total();
+        match (&reaction, offer) {
+            (Reaction::Waiting, _) => return Ok(false),
+            // Otherwise the answer draws the claim, or delivers it.
+            (Reaction::Ignored, _) if known_total == reservation.get_total() => return Ok(false),
+            // The funder completes the claim of its own commit from the receipt.
+            (Reaction::Decided(VoucherDecision::Paid(_)), Some(offer))
+                if !matches!(message.request, Some(FunderRequest::Offer(_))) =>
+            {
+                known_total = offer.total;
+            }
+            (Reaction::Decided(_), Some(offer)) => {
+                self.send_other_draws(scope, reservation, offer)?
+            }
+            _ => {}
+        }
+        let mut answer = self.make_message(scope.services, reservation, known_total);
+        match (reaction, offer) {
+            (Reaction::Accepted, Some(offer)) if offer.invoice_id.is_none() => {
+                answer.accepted.push(offer.hash)
+            }
+            (Reaction::Decided(decision), Some(offer)) => {
+                answer.decision = Some((offer.hash, decision))
+            }
+            _ => {}
+        }
+        self.send(scope.services, reservation, answer);
+        Ok(true)
+    }
+
+    /// Sends this end's position on the other virtual channels of `offer`, which was not taken. Either
+    /// end may be behind on one of them (V4).
+    fn send_other_draws(
+        &self,
+        scope: &mut Scope<'_>,
+        reservation: &IncomingReservation,
+        offer: &VoucherOffer,
+    ) -> Result<(), StoreError> {
+        for draw in offer.other_draws.iter().take(crate::limits::MAX_DRAW_COUNT) {
+            let key = ReservationKey { digest: draw.condition, ..reservation.get_key() };
+            if let Some(other) = self.reservations.find(scope, key)? {
+                let message = self.make_message(scope.services, &other, Amount::ZERO);
+                self.send(scope.services, &other, message);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The record may be missing only because this node's disk is old. So a commit is refused only once
+/// the last hop has resumed without the funding lock (V3).
+fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: &FunderMessage) {
+    let (Some(last_hop), Some(request)) = (message.last_hop, &message.request) else { return };
+    let is_absent = scope.channels.check_up_to_date(scope.services, last_hop);
+    let refused = request.get_commit().filter(|_| is_absent);
+    let answer = BeneficiaryMessage {
+        condition: message.condition,
+        status: if is_absent { BeneficiaryStatus::Absent } else { BeneficiaryStatus::Resuming },
+        claim: HighestClaim::Total(Amount::ZERO),
+        accepted: Vec::new(),
+        decision: refused.map(|commit| (commit.offer.hash, VoucherDecision::Refused)),
+        query: None,
+        history: get_history_state(scope.services, sender),
+    };
+    scope.services.send_to(sender, &[], Message::Beneficiary(Box::new(answer)), None);
+}

@@ -1,0 +1,125 @@
+//! What the funder tells the beneficiary, directly and through the ledger (V4, V13 to V15).
+
+use super::{Funder, Phase, Reservation};
+use crate::amount::Amount;
+use crate::engine::channel_set::ChannelSet;
+use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::{Defect, Engine, Scope, Services, Topic};
+use crate::ledger::Action;
+use crate::message::{
+    CompactCondition, CompactReceipt, FunderMessage, FunderRequest, HighestClaim, Message,
+};
+use crate::records::{Activity, PaymentStatus};
+use crate::reservation::ReservationKey;
+use crate::state::BootNonce;
+use crate::store::StoreError;
+use crate::terms::SecretHash;
+
+/// The newest history entries in which the funder looks for receipts that a beneficiary has lost.
+const RECEIPT_SEARCH_COUNT: usize = 256;
+
+/// What a message takes from the beneficiary's message that it answers.
+#[derive(Default)]
+pub(super) struct Reply {
+    /// The beneficiary's total is at least this.
+    pub known_total: Amount,
+    pub aborted: Vec<SecretHash>,
+    pub echo: Option<BootNonce>,
+}
+
+impl Reservation {
+    /// The commit that the beneficiary has to decide. A refused one is repeated in case the refusal
+    /// came from an old disk, unless it would wait for another virtual channel that has ended (V16).
+    fn get_presented_commit(&self) -> Option<&crate::message::VoucherCommit> {
+        let commit = self.commit.as_ref();
+        commit.filter(|commit| !self.is_commit_refused || commit.offer.other_draws.is_empty())
+    }
+
+    /// Sends the receipts of the vouchers above `stored_total` back to the beneficiary (V15).
+    pub(super) fn return_receipts(
+        &self,
+        scope: &mut Scope<'_>,
+        stored_total: Amount,
+    ) -> Result<(), StoreError> {
+        let (mut missing, payee) =
+            (self.get_total().saturating_sub(stored_total), self.condition.beneficiary);
+        if missing == Amount::ZERO {
+            return Ok(());
+        }
+        for entry in Engine::list_history(scope.store, None, RECEIPT_SEARCH_COUNT)? {
+            if let Activity::Sent(payment) = entry.activity
+                && let PaymentStatus::Saved { receipt, path: Some(path) } = payment.status
+                && (receipt.terms.payee, path.reservation) == (payee, self.path.reservation)
+                && missing > Amount::ZERO
+            {
+                missing = missing.saturating_sub(receipt.terms.amount);
+                let receipt = CompactReceipt::new(&receipt);
+                let message = Message::ReturnedReceipt { receipt, is_voucher: true };
+                scope.services.send_to(payee, &self.beneficiary_locator, message, None);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Funder {
+    /// Sends the request of the reservation `key` again. Returns `false` if it has been answered.
+    pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
+        let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
+        if let Some(reservation) = unanswered {
+            self.send(services, reservation, Reply::default());
+        }
+        unanswered.is_some()
+    }
+
+    pub(super) fn expects_answer(&self, reservation: &Reservation) -> bool {
+        reservation.phase == Phase::Closing
+            || reservation.commit.is_some() && !reservation.is_commit_refused
+            || self.offers.contains_key(&reservation.get_key())
+    }
+
+    /// Sends this end's position.
+    pub(super) fn send(&self, services: &mut Services, reservation: &Reservation, reply: Reply) {
+        let key = reservation.get_key();
+        let request = match (reservation.phase, reservation.get_presented_commit().cloned()) {
+            (Phase::Closing | Phase::Closed, commit) => Some(FunderRequest::Close(commit)),
+            (_, Some(commit)) => Some(FunderRequest::Commit(commit)),
+            (_, None) => {
+                self.offers.get(&key).map(|live| FunderRequest::Offer(live.get_offer().clone()))
+            }
+        };
+        let last_hop = reservation.path.nodes.iter().nth_back(1).copied();
+        let message = FunderMessage {
+            condition: CompactCondition::new(&reservation.condition),
+            last_hop: last_hop.or(Some(services.identity.address())),
+            claim: HighestClaim::new(reservation.claim.as_ref(), reply.known_total),
+            aborted: reply.aborted,
+            request,
+            echo: reply.echo,
+        };
+        services.send_to(
+            reservation.condition.beneficiary,
+            &reservation.beneficiary_locator,
+            Message::Funder(Box::new(message)),
+            self.expects_answer(reservation).then_some(Topic::Funder(key)),
+        );
+    }
+
+    /// The filings of each claim that its first hop does not show, and of each undecided commit (V14).
+    pub fn list_filings(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
+        let mut actions = Vec::new();
+        if services.config.has_defect(Defect::NoFunderFiling) {
+            return actions;
+        }
+        for reservation in self.reservations.iter() {
+            let condition = reservation.condition;
+            let redeemed =
+                reservation.find_lock(channels).map_or(Amount::ZERO, |it| it.get_total());
+            let claim = reservation.claim.clone().filter(|claim| claim.voucher.total > redeemed);
+            actions.extend(claim.map(|claim| Action::FileClaim { condition, claim }));
+            let commit = reservation.get_presented_commit().cloned().map(Box::new);
+            actions.extend(commit.map(|commit| Action::FileCommit { condition, commit }));
+        }
+        actions
+    }
+}

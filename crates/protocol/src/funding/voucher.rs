@@ -1,0 +1,214 @@
+//! Vouchers and claims, and how a receipt is bound to their totals (V12, V16).
+
+use std::sync::Arc;
+
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::FundingCondition;
+use crate::amount::Amount;
+use crate::codec::{Digest, hash};
+use crate::keys::{Identity, Signature};
+use crate::limits::MAX_DRAW_COUNT;
+use crate::terms::{Condition, Proof, Secret, SecretHash, Terms};
+
+/// The total that a voucher brings one virtual channel to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Draw {
+    /// The [`FundingCondition::to_digest`] of the virtual channel.
+    pub condition: Digest,
+    pub total: Amount,
+}
+
+impl Draw {
+    /// The draw that brings `condition` to `total`.
+    pub fn new(condition: &FundingCondition, total: Amount) -> Self {
+        Self { condition: condition.to_digest(), total }
+    }
+
+    /// This draw and `others`, in the order in which hashes and signatures cover them.
+    pub(crate) fn join_draws(self, others: &[Self]) -> Vec<Self> {
+        let mut draws = [others, &[self]].concat();
+        draws.sort_unstable();
+        draws
+    }
+
+    /// The total of `condition` in `draws`, and the other draws.
+    pub(crate) fn split_draws(
+        mut draws: Vec<Self>,
+        condition: &FundingCondition,
+    ) -> Option<(Amount, Vec<Self>)> {
+        let digest = condition.to_digest();
+        let index = draws.iter().position(|draw| draw.condition == digest)?;
+        Some((draws.remove(index).total, draws))
+    }
+}
+
+impl Secret {
+    /// The secret whose hash the terms of a voucher with the sorted `draws` name. A receipt signs that
+    /// hash, so it proves one total for each condition, and nothing for any other condition (V12).
+    pub fn bind_to_draws(&self, draws: &[Draw]) -> Self {
+        Self(hash("voucher-secret", &(self, draws)).truncate())
+    }
+}
+
+/// The funder's signature that it has paid `total` in all, if the attempt with `hash` is paid.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "VoucherEncoding", into = "VoucherEncoding")]
+pub struct Voucher {
+    pub total: Amount,
+    /// What the same payment draws on other virtual channels of the pair, sorted (V16).
+    pub other_draws: Vec<Draw>,
+    pub hash: SecretHash,
+    pub terms_hash: Digest,
+    pub signature: Signature,
+}
+
+impl Voucher {
+    /// Signs the attempt with `terms` and the sorted `draws`, of which one must be on `condition`.
+    pub fn sign(
+        funder: &Identity,
+        condition: &FundingCondition,
+        draws: &[Draw],
+        terms: &Terms,
+    ) -> Self {
+        let (hash, terms_hash) = (terms.hash, terms.to_digest());
+        let signature = funder.sign(&hash_voucher(draws, &hash, &terms_hash));
+        let (total, other_draws) =
+            Draw::split_draws(draws.to_vec(), condition).expect("a draw is on the condition");
+        Self { total, other_draws, hash, terms_hash, signature }
+    }
+
+    fn list_draws(&self, condition: &FundingCondition) -> Vec<Draw> {
+        Draw::new(condition, self.total).join_draws(&self.other_draws)
+    }
+}
+
+fn hash_voucher(draws: &[Draw], secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
+    match draws {
+        [draw] => hash("voucher", &(draw, secret_hash, terms_hash)),
+        _ => hash("combined-voucher", &(draws, secret_hash, terms_hash)),
+    }
+}
+
+/// A voucher with its secret and the beneficiary's receipt. Of two claims the higher total wins.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FundingClaim {
+    pub voucher: Voucher,
+    /// Its secret is the one before [`Secret::bind_to_draws`].
+    pub proof: Proof,
+}
+
+impl FundingClaim {
+    /// This claim on `condition` as a claim on `other`, if its voucher draws on that too (V16).
+    pub fn convert_to_condition(
+        &self,
+        condition: &FundingCondition,
+        other: &FundingCondition,
+    ) -> Option<Arc<Self>> {
+        let (total, other_draws) = Draw::split_draws(self.voucher.list_draws(condition), other)?;
+        let voucher = Voucher { total, other_draws, ..self.voucher };
+        Some(Arc::new(Self { voucher, proof: self.proof.clone() }))
+    }
+
+    /// Whether the receipt of this valid claim proves its total. One of format version 2 does not.
+    pub fn is_bound(&self) -> bool {
+        self.proof.secret.to_hash() != self.voucher.hash
+    }
+}
+
+/// The total of `claim`, which is zero without one.
+pub fn get_claim_total(claim: Option<&Arc<FundingClaim>>) -> Amount {
+    claim.map_or(Amount::ZERO, |claim| claim.voucher.total)
+}
+
+impl FundingCondition {
+    /// Whether the funder signed `voucher` for this condition, with one total of 1 to the capacity.
+    #[must_use]
+    pub fn verify_voucher(&self, voucher: &Voucher) -> bool {
+        let draws = voucher.list_draws(self);
+        (Amount(1)..=self.capacity).contains(&voucher.total)
+            && draws.len() <= MAX_DRAW_COUNT
+            && voucher.other_draws.is_sorted()
+            && draws.is_sorted_by(|left, right| left.condition < right.condition)
+            && self.funder.verify(
+                &hash_voucher(&draws, &voucher.hash, &voucher.terms_hash),
+                &voucher.signature,
+            )
+    }
+
+    /// The preimage of the hash of `voucher`, if `secret` yields it. A virtual channel that format
+    /// version 2 opened also takes a secret that is not bound, so that its stored claims stay valid.
+    pub fn derive_preimage(&self, voucher: &Voucher, secret: Secret) -> Option<Secret> {
+        let bound = secret.bind_to_draws(&voucher.list_draws(self));
+        let unbound = (!self.id.requires_binding()).then_some(secret);
+        [bound].into_iter().chain(unbound).find(|secret| secret.to_hash() == voucher.hash)
+    }
+
+    /// Whether `claim` holds a valid voucher, its secret and the beneficiary's receipt (P7, V12).
+    #[must_use]
+    pub fn is_met_by(&self, claim: &FundingClaim) -> bool {
+        let Voucher { hash, terms_hash, .. } = claim.voucher;
+        self.verify_voucher(&claim.voucher)
+            && self.derive_preimage(&claim.voucher, claim.proof.secret).is_some_and(|secret| {
+                let proof = Proof { secret, receipt: claim.proof.receipt };
+                Condition { hash, terms_hash, payee: self.beneficiary }.is_met_by(&proof)
+            })
+    }
+}
+
+/// A voucher's total and its other draws. Without those it encodes as the total alone, as in format
+/// version 2, whose signed states hold claims. Otherwise a zero, which is no valid total, comes first.
+pub(crate) struct DrawsEncoding(pub Amount, pub Vec<Draw>);
+
+impl Serialize for DrawsEncoding {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(total, other_draws) = self;
+        if other_draws.is_empty() && *total > Amount::ZERO {
+            (total,).serialize(serializer)
+        } else {
+            (Amount::ZERO, (total, other_draws)).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for DrawsEncoding {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, DrawsVisitor)
+    }
+}
+
+struct DrawsVisitor;
+
+impl<'de> Visitor<'de> for DrawsVisitor {
+    type Value = DrawsEncoding;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a total, or zero followed by a total and a list of draws")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
+        let first = sequence.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        if first != Amount::ZERO {
+            return Ok(DrawsEncoding(first, Vec::new()));
+        }
+        let (total, other_draws) =
+            sequence.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
+        Ok(DrawsEncoding(total, other_draws))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct VoucherEncoding(DrawsEncoding, SecretHash, Digest, Signature);
+
+impl From<Voucher> for VoucherEncoding {
+    fn from(Voucher { total, other_draws, hash, terms_hash, signature }: Voucher) -> Self {
+        Self(DrawsEncoding(total, other_draws), hash, terms_hash, signature)
+    }
+}
+
+impl From<VoucherEncoding> for Voucher {
+    fn from(VoucherEncoding(draws, hash, terms_hash, signature): VoucherEncoding) -> Self {
+        Self { total: draws.0, other_draws: draws.1, hash, terms_hash, signature }
+    }
+}
