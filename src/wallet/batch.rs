@@ -19,15 +19,11 @@ use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, for
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
-use self::status::{Status, find_statuses};
-use super::history::wait_for_verification;
-use super::payment::PaymentLimits;
+use self::status::{Status, check_due_rows, find_statuses, verify_histories};
+use super::payment::{PaymentLimits, send_payment};
 use super::{Context, Outcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const UNVERIFIED_MESSAGE: &str = "a channel peer has not answered since the node started, so this \
-    wallet cannot confirm whom the batch has paid. Run it again when `channel list` shows no channel \
-    as resuming; if the batch is new or the wallet's data is not from a backup, add --force";
 
 #[derive(clap::Args)]
 pub struct BatchArgs {
@@ -56,13 +52,15 @@ pub struct BatchArgs {
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
     let recipients = read_recipients(&args.file)?;
     let client = args.limits.create_client(context)?;
-    let (info, is_unverified) = wait_for_verification(&client).await?;
+    let histories = verify_histories(&client, &recipients).await?;
+    let info = client.get_info().await?;
     let (mut statuses, doubt) = find_statuses(&client, &info, &args.batch, &recipients).await?;
+    if !args.force {
+        check_due_rows(&statuses, &histories)?;
+    }
     let summary = Summary::count(&recipients, &statuses);
     let (due_cents, balance_cents) = (summary.get_due_cents(), info.balance.balance_cents);
-    let doubt = doubt
-        .or(is_unverified.then(|| UNVERIFIED_MESSAGE.to_owned()))
-        .filter(|_| !args.force && due_cents > 0);
+    let doubt = doubt.filter(|_| !args.force && due_cents > 0);
     let shortage = (due_cents > balance_cents + info.balance.releasable_cents).then(|| {
         let [due, balance] = [due_cents, balance_cents].map(format_amount);
         let held = info.balance.describe_held_funds();
@@ -145,11 +143,10 @@ async fn pay_recipient(
         amount_cents: Some(status.get_amount_cents(recipient)),
         memo: Some(args.batch.to_string()),
         is_repeat,
-        is_first: args.force,
         ..args.limits.create_request(id, recipient.address.clone())
     };
     loop {
-        match client.pay_with_repeats(request.clone()).await {
+        match send_payment(client, request.clone(), args.force).await {
             Ok(payment) => *status = Status::from_payment(payment),
             Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. })) => {
                 tokio::time::sleep(RETRY_DELAY).await;

@@ -8,7 +8,7 @@ use meshpay_base::Address;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::PaymentId;
 use meshpay_runtime::model::{
-    Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name, is_awaiting_resume,
+    Balance, HistoryEntry, HistoryQuery, Info, format_amount, get_variant_name,
 };
 use serde::Serialize;
 
@@ -74,17 +74,16 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
     Ok(Outcome::Success)
 }
 
-/// Waits for the resumes that show whether the store is old. Returns the node's state, and whether
-/// one is still missing after [`VERIFICATION_TIMEOUT`].
-pub async fn wait_for_verification(client: &Client) -> Result<(Info, bool), ClientError> {
+/// Repeats `read` until `is_verified` holds for its result, or [`VERIFICATION_TIMEOUT`] has passed.
+pub async fn wait_for_verification<T>(
+    read: impl AsyncFn() -> Result<T, ClientError>,
+    is_verified: impl Fn(&T) -> bool,
+) -> Result<T, ClientError> {
     let start = Instant::now();
     loop {
-        // Read first, so that a resume in between shows in the history's state.
-        let channels = client.list_channels().await?;
-        let info = client.get_info().await?;
-        let is_unverified = is_awaiting_resume(info.history, &channels);
-        if !is_unverified || start.elapsed() > VERIFICATION_TIMEOUT {
-            return Ok((info, is_unverified));
+        let value = read().await?;
+        if is_verified(&value) || start.elapsed() > VERIFICATION_TIMEOUT {
+            return Ok(value);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -69,8 +69,8 @@ pub struct PayArgs {
     /// Learn the result of an earlier `pay` with this --id. Never starts a payment
     #[arg(long, requires = "id")]
     repeat: bool,
-    /// State that this --id has never been used. Matters only in a wallet that has lost history
-    #[arg(long, requires = "id", conflicts_with = "repeat")]
+    /// Pay although this wallet and the payee have both lost history. A random id needs no option
+    #[arg(long, requires = "id", conflicts_with = "repeat", hide = true)]
     first: bool,
 }
 
@@ -82,7 +82,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         memo: args.memo,
         is_repeat: args.repeat,
         skips_reservations: args.all,
-        is_first: args.id.is_none() || args.first,
+        is_first: args.id.is_none(),
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // The first request with this id has set the amount of `--all`, and changed the balance.
@@ -94,7 +94,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
             Err(error) if args.repeat => return Err(error.into()),
             Err(ClientError::Api(error)) if error.code == ErrorCode::NotFound => {}
             Err(ClientError::Api(error)) if error.code == ErrorCode::Unrecorded => {
-                missing_record = (!args.first).then_some(ClientError::Api(error));
+                missing_record = Some(ClientError::Api(error));
             }
             Err(error) => return Err(error.into()),
         }
@@ -112,7 +112,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
     let (client, target) = (args.limits.create_client(context)?, request.target.clone());
-    match client.pay_with_repeats(request).await {
+    match send_payment(&client, request, args.first).await {
         Ok(payment) => Ok(report_payment(context, &payment, &payees)),
         Err(ClientError::Api(error)) if error.code == ErrorCode::Conflict => {
             match client.decode_target(target).await.ok().and_then(|target| target.payment) {
@@ -126,6 +126,20 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         ))),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Pays `request`. With `force` it also pays if neither end can tell whether its id has paid before.
+/// Whatever either end does know comes first, so `force` hides no earlier payment.
+pub(super) async fn send_payment(
+    client: &Client,
+    request: PayRequest,
+    force: bool,
+) -> Result<Payment, ClientError> {
+    let payment = client.pay_with_repeats(request.clone()).await?;
+    if force && payment.status == PaymentStatus::Unknown {
+        return client.pay_with_repeats(PayRequest { is_first: true, ..request }).await;
+    }
+    Ok(payment)
 }
 
 /// Reports that a request was refused because this wallet has the `earlier` payment of its invoice.
@@ -177,13 +191,12 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
             )
         }
         PaymentStatus::Unknown => format!(
-            "This wallet has lost history, and cannot tell whether an earlier request with this id \
-             paid {subject}. Check with the payee before you pay again. For an id that was never \
-             used, pay with a new one and add --first."
+            "This wallet and the payee have both lost history, and cannot tell whether an earlier \
+             request with this id paid {subject}. Check with the payee; to pay, leave out --id."
         ),
         PaymentStatus::Recovering => format!(
-            "Recovering: the node restarted or has lost history, and only the payee can tell \
-             whether {subject} was paid.\n{advice}"
+            "Recovering: the node restarted or has lost history, and waits for its peers or the \
+             payee to show whether {subject} was paid.\n{advice}"
         ),
     }];
     lines.extend(describe_memo(&payment.memo));

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use meshpay_daemon::Client;
+use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::PaymentId;
-use meshpay_runtime::model::{HistoryKind, PayRequest, Refund};
+use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryKind, HistoryState, PayRequest, Refund};
 
 use super::history::{visit_entries, wait_for_verification};
 use super::payee::Payees;
-use super::payment::{PaymentLimits, report_payment};
+use super::payment::{PaymentLimits, report_payment, send_payment};
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
@@ -29,9 +29,14 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Ok(id) => find_receipt(&client, id).await?,
         Err(_) => args.payment,
     };
-    wait_for_verification(&client).await?;
-    let Refund { id, target, amount_cents, memo, payment, warnings } =
-        client.prepare_refund(receipt).await?;
+    let read = async || {
+        Ok((client.get_info().await?.history, client.prepare_refund(receipt.clone()).await?))
+    };
+    let (_, Refund { id, target, amount_cents, memo, payment, warnings }) =
+        wait_for_verification(read, |(history, refund)| {
+            *history != HistoryState::Unverified || refund.warnings.is_empty()
+        })
+        .await?;
     if let Some(warning) = warnings.first().filter(|_| !args.force) {
         bail!("{warning} To refund it all the same, add --force");
     }
@@ -41,14 +46,14 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     let request = PayRequest {
         amount_cents: Some(amount_cents),
         memo: Some(memo),
-        is_first: args.force,
         ..args.limits.create_request(id, target)
     };
-    let payment = args.limits.create_client(context)?.pay_with_repeats(request).await?;
+    let payment = send_payment(&args.limits.create_client(context)?, request, args.force).await?;
     Ok(report_payment(context, &payment, &Payees::load(context)?))
 }
 
 async fn find_receipt(client: &Client, id: PaymentId) -> anyhow::Result<String> {
+    let history = client.get_info().await?.history;
     let (text, mut receipts) = (Some(id.to_string()), Vec::new());
     visit_entries(client, |entry| {
         if entry.kind == HistoryKind::Received && entry.id == text {
@@ -58,6 +63,13 @@ async fn find_receipt(client: &Client, id: PaymentId) -> anyhow::Result<String> 
     .await?;
     match <[String; 1]>::try_from(receipts) {
         Ok([receipt]) => Ok(receipt),
+        Err(receipts) if receipts.is_empty() && history != HistoryState::Complete => {
+            let message = format!(
+                "this wallet has no record of a received payment {id}, but may have lost it; pass \
+                 the payment's receipt instead"
+            );
+            Err(ClientError::Api(ErrorBody::new(ErrorCode::Unrecorded, message)).into())
+        }
         Err(receipts) if receipts.is_empty() => bail!("no received payment has id {id}"),
         Err(_) => bail!("several payers chose the id {id}; pass the payment's receipt instead"),
     }

@@ -25,7 +25,7 @@ impl Response {
         assert_contains(&get_text(&self.parse_json()["message"]), expected_message);
     }
 
-    fn parse_json(&self) -> Value {
+    pub fn parse_json(&self) -> Value {
         serde_json::from_str(&self.body).unwrap_or_else(|error| panic!("{error}: {self:?}"))
     }
 }
@@ -89,7 +89,7 @@ fn every_documented_operation_is_served_and_needs_the_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 30);
+    assert_eq!(operation_count, 31);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub fn find_channel(network: &Network, own: usize, peer: usize) -> Value {
     channels.rfind(|it| it["peer_key"] == key.to_string()).cloned().unwrap_or_default()
 }
 
-fn close_channel(network: &Network, [own, peer]: [usize; 2], options: &[&str]) {
+pub fn close_channel(network: &Network, [own, peer]: [usize; 2], options: &[&str]) {
     let id = get_text(&find_channel(network, own, peer)["id"]);
     network.nodes[own].run_json(&[&["channel", "close", &id], options].concat());
 }
@@ -42,7 +42,7 @@ fn get_totals(network: &Network) -> Vec<i64> {
     network.nodes.iter().map(sum_funds).collect()
 }
 
-fn wait_for_payout(network: &Network, [own, peer]: [usize; 2]) -> Value {
+pub fn wait_for_payout(network: &Network, [own, peer]: [usize; 2]) -> Value {
     wait_until("the channel is closed", || find_channel(network, own, peer)["phase"] == "closed");
     find_channel(network, own, peer)["own_payout_cents"].clone()
 }

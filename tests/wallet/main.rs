@@ -16,6 +16,7 @@ mod failures;
 mod ledger;
 mod link;
 mod network;
+mod old_disks;
 mod operator;
 mod outcomes;
 mod page;

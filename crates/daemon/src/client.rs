@@ -10,7 +10,7 @@ use hyper::{Method, Request, header};
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use meshpay_protocol::{ChannelId, InvoiceId, PaymentId, ReservationId};
+use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
 use meshpay_runtime::clock::{get_boot_time, get_system_time};
 use meshpay_runtime::model::*;
 use meshpay_runtime::{Home, HomeError};
@@ -196,6 +196,11 @@ impl Client {
     ) -> Result<Payment, ClientError> {
         let path = format!("/v1/payments/{id}?wait={}", get_variant_name(wait));
         self.wait_across_restarts(&path, timeout).await
+    }
+
+    /// Returns whether the node has a record of every payment that it has made to `payee`.
+    pub async fn get_sent_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
+        self.get(&format!("/v1/history/{payee}")).await
     }
 
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.

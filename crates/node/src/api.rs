@@ -52,6 +52,11 @@ pub enum Request {
     GetPayment { id: PaymentId, wait: Wait, timeout: Duration },
     /// [`Response::LockedFunds`]: what the open locks of a payment hold.
     GetLockedFunds { id: PaymentId },
+    /// [`Response::HistoryState`]: whether the node has a record of every payment to `payee`.
+    GetSentHistory { payee: NodeKey },
+    /// [`Response::HistoryState`]: whether the node would have a record of an earlier refund of `sale`.
+    /// The payment `id` then counts as no older than `sale`.
+    RegisterRefund { sale: Box<meshpay_protocol::Terms>, id: PaymentId },
     /// [`Response::Payments`]: those that are not final.
     ListActivePayments,
     /// [`Response::History`]: the newest `limit` entries with a sequence below `before`, newest
@@ -197,6 +202,7 @@ pub enum Response {
     Invoices(Vec<InvoiceView>),
     Payment(Box<Payment>),
     LockedFunds(Amount),
+    HistoryState(HistoryState),
     Payments(Vec<Payment>),
     /// The cost, or why the payment would fail.
     Quote(Result<Quote, meshpay_protocol::FailureReason>),
@@ -370,7 +376,7 @@ fn describe_history(history: HistoryState) -> &'static str {
     match history {
         HistoryState::Lost => "it has lost part of its history",
         _ => {
-            "its history is not confirmed since it started, by its channel peers, the ledger or the end of its reservations"
+            "its channel peers, the other ends of its reservations or the ledger have not confirmed its history since it started"
         }
     }
 }

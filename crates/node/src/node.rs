@@ -299,7 +299,7 @@ impl Node {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
             let result = payment
                 .map(Response::Payment)
-                .ok_or_else(|| self.report_missing_payment(payment_id, None));
+                .ok_or_else(|| self.report_missing_payment(payment_id));
             self.emit_when_durable(Output::Reply { id, result });
         }
         Ok(())

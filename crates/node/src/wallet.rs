@@ -7,8 +7,8 @@ use meshpay_base::{Instant, Now};
 use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PART_COUNT, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
-    Amount, ChannelId, ChannelPhase, Engine, FailureReason, HistoryScope, InvoiceId, InvoiceRecord,
-    InvoiceStatus, NodeKey, Order, PaymentId, Refusal, RequestError, Store, StoreError,
+    Amount, ChannelId, ChannelPhase, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId,
+    InvoiceRecord, InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
 };
 
 use crate::api::{
@@ -127,9 +127,20 @@ impl Node {
             }
             Request::GetLockedFunds { id } => {
                 let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-                let payment = payment.ok_or_else(|| self.report_missing_payment(id, None))?;
+                let payment = payment.ok_or_else(|| self.report_missing_payment(id))?;
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
+            Request::GetSentHistory { payee } => {
+                let result =
+                    self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
+                Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
+            }
+            Request::RegisterRefund { sale, id } => Response::HistoryState(
+                self.call_engine(now, store, |engine, context| {
+                    engine.register_refund(context, &sale, id)
+                })
+                .map_err(Failure::Store)?,
+            ),
             Request::ListActivePayments => {
                 Response::Payments(self.engine.iter_active_payments().cloned().collect())
             }
@@ -320,7 +331,7 @@ impl Node {
         deadline: Instant,
     ) -> Outcome {
         let payment = self.engine.get_payment(store, id).map_err(Failure::Store)?;
-        let payment = payment.ok_or_else(|| self.report_missing_payment(id, None))?;
+        let payment = payment.ok_or_else(|| self.report_missing_payment(id))?;
         if wait.is_met_by(&payment.status) {
             return Ok(Some(Response::Payment(Box::new(payment))));
         }
@@ -335,9 +346,9 @@ impl Node {
         Ok(Some(Response::Invoice(Box::new(self.make_invoice_view(now, invoice)))))
     }
 
-    /// The error for a payment `id`, to `payee` or to anyone, that has no record (S10).
-    pub(crate) fn report_missing_payment(&self, id: PaymentId, payee: Option<NodeKey>) -> ApiError {
-        match self.engine.confirm_unpaid(HistoryScope::Sent(payee.map(|key| key.to_address()))) {
+    /// The error for a payment `id` that has no record (S10).
+    pub(crate) fn report_missing_payment(&self, id: PaymentId) -> ApiError {
+        match self.engine.confirm_unpaid(HistoryScope::Sent(None)) {
             Ok(witness) => ApiError::UnknownPayment(id, witness),
             Err(history) => {
                 ApiError::Unrecorded { subject: "payment", id: id.to_string(), history }

@@ -191,6 +191,7 @@ export_operations! {
     list_active_payments() -> Vec<Payment>;
     cancel_payment(id: PaymentId) -> Payment;
     create_quote(request: QuoteRequest) -> Quote;
+    get_sent_history(payee: meshpay_protocol::NodeKey) -> meshpay_protocol::HistoryState;
     prepare_refund(request: TextRequest) -> Refund;
     list_history(query: HistoryQuery) -> HistoryPage;
     get_takings(query: TakingsQuery) -> Takings;

@@ -33,7 +33,7 @@ pub use preparation::{
     ReceivingRoom,
 };
 pub use quote::{Quote, QuoteRequest};
-pub use refund::{Refund, derive_payment_id, is_awaiting_resume, may_miss_voucher};
+pub use refund::{Refund, derive_payment_id};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 

@@ -2,16 +2,16 @@
 
 use std::collections::HashMap;
 
+use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::model::{
     Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
-    may_miss_voucher,
 };
 
 use super::name::BatchName;
 use super::recipients::Recipient;
-use crate::wallet::history::visit_entries;
+use crate::wallet::history::{visit_entries, wait_for_verification};
 
 /// How long an equal payment outside the batch suggests that the batch's name is mistyped.
 const RECENT_PAYMENT_S: u64 = 86_400;
@@ -135,14 +135,6 @@ pub async fn find_statuses(
         .chain(payments.iter().map(|it| ((Some(it.payee_key), it.amount_cents), &it.memo)))
         .collect();
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
-    let reservations = client.list_reservations().await?;
-    let is_reserved =
-        |(it, _): (&Recipient, _)| may_miss_voucher(info.history, &reservations, it.key);
-    let missed_voucher = due.clone().any(is_reserved).then(|| {
-        "this wallet has restarted with a reservation at a recipient, so it cannot confirm whom the \
-         batch has paid. If the batch is new or the wallet's data is not from a backup, add --force"
-            .to_owned()
-    });
     let memos: Vec<_> =
         due.filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents))).collect();
     let doubt = memos.first().map(|memo| {
@@ -153,10 +145,44 @@ pub async fn find_statuses(
             memos.len()
         )
     });
-    let lost_history = (info.history == HistoryState::Lost).then(|| {
-        "this wallet has lost history, so it cannot tell whom this batch has paid. Remove the \
-         recipients that an earlier result file shows as paid or running, and add --force"
-            .to_owned()
-    });
-    Ok((statuses, lost_history.or(doubt).or(missed_voucher)))
+    Ok((statuses, doubt))
+}
+
+/// Returns for each recipient whether the node has a record of every payment to it.
+pub async fn verify_histories(
+    client: &Client,
+    recipients: &[Recipient],
+) -> Result<Vec<HistoryState>, ClientError> {
+    let read = async || {
+        let mut histories = vec![HistoryState::Complete; recipients.len()];
+        if client.get_info().await?.history != HistoryState::Complete {
+            for (history, recipient) in histories.iter_mut().zip(recipients) {
+                *history = client.get_sent_history(recipient.key).await?;
+            }
+        }
+        Ok(histories)
+    };
+    wait_for_verification(read, |histories| !histories.contains(&HistoryState::Unverified)).await
+}
+
+/// Fails unless the history of every recipient that is due is complete.
+pub fn check_due_rows(statuses: &[Status], histories: &[HistoryState]) -> anyhow::Result<()> {
+    let has_due_row = |state| {
+        let mut rows = statuses.iter().zip(histories);
+        rows.any(|(status, history)| matches!(status, Status::Due { .. }) && *history == state)
+    };
+    ensure!(
+        !has_due_row(HistoryState::Lost),
+        "this run paid nothing: this wallet has lost history, so it cannot tell whom the batch has \
+         paid. Remove the recipients that an earlier result file shows as paid or running, and add \
+         --force"
+    );
+    ensure!(
+        !has_due_row(HistoryState::Unverified),
+        "this run paid nothing: this wallet cannot confirm whom the batch has paid, as a channel peer has \
+         not answered since the node started, or it has restarted with a reservation at a recipient. \
+         Run it again when they are in reach; if the batch is new or the wallet's data is not from a \
+         backup, add --force"
+    );
+    Ok(())
 }

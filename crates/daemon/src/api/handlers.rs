@@ -218,6 +218,18 @@ pub(super) async fn remove_payee(
     Ok(Json(wallet.remove_payee(key).await?))
 }
 
+/// Returns whether the node has a record of every payment that it has made to this public key.
+#[utoipa::path(get, path = "/v1/history/{key}",
+    params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = OK, description = "`complete`, `unverified` or `lost`", body = String,
+        content_type = "application/json")))]
+pub(super) async fn get_sent_history(
+    State(wallet): State<Wallet>,
+    Path(key): Path<NodeKey>,
+) -> Answer<HistoryState> {
+    Ok(Json(wallet.get_sent_history(key).await?))
+}
+
 /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
 ///
 /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The

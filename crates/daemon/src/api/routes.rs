@@ -29,6 +29,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/reservations/automatic", post(set_automatic_reservations))
         .route(super::PREPARE_PATH, post(prepare_for_outage))
         .route("/v1/history", get(list_history))
+        .route("/v1/history/{key}", get(get_sent_history))
         .route("/v1/takings", get(get_takings))
         .route("/v1/payees", get(list_payees).post(save_payee))
         .route("/v1/payees/{key}", delete(remove_payee))
@@ -48,6 +49,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
     paths(
+        get_sent_history,
         get_info, create_invoice, get_invoice, list_invoices, cancel_invoice, list_active_payments,
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,

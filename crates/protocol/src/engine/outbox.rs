@@ -64,8 +64,8 @@ pub(crate) enum Key {
     Completeness,
     /// Since when the id of an unfinished payment may have been in use (S8).
     PaymentProvenance(PaymentId),
-    /// The boot that took a payment, if the history was not complete then (S10).
-    SaleBoot(NodeKey, PaymentId),
+    /// A boot that no payment with this payer and id precedes, if earlier history may be lost (S10).
+    FirstBoot(NodeKey, PaymentId),
 }
 
 impl Key {

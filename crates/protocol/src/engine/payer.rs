@@ -13,7 +13,6 @@ use meshpay_base::{Instant, Timestamp};
 
 use self::parts::CommittedLock;
 use self::recovery::Provenance;
-use super::completeness::BootIndex;
 use super::deadlines::Deadlines;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
@@ -162,7 +161,8 @@ impl Payer {
         let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
         self.insert_payment(scope, payment, scope.now.monotonic + timeout);
         if id_use != IdUse::First {
-            self.set_provenance(scope, id, Provenance { since: BootIndex::MIN, failure: None });
+            let since = scope.load_first_boot(scope.services.identity.key(), id)?;
+            self.set_provenance(scope, id, Provenance { since, failure: None });
         }
         if id_use == IdUse::Repeat {
             self.fail_payment(scope, id, FailureReason::Interrupted);

@@ -206,14 +206,15 @@ impl Engine {
         self.services.confirm_no_invoice(id)
     }
 
-    /// Whether the store shows every payment to `payee`, or every one since that node's payment `sale`.
-    pub fn get_sent_history(
-        &self,
-        store: &dyn Store,
-        payee: NodeKey,
-        sale: Option<PaymentId>,
+    /// Notes that the payment `id` will refund `sale`. Returns whether the store would show an earlier
+    /// refund of it.
+    pub fn register_refund(
+        &mut self,
+        context: Context<'_>,
+        sale: &crate::Terms,
+        id: PaymentId,
     ) -> Result<HistoryState, StoreError> {
-        self.services.get_sent_history(store, payee, sale)
+        self.enter_scope(context).0.register_refund(sale, id)
     }
 
     /// The payments that are not final.

@@ -75,13 +75,12 @@ pub struct PayRequest {
     /// For the payer's own history; the invoice's memo by default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub memo: Option<String>,
-    /// Must be true if an earlier request with this `id` may have reached the node.
+    /// Whether only to learn the result of an earlier request with this `id`, and never to pay.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub is_repeat: bool,
-    /// Whether the client is sure that it has never sent this `id`, as when it has just drawn it.
-    /// Without this, a node that has lost history pays only if the payee vouches that the `id` is
-    /// unused, and otherwise answers `unknown`. `is_repeat` overrides it.
+    /// Whether the client has just drawn `id` at random and sends it for the first time. A failure
+    /// is then final at once, whatever history the node may have lost. `is_repeat` overrides it.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub is_first: bool,
@@ -149,7 +148,7 @@ impl From<PayRequest> for api::PayRequest {
 pub enum PaymentStatus {
     /// The node is looking for a route.
     Pending,
-    /// The node restarted before it decided, and waits for the payee to say how the payment ended.
+    /// The node has restarted or lost history, and waits for its peers or the payee to show the result.
     Recovering,
     /// The payment is paid if the payee hears of it within the grace period; the node waits for the receipt.
     Committed,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use super::{Channel, ChannelPhase, HistoryState, Payment, Reservation};
+use super::Payment;
 
 /// The payment that returns a received one to its payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,29 +23,11 @@ pub struct Refund {
     pub warnings: Vec<String>,
 }
 
-/// Whether a wallet with `history` and `channels` still waits for a channel peer to show if its
-/// store is old. An old store lacks failures too, so [`derive_payment_id`] would give an id that
-/// the payee has never seen, and the payee could not stop a second payment.
-pub fn is_awaiting_resume(history: HistoryState, channels: &[Channel]) -> bool {
-    history == HistoryState::Unverified
-        && channels.iter().any(|channel| channel.phase == ChannelPhase::Resuming)
-}
-
-/// Whether a newer copy of the store may have paid `payee` from one of `reservations`. No resume
-/// shows that until the payee has redeemed the payment.
-pub fn may_miss_voucher(
-    history: HistoryState,
-    reservations: &[Reservation],
-    payee: NodeKey,
-) -> bool {
-    history == HistoryState::Unverified
-        && reservations
-            .iter()
-            .any(|it| it.is_outgoing && it.peer_key == payee && it.failure.is_none())
-}
-
 /// Returns the id of the payment to `payee` for `subject`, after `failure_count` of them have
 /// failed. The derivation must never change: what an earlier release paid would be paid again.
+///
+/// An old store lacks failures too, and so derives an id that the payee has never seen. Pay it only if
+/// [`Wallet::get_sent_history`](crate::Wallet::get_sent_history) is complete.
 pub fn derive_payment_id(
     purpose: &str,
     payee: NodeKey,

@@ -3,15 +3,17 @@
 use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{PaymentStatus, Receipt};
+use meshpay_protocol::{NodeKey, PaymentStatus, Receipt};
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{
-    ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id, is_awaiting_resume,
-    may_miss_voucher,
-};
+use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id};
 
 impl Wallet {
+    /// Returns whether the node has a record of every payment that it has made to `payee`.
+    pub async fn get_sent_history(&self, payee: NodeKey) -> Answer<HistoryState> {
+        Ok(call_node!(self, Request::GetSentHistory { payee }, Response::HistoryState))
+    }
+
     /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
     ///
     /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to [`create_payment`](Self::create_payment). The
@@ -20,9 +22,6 @@ impl Wallet {
         let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
         let receipt: Receipt =
             request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
-        // Read first, so that a resume in between shows in the history's state.
-        let (channels, reservations) =
-            (self.list_channels().await?, self.list_reservations().await?);
         let info = call_node!(self, Request::GetInfo, Response::Info);
         if receipt.terms.payee != info.key || !receipt.verify() {
             return Err(reject(
@@ -46,18 +45,18 @@ impl Wallet {
                 Err(error) => return Err(error),
             }
         };
-        let warning = match info.history {
+        let request = Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
+        let history = call_node!(self, request, Response::HistoryState);
+        let warning = match history {
             _ if payment.is_some() => None,
+            HistoryState::Complete => None,
             HistoryState::Lost => Some(
                 "This wallet has lost history, so it cannot tell whether it has refunded this payment.",
             ),
-            history if may_miss_voucher(history, &reservations, key) => Some(
-                "This wallet has restarted with a reservation at the payer. If its data is from a \
-                 backup, it may have refunded this payment already.",
-            ),
-            history => is_awaiting_resume(history, &channels).then_some(
-                "A channel peer has not answered since this wallet started. If its data is from a \
-                 backup, it may have refunded this payment already.",
+            HistoryState::Unverified => Some(
+                "If this wallet's data is from a backup, it may have refunded this payment already: a \
+                 channel peer has not answered since it started, or it has restarted with a \
+                 reservation at the payer.",
             ),
         };
         let warnings = Vec::from_iter(warning.map(str::to_owned));

@@ -2,11 +2,11 @@
 
 use super::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::codec::hash;
-use crate::engine::Services;
 use crate::engine::outbox::Key;
+use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
 use crate::records::HistoryState;
-use crate::store::{Store, StoreError};
+use crate::store::StoreError;
 use crate::terms::{InvoiceId, PaymentId, Terms};
 
 /// The random bytes of an invoice id. A hash of them and the payee's key fills the other two.
@@ -40,20 +40,30 @@ impl Services {
     pub fn record_new_sale(&mut self, terms: &Terms) {
         let scope = HistoryScope::Sent(Some(terms.payer.to_address()));
         if self.completeness.confirm_unpaid(scope, BootIndex::MIN).is_err() {
-            let key = Key::SaleBoot(terms.payer, terms.payment_id);
+            let key = Key::FirstBoot(terms.payer, terms.payment_id);
             self.outbox.put(key, &self.completeness.get_current_boot());
         }
     }
+}
 
-    /// Whether the store shows every payment to `payee`, or every one since that node's payment `sale`.
-    pub fn get_sent_history(
-        &self,
-        store: &dyn Store,
-        payee: NodeKey,
-        sale: Option<PaymentId>,
+impl Scope<'_> {
+    /// A boot that no payment of `payer` with `id` precedes.
+    pub fn load_first_boot(&self, payer: NodeKey, id: PaymentId) -> Result<BootIndex, StoreError> {
+        Ok(self.load(Key::FirstBoot(payer, id))?.unwrap_or(BootIndex::MIN))
+    }
+
+    /// Notes that this node's payment `id` refunds `sale`, and so does not precede it. Returns whether
+    /// the store shows every payment to that payer since.
+    pub fn register_refund(
+        &mut self,
+        sale: &Terms,
+        id: PaymentId,
     ) -> Result<HistoryState, StoreError> {
-        let since = sale.map(|id| self.outbox.get(store, Key::SaleBoot(payee, id))).transpose()?;
-        let scope = HistoryScope::Sent(Some(payee.to_address()));
-        Ok(self.completeness.get_state(scope, since.flatten().unwrap_or(BootIndex::MIN)))
+        let since = self.load_first_boot(sale.payer, sale.payment_id)?;
+        if since > BootIndex::MIN {
+            self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);
+        }
+        let scope = HistoryScope::Sent(Some(sale.payer.to_address()));
+        Ok(self.services.completeness.get_state(scope, since))
     }
 }

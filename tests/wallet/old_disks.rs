@@ -1,0 +1,170 @@
+//! An old, lost or damaged disk gives no wrong answer, and does not affect later payments.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::api::send_request;
+use crate::closes::{close_channel, find_channel, wait_for_payout};
+use crate::network::{Network, Node, PAYMENT_ID, get_text};
+use crate::outcomes::wipe_store;
+use crate::process::{Exit, Process, assert_contains, wait_until};
+
+/// A copy of a directory of one node.
+struct Backup {
+    directory: PathBuf,
+    node_index: usize,
+}
+
+impl Backup {
+    fn create(network: &mut Network, node_index: usize, directory: PathBuf) -> Self {
+        network.wait_until_idle();
+        network.nodes[node_index].kill();
+        let paths = [&directory, &directory.with_extension("backup")];
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        network.nodes[node_index].start();
+        network.wait_until_idle();
+        Self { directory, node_index }
+    }
+
+    fn create_of_store(network: &mut Network, node_index: usize) -> Self {
+        Self::create(network, node_index, network.nodes[node_index].home.get_data_directory())
+    }
+
+    fn restore(self, network: &mut Network) {
+        network.nodes[self.node_index].kill();
+        fs::remove_dir_all(&self.directory).unwrap();
+        fs::rename(self.directory.with_extension("backup"), &self.directory).unwrap();
+        network.nodes[self.node_index].start();
+    }
+}
+
+fn wait_for_history(node: &Node, expected: &str) {
+    wait_until(&format!("the history is {expected}"), || {
+        send_request(node, "GET", "/v1/info", "").parse_json()["history"] == expected
+    });
+}
+
+#[test]
+fn repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    let backup = Backup::create_of_store(&mut network, 0);
+    let ids = ["0", "1", "2"].map(|digit| digit.repeat(32));
+    let pay = |node: &Node, id: &str, options: &[&str]| {
+        node.run(&[&["pay", &address, "4.00", "--id", id], options].concat())
+    };
+    for id in &ids {
+        pay(&network.nodes[0], id, &[]).expect_code(0);
+    }
+    // A channel keeps its latest receipt, which a restored node finds there.
+    network.pay_invoice(0, 1, "1.00");
+    let balances = network.get_idle_balances();
+    network.nodes[1].kill();
+    backup.restore(&mut network);
+
+    for (id, option) in ids.iter().zip([&[][..], &["--repeat"], &["--first"]]) {
+        network.nodes[0].run(&["status", id]).expect_error(4, "cannot know");
+        let exit = pay(&network.nodes[0], id, &[option, &["--timeout", "1"]].concat());
+        assert_contains(&exit.expect_code(4).stdout, "Recovering");
+    }
+    network.nodes[1].start();
+    for id in &ids {
+        network.nodes[0].wait_for_payment_status(id, "saved");
+    }
+    assert_eq!(network.get_idle_balances(), balances);
+}
+
+#[test]
+fn batch_is_refused_on_a_disk_from_before_its_payment_and_the_close_of_its_channel() {
+    for is_whole_home in [false, true] {
+        let mut network = Network::start(3, &[[0, 1], [1, 2], [0, 2]]);
+        let path = network.directory.path().join("list.csv");
+        fs::write(&path, format!("address,amount\n{},10\n", network.nodes[1].get_address()))
+            .unwrap();
+        let run_batch = |node: &Node, timeout_s: &str| {
+            node.run(&["pay-all", path.to_str().unwrap(), "--batch", "A", "--timeout", timeout_s])
+        };
+        network.nodes[1].kill();
+        run_batch(&network.nodes[0], "1").expect_code(3);
+        network.nodes[1].start();
+        let data = network.nodes[0].home.get_data_directory();
+        let directory = if is_whole_home { data.parent().unwrap().to_owned() } else { data };
+        let backup = Backup::create(&mut network, 0, directory);
+        run_batch(&network.nodes[0], "30").expect_code(0);
+        // The payout then equals the balance in the backup.
+        network.pay_invoice(1, 0, "10.00");
+        network.wait_until_idle();
+        network.start_ledger();
+        close_channel(&network, [0, 1], &["--force"]);
+        wait_for_payout(&network, [0, 1]);
+
+        backup.restore(&mut network);
+        network.nodes[0].run_json(&["channel", "sync"]);
+        run_batch(&network.nodes[0], "30").expect_error(1, "has lost history");
+    }
+}
+
+#[test]
+fn lost_history_does_not_affect_later_sales_and_payments() {
+    let mut network = Network::start_line(2);
+    let old_sale = get_text(&network.pay_invoice(0, 1, "2.00")["receipt"]);
+    for index in [0, 1] {
+        network.wait_until_idle();
+        wipe_store(&mut network.nodes[index]);
+        network.wait_until_idle();
+        wait_for_history(&network.nodes[index], "lost");
+    }
+    let address = network.nodes[1].get_address();
+    let new_sales =
+        [network.pay_invoice(0, 1, "3.00"), network.nodes[0].run_json(&["pay", &address, "4.00"])];
+    network.nodes[1].kill();
+    network.nodes[0].run(&["pay", &address, "1.00", "--timeout", "1"]).expect_code(3);
+    network.nodes[1].start();
+    network.wait_until_idle();
+    for sale in new_sales {
+        network.nodes[1].run(&["refund", &get_text(&sale["id"])]).expect_code(0);
+    }
+    network.nodes[1].run(&["refund", &old_sale]).expect_error(1, "has lost history");
+    network.nodes[1].run(&["refund", &old_sale, "--force"]).expect_code(0);
+}
+
+#[test]
+fn restored_wallet_pays_a_chosen_id_from_a_reservation() {
+    let mut network = Network::start_line(3);
+    wipe_store(&mut network.nodes[0]);
+    network.wait_until_idle();
+    let (payer, address) = (&network.nodes[0], network.nodes[2].get_address());
+    wait_for_history(payer, "lost");
+    let reservation = payer.run_json(&["reservation", "open", &address, "20.00"]);
+    let payment = payer.run_json(&["pay", &address, "1.00", "--id", PAYMENT_ID]);
+    assert_eq!(payment["reservation_id"], reservation["id"]);
+}
+
+#[test]
+fn payment_with_an_open_lock_fails_when_the_last_channel_closes() {
+    let mut network = Network::start_line(2);
+    let address = network.nodes[1].get_address();
+    network.nodes[1].kill();
+    let arguments = ["pay", &address, "1.00", "--id", PAYMENT_ID, "--timeout", "3600"];
+    let _command = Process::spawn(network.nodes[0].create_command(&arguments));
+    wait_until("the lock is signed", || !find_channel(&network, 0, 1)["locks"][0].is_null());
+    close_channel(&network, [0, 1], &[]);
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
+}
+
+#[test]
+fn node_exits_if_the_last_page_of_its_log_is_zeroed() {
+    const PAGE_BYTES: usize = 4096;
+    let mut network = Network::start_line(2);
+    let path = network.nodes[1].home.get_store_path();
+    let before = fs::read(&path).unwrap();
+    network.pay_invoice(0, 1, "1.00");
+    network.wait_until_idle();
+    network.nodes[1].kill();
+    let mut bytes = fs::read(&path).unwrap();
+    let mut pages = bytes.chunks_mut(PAGE_BYTES).zip(before.chunks(PAGE_BYTES));
+    pages.rfind(|(page, old_page)| page != old_page).unwrap().0.fill(0);
+    fs::write(&path, bytes).unwrap();
+    Exit::run(&mut network.nodes[1].create_command(&["node"])).expect_error(1, "is damaged");
+}
