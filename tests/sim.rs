@@ -273,3 +273,13 @@ fn payment_that_needs_the_reserved_money_gets_it_back() {
     let report = std::fs::read_to_string(directory.path().join("out/report.json")).unwrap();
     assert!(report.contains("\"virtual_channel_count\": 1,"));
 }
+
+#[test]
+fn past_purchases_let_the_first_payment_of_the_storm_do_without_relays() {
+    let directory = write_chain("1,0,4,100,20,invoice\n", "");
+    edit_scenario(&directory, "contacts.csv", "0,200,0,1\n0,200,1,2\n0,200,2,3\n0,200,3,4\n", "");
+    assert_eq!(simulate_town(&directory, &["status"]), ["failed"]);
+    let path = directory.path().join("town/past_purchases.csv");
+    std::fs::write(path, "payer,payee,amount\n0,4,100\n").unwrap();
+    assert_eq!(simulate_town(&directory, &["status"]), ["saved"]);
+}

@@ -271,3 +271,23 @@ fn demo_shows_a_payment_a_crash_a_failure_and_the_close() {
     assert_eq!(town.read_column("results.csv", "hop_count")[0], "4");
     assert_eq!(town.list_processes(""), []);
 }
+
+#[test]
+fn past_purchases_open_a_reservation_before_the_storm() {
+    let town = Town::create(6, "2,0,4,100,60,invoice\n", "0,2,reboot,600,\n");
+    let path = town.get_path("scenario/scenario.toml");
+    let settings = std::fs::read_to_string(&path).unwrap();
+    let settings = settings.lines().filter(|line| !line.contains("pre_storm_s"));
+    let settings = Vec::from_iter(["pre_storm_s = 20"].into_iter().chain(settings)).join("\n");
+    std::fs::write(path, settings).unwrap();
+    let path = town.get_path("scenario/past_purchases.csv");
+    std::fs::write(path, "payer,payee,amount\n0,4,100\n").unwrap();
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "status"), ["saved"]);
+    let history = town.read_history();
+    let is_reservation =
+        |it: &Entry| matches!(it, Entry::Node { event: NodeEvent::Reservation { .. }, .. });
+    assert!(
+        history.iter().take_while(|it| !matches!(it, Entry::Request { .. })).any(is_reservation)
+    );
+}

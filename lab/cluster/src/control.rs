@@ -46,9 +46,9 @@ pub(crate) struct Assignment {
 
 /// Returns a digest of the parts of `scenario` that a share acts on.
 pub(crate) fn compute_digest(scenario: &Scenario) -> String {
-    let Scenario { settings, channels, payments, faults, .. } = scenario;
+    let Scenario { settings, channels, payments, faults, past_purchases, .. } = scenario;
     let kinds: Vec<_> = scenario.nodes.iter().map(|node| node.kind).collect();
-    let text = format!("{:?}", (settings, kinds, channels, payments, faults));
+    let text = format!("{:?}", (settings, kinds, channels, payments, faults, past_purchases));
     meshpay_protocol::codec::hash("cluster-scenario", &text).to_string()
 }
 

@@ -8,6 +8,7 @@ mod log;
 mod node;
 mod payee;
 mod payer;
+mod preparation;
 mod run;
 mod supervisor;
 mod survey;

@@ -330,3 +330,21 @@ fn bluetooth_options_select_the_radios_and_the_backbone_inherits_other_keys() {
     let [link, backbone] = Scenario::load(directory.path()).unwrap().settings.list_radios();
     assert_eq!((link.rate_bps, backbone), (250_000, LinkSettings { rate_bps: 5, ..link }));
 }
+
+#[test]
+fn past_purchases_change_no_other_file_and_survive_a_round_trip() {
+    for preset in [Preset::ScatteredDays, Preset::TenDays] {
+        let (node_count, duration_s) = (Some(210), Some(7200.0));
+        let options =
+            GeneratorOptions { node_count, duration_s, ..GeneratorOptions::new(preset, 3) };
+        let prepared_options = GeneratorOptions { has_past_purchases: true, ..options.clone() };
+        let directory = tempfile::tempdir().unwrap();
+        let [plain, mut prepared] = [options, prepared_options].map(|options| {
+            generate_scenario(&options).unwrap().write(directory.path()).unwrap();
+            Scenario::load(directory.path()).unwrap()
+        });
+        let purchase_count = std::mem::take(&mut prepared.past_purchases).len();
+        assert!((1200..1800).contains(&purchase_count), "{preset:?} has {purchase_count} rows");
+        assert!(plain == prepared, "{preset:?} differs in another file");
+    }
+}

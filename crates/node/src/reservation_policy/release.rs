@@ -183,10 +183,13 @@ impl Node {
         views.map(get_unspent).sum()
     }
 
-    /// Whether `view` has a funding lock, and its first hop may be in reach.
+    /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
     fn may_return_money(&self, now: Instant, view: &ReservationView) -> bool {
         view.path.as_ref().is_some_and(|path| {
-            self.mesh.estimate_path(now, path.nodes[0], None) != PathEstimate::Unreachable
+            let may_be_live =
+                |node| self.mesh.estimate_path(now, node, None) != PathEstimate::Unreachable;
+            self.has_internet_link(now, path.nodes[0])
+                || may_be_live(path.nodes[0]) && may_be_live(view.peer.to_address())
         })
     }
 

@@ -40,7 +40,8 @@ impl Site {
 
     pub(super) async fn list_addresses(&self) -> BTreeMap<NodeId, String> {
         let payments = self.scenario.payments.iter().filter(|it| it.method == Method::Address);
-        let payees: &BTreeSet<_> = &payments.map(|payment| payment.payee).collect();
+        let past_payees = self.scenario.past_purchases.iter().map(|purchase| purchase.payee);
+        let payees = &BTreeSet::from_iter(payments.map(|payment| payment.payee).chain(past_payees));
         let addresses = self.survey_nodes(CONCURRENCY, |node| async move {
             if !payees.contains(&node.id) {
                 return Ok(None);

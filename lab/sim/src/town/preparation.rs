@@ -14,14 +14,15 @@ const STEP_US: i64 = 400_000;
 
 impl Town<'_> {
     pub(super) fn schedule_preparation(&mut self) {
-        let start_us = -self.scenario.settings.pre_storm_us.cast_signed().max(2 * STEP_US + 1);
+        let start_us = -self.scenario.settings.pre_storm_us.cast_signed();
+        if self.scenario.past_purchases.is_empty() || start_us + 2 * STEP_US >= 0 {
+            return;
+        }
         let payees = self.scenario.past_purchases.iter().map(|purchase| purchase.payee);
         for node in BTreeSet::from_iter(payees) {
             self.tasks.push(start_us + STEP_US, Task::FetchAddress { node });
         }
-        if !self.scenario.past_purchases.is_empty() {
-            self.tasks.push(start_us + 2 * STEP_US, Task::Prepare);
-        }
+        self.tasks.push(start_us + 2 * STEP_US, Task::Prepare);
     }
 }
 

@@ -1,0 +1,42 @@
+//! Gives each payer's past purchases to its wallet before the storm.
+
+use std::sync::Arc;
+
+use meshpay_history::Time;
+use meshpay_runtime::model::{PastPurchase, PrepareRequest};
+use meshpay_scenario::NodeId;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Run;
+use super::payer::RETRY_INTERVAL;
+
+impl Run {
+    pub(super) fn spawn_preparations(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
+        let state = self.log.lock_state();
+        for (payer, rows) in self.scenario.group_past_purchases() {
+            let purchases = rows.into_iter().filter_map(|row| {
+                let payee = state.addresses.get(&row.payee)?.clone();
+                Some(PastPurchase { payee, amount_cents: row.amount_cents })
+            });
+            if self.nodes.contains_key(&payer) {
+                let request = PrepareRequest { purchases: purchases.collect(), is_dry_run: false };
+                tasks.spawn(self.clone().prepare_wallet(payer, request));
+            }
+        }
+    }
+
+    /// Makes `request` once `payer` has an internet link. The nodes get theirs one after another.
+    async fn prepare_wallet(self: Arc<Self>, payer: NodeId, request: PrepareRequest) {
+        let client = &self.nodes[&payer].client;
+        self.clock.sleep_until(Time(0).subtract_us(self.scenario.settings.pre_storm_us)).await;
+        while self.clock.get_time() < Time(0) {
+            if client.get_info().await.is_ok_and(|info| info.statistics.link_count > 0)
+                && client.prepare_for_outage(&request).await.is_ok()
+            {
+                return;
+            }
+            sleep(10 * RETRY_INTERVAL).await;
+        }
+    }
+}
