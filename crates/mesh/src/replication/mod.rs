@@ -201,7 +201,7 @@ impl Replicator {
         let is_urgent = replica.is_urgent(to_seconds(now))
             || replica.is_near(to_seconds(now))
             || self.sessions.iter().any(|session| session.neighbor == replica.destination);
-        let delay = if is_urgent { exchange::URGENT_DELAY } else { batch_delay / 4 };
+        let delay = if is_urgent { exchange::URGENT_DELAY } else { batch_delay / 20 };
         schedule_earliest(&mut self.flush_at, now + delay);
         Some(id)
     }

@@ -65,6 +65,10 @@ impl Replicator {
             let share = get_usable_share(replica, budget_share);
             let slack_s = (holder.slack_s as f32 * share) as Seconds;
             let is_live = age_s <= max_live_age_s;
+            let is_urgent = !is_congested
+                && (replica.makes_progress(age_s)
+                    || replica.is_urgent(now_s)
+                    || replica.is_near(now_s));
             let is_spreading = replica.apply_gradient(Holder { slack_s, ..holder }, age_s);
             let previous_scan_at = std::mem::replace(&mut replica.scanned_at, now_s);
             replica.is_at_kiosk &= self.attached_at <= previous_scan_at;
@@ -88,8 +92,7 @@ impl Replicator {
                     && (is_delivery || session.bit & bits != 0)
                 {
                     replica.offered_bits |= session.bit;
-                    session.is_urgent |= is_delivery
-                        || !is_congested && (replica.is_urgent(now_s) || replica.is_near(now_s));
+                    session.is_urgent |= is_delivery || is_urgent;
                     session.unlisted_ids.push(replica.id);
                 }
             }

@@ -306,6 +306,12 @@ impl Replica {
             * (BASE_IDLE_TIME_S + (self.best_age_s + self.get_radius_s(now)).min(MAX_IDLE_BONUS_S))
     }
 
+    /// Whether a holder with `age_s` is the nearest so far. Most contacts last seconds, so such a
+    /// replica does not wait for a batch.
+    pub fn makes_progress(&self, age_s: Seconds) -> bool {
+        age_s < self.best_age_s
+    }
+
     /// Whether a person still waits for the replica.
     pub fn is_urgent(&self, now: Seconds) -> bool {
         self.is_marked_urgent && now - self.created_at <= MAX_URGENT_AGE_S
