@@ -251,6 +251,7 @@ impl Checker {
                 append_interval(&mut node.outages, time, Time::MAX);
                 let is_disk_lost = kind != FaultKind::Reboot;
                 node.disk_loss_times.extend(is_disk_lost.then_some(time));
+                node.stale_disk_times.extend((kind == FaultKind::StaleDisk).then_some(time));
                 states::handle_power_loss(&mut self.run, node_id, time, is_disk_lost);
             }
         }

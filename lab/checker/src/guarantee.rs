@@ -207,10 +207,10 @@ fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time)
     })
 }
 
-/// Returns a fault, up to `time`, that kept a channel from telling the payee of `request` that it
-/// has lost the invoice with its disk (S10).
+/// Returns a fault, up to `time`, that kept a channel from telling the payee of `request` that its
+/// copy of the invoice is old. A store without the invoice needs no channel to tell (S10).
 fn find_till_fault(run: &Run, request: &Request, time: Time) -> Option<String> {
     let payee = run.get_node(request.payee);
-    payee.find_disk_loss(request.time).filter(|&loss_time| loss_time <= time)?;
+    payee.stale_disk_times.iter().find(|it| (request.time..=time).contains(it))?;
     payee.channel_indices.iter().find_map(|&index| run.channels[index].find_fault(time))
 }

@@ -180,10 +180,21 @@ impl Run {
         self.iter_hash_nodes(hash).all(|node| self.is_honest(node))
     }
 
-    /// Returns whether every node that handles the locks with `hash`, or another part of their
-    /// set, is cooperative.
+    /// Returns whether every node that handles the locks with `hash` is cooperative. The other parts
+    /// of their set count only if the payee lost power while one of its locks was open (M2).
     pub(crate) fn is_hash_cooperative(&self, hash: Fingerprint) -> bool {
-        let hashes = self.list_set(hash).into_iter().map(|part| part.hash).chain([hash]);
+        let mut parts = self.list_set(hash);
+        let is_recovered = |lock: &Lock| {
+            let outage = self.get_node(lock.receiver).find_outage(lock.sign_time);
+            let close_time = lock.ends[1].close_time.unwrap_or(Time::MAX);
+            self.find_request(lock).is_some_and(|request| request.payee == lock.receiver)
+                && (lock.ends[1].recover_time.is_some()
+                    || outage.is_some_and(|(start, _)| start <= close_time))
+        };
+        if !parts.iter().flat_map(|part| self.iter_locks(part.hash)).any(is_recovered) {
+            parts.clear();
+        }
+        let hashes = parts.into_iter().map(|part| part.hash).chain([hash]);
         hashes.flat_map(|hash| self.iter_hash_nodes(hash)).all(|node| self.is_cooperative(node))
     }
 
@@ -215,6 +226,8 @@ pub(crate) struct Node {
     /// When its wall clock was wrong; disjoint and sorted.
     pub skews: Vec<(Time, Time)>,
     pub disk_loss_times: Vec<Time>,
+    /// The disk losses that left an older copy.
+    pub stale_disk_times: Vec<Time>,
     /// When each lock on its channels was signed, and when each closed; both sorted.
     pub lock_times: [Vec<Time>; 2],
 }

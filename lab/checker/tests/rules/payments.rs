@@ -318,13 +318,18 @@ fn unknown_payment_needs_the_disk_loss_of_both_parties() {
 }
 
 #[test]
-fn paid_invoice_may_be_forgotten_only_if_the_channel_peer_lost_its_disk_too() {
+fn paid_invoice_may_expire_only_on_an_old_disk_whose_channel_peer_lost_its_disk_too() {
+    use FaultKind::{EmptyDisk, Reboot, StaleDisk};
     use meshpay_history::InvoiceStatus::{Expired, Paid};
-    for (kind, expected) in [(FaultKind::EmptyDisk, &[][..]), (FaultKind::Reboot, &[FinalInvoice])]
-    {
+    for (kind, payee_kind, expected) in [
+        (EmptyDisk, StaleDisk, &[][..]),
+        (EmptyDisk, EmptyDisk, &[FinalInvoice]),
+        (Reboot, StaleDisk, &[FinalInvoice]),
+        (Reboot, EmptyDisk, &[FinalInvoice]),
+    ] {
         let mut history = History::new_saved();
         history.push(Entry::Invoice { index: 0, status: Paid }).set_time(5.0);
-        history.restart_node(RELAY, kind).restart_node(PAYEE, FaultKind::EmptyDisk);
+        history.restart_node(RELAY, kind).restart_node(PAYEE, payee_kind);
         history.push(Entry::Invoice { index: 0, status: Expired }).close_channels();
         history.assert_violations(expected);
     }

@@ -2,7 +2,8 @@
 
 use meshpay_conformance::{Status, TIMEOUT};
 use meshpay_protocol::HistoryState::{Complete, Lost, Unverified};
-use meshpay_protocol::{Activity, IdUse, PaymentStatus};
+use meshpay_protocol::limits::INCOMPLETE_SET_TIMEOUT;
+use meshpay_protocol::{Activity, HistoryScope, IdUse, PaymentStatus};
 
 use crate::*;
 
@@ -187,4 +188,149 @@ fn old_store_shows_the_ledgers_balances_without_its_own_outdated_locks() {
     let view = world.get_channel(RELAY_1, PAYER);
     assert_eq!((view.own_balance, view.peer_balance), (newest.peer_balance, newest.own_balance));
     assert_eq!((view.locks.len(), view.funding.unattributed_amount), (0, newest.locks[0].amount));
+}
+
+#[test]
+fn unmarked_repeat_on_an_old_disk_that_is_cut_off_waits_through_further_boots() {
+    for lose_disk in [World::restore, World::wipe, World::restore_key] {
+        let mut world = create_forgotten_payment();
+        lose_disk(&mut world, PAYER);
+        assert!(!world.is_not_found(PAYMENT));
+        world.resend_payment(PAYMENT, AMOUNT);
+        let mut rebooted = world.clone();
+        world.advance_time(TIMEOUT);
+        rebooted.deliver_channel_messages();
+        rebooted.reboot(PAYER);
+        rebooted.deliver_channel_messages();
+        for mut world in [world, rebooted] {
+            assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+            world.assert_heals();
+            assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+        }
+    }
+}
+
+#[test]
+fn request_that_a_power_loss_dropped_fails_without_the_payee() {
+    for id_use in [IdUse::Repeat, IdUse::Unspecified] {
+        let mut world = create_line();
+        world.set_stalled(PAYER, true);
+        world.start_payment([PAYER, PAYEE], AMOUNT, None);
+        world.reboot(PAYER);
+        world.request_payment_as(PAYMENT, id_use);
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+        world.deliver_channel_messages();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+    }
+}
+
+#[test]
+fn close_shows_lost_history_although_the_payout_equals_the_stored_balance() {
+    for has_peer_submitted in [false, true] {
+        for boot in [World::restore, World::restore_store] {
+            let mut world = create_line();
+            world.back_up(PAYER);
+            for path in [[PAYER, RELAY_1], [RELAY_1, PAYER]] {
+                world.pay(&path, AMOUNT);
+                world.deliver_all();
+            }
+            world.close_channel(PAYER, RELAY_1, true);
+            world.visit_ledger(PAYER);
+            if has_peer_submitted {
+                world.visit_ledger(RELAY_1);
+                world.visit_ledger(PAYER);
+            }
+            boot(&mut world, PAYER);
+            assert_ne!(world.get_engine(PAYER).get_history_state(), Complete);
+            world.visit_ledger(PAYER);
+            assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
+        }
+    }
+}
+
+#[test]
+fn losses_before_a_payment_do_not_make_it_unknown() {
+    let mut world = create_forgotten_payment();
+    world.reopen_channel([PAYER, RELAY_1]);
+    for node in [PAYER, PAYEE] {
+        world.wipe(node);
+        world.deliver_all();
+        world.visit_ledger(node);
+    }
+    let payment = world.pay(&PATH, AMOUNT);
+    world.reboot(PAYER);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(payment), Some(Status::Failed));
+}
+
+#[test]
+fn reservation_leaves_only_the_payments_to_its_beneficiary_in_doubt() {
+    let mut world = create_line();
+    world.reserve(&PATH, 100);
+    world.deliver_all();
+    world.reboot(PAYER);
+    world.deliver_channel_messages();
+    let states = [PAYEE, RELAY_2].map(|payee| {
+        let scope = HistoryScope::Sent(Some(world.get_identity(payee).address()));
+        world.get_engine(PAYER).confirm_unpaid(scope).err()
+    });
+    assert_eq!(states, [Some(Unverified), None]);
+}
+
+#[test]
+fn lost_invoice_is_not_denied_although_the_channel_peer_lost_its_disk_too() {
+    let mut world = create_line();
+    let (invoice, foreign_invoice) =
+        (world.create_invoice(PAYEE, AMOUNT), world.create_invoice(PAYER, AMOUNT));
+    world.pay_invoice(&PATH, AMOUNT, Some(invoice));
+    world.deliver_all();
+    world.wipe(RELAY_2);
+    world.wipe(PAYEE);
+    world.deliver_all();
+    let engine = world.get_engine(PAYEE);
+    assert_eq!(engine.confirm_no_invoice(invoice), Err(Lost));
+    assert!(engine.confirm_no_invoice(foreign_invoice).is_ok());
+}
+
+/// Half of the payment is locked up to the payee and accepted.
+fn create_incomplete_set() -> World {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.start_part(PAYMENT, &PATH, AMOUNT / 2);
+    world.deliver_all();
+    world
+}
+
+#[test]
+fn close_of_the_last_channel_fails_the_payment_at_once_and_releases_its_parts() {
+    for [closer, peer] in [[PAYER, RELAY_1], [RELAY_1, PAYER]] {
+        let mut world = create_incomplete_set();
+        world.close_channel(closer, peer, false);
+        world.deliver_all();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+        assert!(PATH.windows(2).all(|ends| count_locks(&world, ends[0], ends[1]) == 0));
+    }
+}
+
+#[test]
+fn attempt_in_flight_gets_two_seconds_after_the_close_of_the_last_channel() {
+    for (delay_s, expected) in [(1, Status::Saved), (2, Status::Failed)] {
+        let mut world = create_locked();
+        world.close_channel(PAYER, RELAY_1, false);
+        world.advance_time(std::time::Duration::from_secs(delay_s));
+        world.deliver_all();
+        assert_eq!(world.get_status(PAYMENT), Some(expected));
+    }
+}
+
+#[test]
+fn incomplete_set_is_released_before_the_deadline_and_the_payment_goes_on() {
+    let mut world = create_incomplete_set();
+    world.advance_time(INCOMPLETE_SET_TIMEOUT);
+    world.deliver_all();
+    assert!(PATH.windows(2).all(|ends| count_locks(&world, ends[0], ends[1]) == 0));
+    world.start_attempt(PAYMENT, &PATH);
+    world.deliver_all();
+    assert_eq!(world.assert_heals(), PAID);
 }
