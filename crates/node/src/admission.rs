@@ -72,10 +72,8 @@ mod tests {
 
     const RELAYED: LockOffer = LockOffer {
         peer: Address([1; 6]),
-        payee: Address([2; 6]),
         amount: Amount(100),
         is_own: false,
-        remaining_hop_count: 1,
         time_left: Duration::from_secs(1000),
         is_resumed: true,
         pending_duration: Duration::ZERO,

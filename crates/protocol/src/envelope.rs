@@ -7,7 +7,10 @@
 //! A *compact* envelope holds an [`Update`] without the boot nonce and the echoed token (S1). Both
 //! enter its key instead, so it opens only within the session for which it was sealed.
 
+mod pseudonym;
+
 use meshpay_base::Address;
+pub use pseudonym::{ANONYMOUS_KIND, Pseudonym, REPLY_KIND};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, decode, encode, encode_versioned, hash};
@@ -64,12 +67,13 @@ pub struct Sealer {
     identity: Identity,
     boot_nonce: BootNonce,
     counter: u64,
+    random_count: u64,
 }
 
 impl Sealer {
     /// `boot_nonce` must be random and used for no other `Sealer`.
     pub fn new(identity: Identity, boot_nonce: BootNonce) -> Self {
-        Self { identity, boot_nonce, counter: 0 }
+        Self { identity, boot_nonce, counter: 0, random_count: 0 }
     }
 
     /// Encrypts `plaintext` for `receiver`. Returns `None` if `receiver` is not a valid key.

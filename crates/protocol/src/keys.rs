@@ -3,18 +3,27 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use chacha20::ChaCha20;
+use chacha20::cipher::{KeyIvInit, StreamCipher};
 use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit};
+use curve25519_dalek::Scalar;
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use hkdf::Hkdf;
+use hmac::{Hmac, Mac as _};
 use meshpay_base::{Address, define_bytes};
+use serde::Serialize;
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::codec::{Digest, hash};
+use crate::codec::{Digest, encode, hash};
 
 /// The number of pairwise keys that an identity caches.
 const PAIR_KEY_CACHE_SIZE: usize = 4096;
+
+/// The length of a truncated HMAC. Each forgery attempt costs a message, and none can move money.
+pub const MAC_BYTES: usize = 8;
+pub(crate) type Mac = [u8; MAC_BYTES];
 
 define_bytes! {
     /// The Ed25519 public key of a node or of the ledger.
@@ -45,7 +54,7 @@ impl NodeKey {
         self.decompress().is_some()
     }
 
-    fn decompress(&self) -> Option<VerifyingKey> {
+    pub(crate) fn decompress(&self) -> Option<VerifyingKey> {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
     }
 }
@@ -109,6 +118,21 @@ impl Identity {
         Some(key)
     }
 
+    /// A hash of `value` that only this identity can compute.
+    pub fn derive_private_digest<T: Serialize + ?Sized>(&self, domain: &str, value: &T) -> Digest {
+        let hmac = create_hmac(self.secrets.signing_key.as_bytes(), domain, &[&encode(value)]);
+        Digest(hmac.finalize().into_bytes().into())
+    }
+
+    /// The secret that this identity shares with the holder of `one_time_key`. It is not cached.
+    pub(crate) fn agree_secret(&self, one_time_key: &NodeKey) -> Option<SharedSecret> {
+        SharedSecret::agree(&self.to_scalar(), one_time_key, [*one_time_key, self.key])
+    }
+
+    pub(crate) fn to_scalar(&self) -> Zeroizing<Scalar> {
+        Zeroizing::new(self.secrets.signing_key.to_scalar())
+    }
+
     fn derive_pair_key(&self, other: &NodeKey) -> Option<Zeroizing<[u8; 32]>> {
         let mut cache = self.secrets.pair_keys.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(pair_key) = cache.get(other) {
@@ -145,6 +169,57 @@ impl Eq for Identity {}
 impl std::hash::Hash for Identity {
     fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
         self.key.hash(hasher);
+    }
+}
+
+fn create_hmac(key: &[u8; 32], domain: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
+    let hmac = Hmac::new_from_slice(key).expect("HMAC takes a key of any length");
+    let prefix: [&[u8]; 3] = [b"meshpay/1/", domain.as_bytes(), &[0]];
+    prefix.iter().chain(parts).fold(hmac, |hmac, part| hmac.chain_update(part))
+}
+
+/// What the holder of a one-time key shares with one node.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SharedSecret(pub(crate) [u8; 32]);
+
+impl SharedSecret {
+    /// Diffie-Hellman of `scalar` and `other`. `keys` are the one-time key and the identity key.
+    pub(crate) fn agree(scalar: &Scalar, other: &NodeKey, keys: [NodeKey; 2]) -> Option<Self> {
+        // Clearing the cofactor keeps a key of mixed order from revealing bits of `scalar`.
+        let point = (other.decompress()?.to_edwards() * scalar).mul_by_cofactor();
+        Some(Self(hash("shared-secret", &(keys, point.compress().to_bytes())).0))
+    }
+
+    fn derive_key(&self, domain: &str, context: &[u8]) -> [u8; 32] {
+        create_hmac(&self.0, domain, &[b"key", context]).finalize().into_bytes().into()
+    }
+
+    /// XORs `bytes` with the ChaCha20 stream of `domain`.
+    pub(crate) fn apply_stream(&self, domain: &str, bytes: &mut [u8]) {
+        ChaCha20::new(&self.derive_key(domain, &[]).into(), &[0; 12].into()).apply_keystream(bytes);
+    }
+
+    pub(crate) fn compute_mac(&self, domain: &str, parts: &[&[u8]]) -> Mac {
+        Digest(self.start_mac(domain, parts).finalize().into_bytes().into()).truncate()
+    }
+
+    pub(crate) fn verify_mac(&self, domain: &str, parts: &[&[u8]], mac: &Mac) -> bool {
+        self.start_mac(domain, parts).verify_truncated_left(mac).is_ok()
+    }
+
+    fn start_mac(&self, domain: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
+        create_hmac(&self.0, domain, &[b"mac", &encode(parts)])
+    }
+
+    /// The cipher of `domain` and `context`. The caller must never use one nonce twice with it.
+    pub(crate) fn derive_cipher(&self, domain: &str, context: &[u8]) -> Cipher {
+        Cipher(ChaCha20Poly1305::new(&self.derive_key(domain, context).into()))
+    }
+}
+
+impl std::fmt::Debug for SharedSecret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SharedSecret")
     }
 }
 

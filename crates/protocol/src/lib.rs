@@ -2,6 +2,7 @@
 //! `docs/protocol.md` by their ids.
 
 mod amount;
+mod blinding;
 mod channel;
 pub mod clock;
 pub mod codec;
@@ -16,8 +17,10 @@ pub mod limits;
 mod lock;
 pub mod message;
 pub mod migration;
+pub mod onion;
 mod records;
 mod reservation;
+mod route;
 pub mod state;
 mod store;
 mod terms;
@@ -25,6 +28,7 @@ pub mod text;
 mod view;
 
 pub use amount::{Amount, FeePolicy};
+pub use blinding::{Blinding, End, OneTimeKey};
 pub use channel::UpdateError;
 pub use credential::Credential;
 pub use engine::{
@@ -33,9 +37,10 @@ pub use engine::{
     ViewError,
 };
 pub use failure::Party;
-pub use keys::{Identity, NodeKey, Signature};
-pub use lock::{ChannelId, Hop, Lock, LockDetails, LockReference, ReleaseCause, ReleaseReason};
+pub use keys::{Identity, MAC_BYTES, NodeKey, SharedSecret, Signature};
+pub use lock::{ChannelId, Hop, Lock, LockDetails, LockReference, ReleaseCause};
 pub use message::Message;
+pub use onion::RouteHop;
 pub use records::{
     Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceRecord, InvoiceState,
     InvoiceStatus, Order, Path, Payment, PaymentStatus,
@@ -43,6 +48,7 @@ pub use records::{
 pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
+pub use route::{ReleaseReason, Route};
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, hash_receipt,

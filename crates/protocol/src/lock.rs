@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::amount::{Amount, FeePolicy};
 use crate::codec::{decode, encode, hash};
 use crate::keys::{Cipher, Identity, NodeKey};
-use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_TIMEOUT};
+use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_PAYLOAD_BYTES, MAX_TIMEOUT};
+use crate::route::Route;
 use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
 
 define_bytes! {
@@ -39,10 +40,7 @@ pub struct Lock {
     pub condition: Condition,
     pub amount: Amount,
     pub deadline: Timestamp,
-    /// The hops after the receiver; empty when the receiver is the payee.
-    pub route: Vec<Hop>,
-    /// The offerer's incoming lock; absent when the offerer is the payer.
-    pub reference: Option<LockReference>,
+    pub route: Route,
     /// The payer's key, then an [`Offer`] that only payer and payee can read.
     pub payload: Vec<u8>,
 }
@@ -93,9 +91,37 @@ impl Default for LockDetails {
 }
 
 impl Lock {
-    /// The channel on which the offerer received this lock; `None` if the offerer is the payer.
-    pub(crate) fn get_source(&self) -> Option<ChannelId> {
-        self.reference.map(|reference| reference.channel)
+    /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
+    pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
+        self.route.get_next_hop(receiver, &self.condition.hash.0)
+    }
+
+    /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
+    pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
+        self.route.get_reference(offerer)
+    }
+
+    /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
+    pub fn to_forward(
+        &self,
+        relay: &Identity,
+        reference: Option<LockReference>,
+    ) -> Option<(Hop, Self)> {
+        let (hop, route) = self.route.to_forward(relay, &self.condition.hash.0, reference)?;
+        let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
+        Some((hop, Self { amount, route, payload, ..*self }))
+    }
+
+    /// The channel on which `offerer` received this lock; `None` if the lock is its own.
+    pub(crate) fn get_source(&self, offerer: &Identity) -> Option<ChannelId> {
+        self.get_reference(offerer).map(|reference| reference.channel)
+    }
+
+    /// Whether the amount, the route and the payload are within their limits.
+    pub fn is_well_formed(&self) -> bool {
+        self.amount > Amount::ZERO
+            && self.route.is_well_formed()
+            && self.payload.len() <= MAX_PAYLOAD_BYTES
     }
 
     /// Builds the payer's lock for `terms`. Returns `None` if the payee's key is invalid or the
@@ -125,8 +151,7 @@ impl Lock {
                 sum.checked_add(hop.fee)
             })?,
             deadline: terms.deadline,
-            route,
-            reference: None,
+            route: Route::Clear { hops: route, reference: None },
             payload: [&payer.key().0[..], &sealed].concat(),
         })
     }
@@ -167,13 +192,15 @@ impl Lock {
             hash: self.condition.hash,
             amount,
             deadline: self.deadline,
+            blinding: None,
         };
         (terms.to_digest() == self.condition.terms_hash).then_some((terms, details))
     }
 
     /// The fees of the remaining route.
     pub fn sum_fees(&self) -> Amount {
-        self.route.iter().map(|hop| hop.fee).sum()
+        let Route::Clear { hops, .. } = &self.route else { return Amount::ZERO };
+        hops.iter().map(|hop| hop.fee).sum()
     }
 
     /// The time at which the ledger refunds the lock unless its proof was filed (L1).
@@ -187,15 +214,7 @@ fn derive_cipher(own: &Identity, other: &NodeKey, condition: &Condition) -> Opti
     own.derive_cipher(other, &hash("payload", condition))
 }
 
-/// Why a lock was released, and where. It guides the next attempt and is never evidence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ReleaseReason {
-    pub cause: ReleaseCause,
-    /// The length of the route in the lock that the refusing node received.
-    pub remaining_hop_count: u8,
-}
-
-/// The cause in a [`ReleaseReason`].
+/// Why a node releases a lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReleaseCause {
     /// The balance on the next channel is too small.
@@ -233,6 +252,9 @@ pub enum ReleaseCause {
 }
 
 impl ReleaseCause {
+    /// The length of the longest encoding, that of [`Self::Fee`].
+    pub const MAX_ENCODED_BYTES: usize = 21;
+
     /// The name of the cause in histories and logs.
     pub fn as_str(&self) -> &'static str {
         match self {

@@ -153,20 +153,31 @@ pub struct CompactReceipt {
     pub hash: SecretHash,
     pub amount: crate::Amount,
     pub deadline: meshpay_base::Timestamp,
+    pub blinding: Option<crate::Blinding>,
     pub signature: Signature,
 }
 
 impl CompactReceipt {
     /// Drops the keys of `receipt`.
     pub fn new(receipt: &Receipt) -> Self {
-        let crate::Terms { payment_id, invoice_id, hash, amount, deadline, .. } = receipt.terms;
-        Self { payment_id, invoice_id, hash, amount, deadline, signature: receipt.signature }
+        let crate::Terms { payment_id, invoice_id, hash, amount, deadline, blinding, .. } =
+            receipt.terms;
+        Self {
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            signature: receipt.signature,
+        }
     }
 
     /// Restores the keys. The result is not verified.
     pub fn expand(self, payer: NodeKey, payee: NodeKey) -> Receipt {
-        let Self { payment_id, invoice_id, hash, amount, deadline, signature } = self;
-        let terms = crate::Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline };
+        let Self { payment_id, invoice_id, hash, amount, deadline, blinding, signature } = self;
+        let terms =
+            crate::Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding };
         Receipt { terms, signature }
     }
 }

@@ -17,10 +17,9 @@ pub use signed::{SignedState, hash_signed_state};
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingLock, FundingSet};
-use crate::limits::{
-    MAX_FUNDING_LOCK_COUNT, MAX_HOP_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES,
-};
-use crate::lock::{Lock, ReleaseReason};
+use crate::limits::{MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT};
+use crate::lock::Lock;
+use crate::route::ReleaseReason;
 use crate::terms::Proof;
 
 define_bytes! {
@@ -306,10 +305,7 @@ impl ChannelState {
             Err(ListError::ChannelClosing)
         } else if lock_count >= MAX_LOCK_COUNT {
             Err(ListError::TooManyLocks)
-        } else if lock.amount == Amount::ZERO
-            || lock.route.len() >= MAX_HOP_COUNT
-            || lock.payload.len() > MAX_PAYLOAD_BYTES
-        {
+        } else if !lock.is_well_formed() {
             Err(ListError::MalformedLock)
         } else {
             Ok(())

@@ -4,6 +4,7 @@ use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
+use crate::blinding::{Blinding, End};
 use crate::codec::{Digest, hash};
 use crate::keys::{Identity, NodeKey, Signature};
 
@@ -33,6 +34,7 @@ impl Secret {
 
 /// What the payer offers the payee in one attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "TermsEncoding", into = "TermsEncoding")]
 pub struct Terms {
     pub payer: NodeKey,
     pub payee: NodeKey,
@@ -43,12 +45,54 @@ pub struct Terms {
     /// What the payee receives, in all parts together if the payment is split (M1).
     pub amount: Amount,
     pub deadline: Timestamp,
+    /// Gives the payee's one-time key, and keeps a relay from guessing the terms by their hash. Absent in
+    /// terms of formats 1 and 2, whose receipt the payee signed with its identity key.
+    pub blinding: Option<Blinding>,
+}
+
+type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Amount, Timestamp);
+
+/// The first two variants encode like the optional invoice id of formats 1 and 2, whose receipts
+/// therefore stay valid.
+#[derive(Serialize, Deserialize)]
+enum OptionalTerms {
+    None,
+    Invoice(InvoiceId),
+    Blinded(Option<InvoiceId>, Blinding),
+}
+
+impl From<Terms> for TermsEncoding {
+    fn from(terms: Terms) -> Self {
+        let Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding } =
+            terms;
+        let optional = match blinding {
+            Some(blinding) => OptionalTerms::Blinded(invoice_id, blinding),
+            None => invoice_id.map_or(OptionalTerms::None, OptionalTerms::Invoice),
+        };
+        (payer, payee, payment_id, optional, hash, amount, deadline)
+    }
+}
+
+impl From<TermsEncoding> for Terms {
+    fn from((payer, payee, payment_id, optional, hash, amount, deadline): TermsEncoding) -> Self {
+        let (invoice_id, blinding) = match optional {
+            OptionalTerms::None => (None, None),
+            OptionalTerms::Invoice(id) => (Some(id), None),
+            OptionalTerms::Blinded(id, blinding) => (id, Some(blinding)),
+        };
+        Self { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
+    }
 }
 
 impl Terms {
     /// The terms hash. Every lock of the attempt carries it.
     pub fn to_digest(&self) -> Digest {
         hash("terms", self)
+    }
+
+    /// The key that signs the receipt. `None` if the payee's key is invalid.
+    pub fn derive_receipt_key(&self) -> Option<NodeKey> {
+        self.blinding.map_or(Some(self.payee), |it| it.blind_key(End::Payee, &self.payee))
     }
 }
 
@@ -67,7 +111,11 @@ pub struct Receipt {
 impl Receipt {
     /// Signs `terms` as their payee.
     pub fn sign(payee: &Identity, terms: Terms) -> Self {
-        let signature = payee.sign(&hash_receipt(&terms.hash, &terms.to_digest()));
+        let digest = hash_receipt(&terms.hash, &terms.to_digest());
+        let signature = match terms.blinding {
+            Some(blinding) => blinding.blind_identity(End::Payee, payee).sign(&digest),
+            None => payee.sign(&digest),
+        };
         Self { terms, signature }
     }
 
@@ -75,7 +123,7 @@ impl Receipt {
     #[must_use]
     pub fn verify(&self) -> bool {
         let digest = hash_receipt(&self.terms.hash, &self.terms.to_digest());
-        self.terms.payee.verify(&digest, &self.signature)
+        self.terms.derive_receipt_key().is_some_and(|key| key.verify(&digest, &self.signature))
     }
 }
 
@@ -92,6 +140,7 @@ pub struct Proof {
 pub struct Condition {
     pub hash: SecretHash,
     pub terms_hash: Digest,
+    /// The key that signs the receipt.
     pub payee: NodeKey,
 }
 

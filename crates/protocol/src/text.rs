@@ -229,6 +229,7 @@ mod tests {
             hash: SecretHash([4; 20]),
             amount: Amount(AMOUNT.into()),
             deadline: Timestamp(1_800_000_000),
+            blinding: None,
         };
         Receipt::sign(&payee, terms)
     }

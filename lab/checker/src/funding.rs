@@ -181,6 +181,9 @@ fn get_lock_index(run: &mut Run, report: &FundingReport) -> usize {
 pub(crate) fn handle_report(run: &mut Run, findings: &mut Findings, report: &FundingReport) {
     let FundingReport { time, total, capacity, end_index, change, .. } = *report;
     let index = get_lock_index(run, report);
+    // Only the offerer can read the reference.
+    let reference = &mut run.funding_locks[index].reference;
+    *reference = reference.or(report.reference);
     if change == FundingLockChange::Signed {
         return;
     }

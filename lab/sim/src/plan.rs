@@ -224,6 +224,7 @@ impl OpenAttempts {
             }
             NodeEvent::Lock {
                 hash,
+                outgoing: true,
                 reference: None,
                 change: LockChange::Settled | LockChange::Released,
                 ..

@@ -3,11 +3,10 @@
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{Consent, DisputeStatus, OfferedLocks, Submission};
 use meshpay_protocol::limits::{
-    DISPUTE_WINDOW, DRAIN_PERIOD, MAX_FUNDING_LOCK_COUNT, MAX_HOP_COUNT, MAX_LOCK_COUNT,
-    MAX_OPERATION_COUNT, MAX_PAYLOAD_BYTES,
+    DISPUTE_WINDOW, DRAIN_PERIOD, MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT,
 };
 use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState, SignedState};
-use meshpay_protocol::{Amount, Condition, Lock, Proof};
+use meshpay_protocol::{Condition, Proof};
 use serde::{Deserialize, Serialize};
 
 use crate::error::ActionError;
@@ -99,7 +98,7 @@ pub(super) fn check_evidence(
 ) -> Result<(), ActionError> {
     let state = &evidence.state;
     let is_valid_add = |operation: &Operation| match operation {
-        Operation::Add(lock) => is_well_formed(lock),
+        Operation::Add(lock) => lock.is_well_formed(),
         Operation::AddFunding(lock) => lock.is_well_formed(),
         _ => false,
     };
@@ -123,17 +122,11 @@ fn is_within_limits(side: &SideState) -> bool {
     side.locks.len() <= MAX_LOCK_COUNT
         && side.locks.iter().all(|(index, entry)| {
             // An add would overwrite a lock at or after the next index, and destroy its amount.
-            *index < side.next_lock_index && is_well_formed(&entry.lock)
+            *index < side.next_lock_index && entry.lock.is_well_formed()
         })
         && side.funding.len() <= MAX_FUNDING_LOCK_COUNT
         && (side.funding.iter())
             .all(|(index, entry)| index < side.next_lock_index && entry.lock.is_well_formed())
-}
-
-fn is_well_formed(lock: &Lock) -> bool {
-    lock.amount > Amount::ZERO
-        && lock.route.len() < MAX_HOP_COUNT
-        && lock.payload.len() <= MAX_PAYLOAD_BYTES
 }
 
 /// The proofs of the settled locks in the state of `evidence` and of the settlements in its list.

@@ -57,6 +57,7 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
         hash: secret.to_hash(),
         amount: Amount(cents),
         deadline: START,
+        blinding: None,
     };
     let lock = Lock::new(&payer, &terms, Vec::new(), &Default::default()).unwrap();
     (Arc::new(lock), Proof { secret, receipt: Receipt::sign(&payee, terms).signature })

@@ -25,8 +25,7 @@ fn build_funding_lock(id: u64, capacity: u64) -> Arc<FundingLock> {
     Arc::new(FundingLock {
         condition,
         amount,
-        route: Vec::new(),
-        reference: None,
+        route: meshpay_protocol::Route::Clear { hops: Vec::new(), reference: None },
         payload: vec![0; 22],
     })
 }
@@ -43,6 +42,7 @@ fn build_claim(lock: &FundingLock, total: u64) -> Arc<FundingClaim> {
         hash: secret.bind_to_draws(&draws).to_hash(),
         amount: Amount(1),
         deadline: START,
+        blinding: None,
     };
     let voucher = Voucher::sign(&funder, &lock.condition, &draws, &terms);
     let proof = Proof { secret, receipt: Receipt::sign(&beneficiary, terms).signature };

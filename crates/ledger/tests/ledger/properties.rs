@@ -26,7 +26,7 @@ enum Step {
 }
 
 fn generate_list() -> impl Strategy<Value = Vec<Operation>> + Clone {
-    let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+    let reason = ReleaseReason::Clear { cause: ReleaseCause::Aborted, hop_count: 0 };
     let operation = prop_oneof![
         4 => (0..2u8).prop_map(|seed| Operation::Add(build_lock(seed, 30).0)),
         3 => (0..2u64, 0..2u8)

@@ -170,8 +170,9 @@ impl Channel {
             self.get_funding_set(self.replica.side).iter().filter(|(_, it)| !it.is_ended);
         let outgoing =
             outgoing.map(|(_, entry)| &entry.lock).chain(self.iter_uncommitted_funding_locks());
-        let outgoing = outgoing.map(|lock| (lock, lock.reference.is_none()));
-        let incoming = incoming.map(|(_, entry)| (&entry.lock, !entry.lock.route.is_empty()));
+        let outgoing = outgoing.map(|lock| (lock, lock.get_reference(&self.identity).is_none()));
+        let incoming = incoming
+            .map(|(_, entry)| (&entry.lock, entry.lock.get_next_hop(&self.identity).is_some()));
         let funding = incoming.chain(outgoing).map(|(lock, can_wait)| {
             lock.condition.get_claim_expiry() + 2 * u32::from(can_wait) * OFF_LEDGER_MARGIN
         });

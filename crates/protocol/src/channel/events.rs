@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use crate::funding::FundingEntry;
-use crate::lock::{Lock, ReleaseReason};
+use crate::keys::Identity;
+use crate::lock::Lock;
+use crate::route::ReleaseReason;
 use crate::state::{ChannelState, Operation, Side};
 use crate::terms::Proof;
 
@@ -35,9 +37,13 @@ pub(crate) struct FundingEvent {
 
 impl FundingEvent {
     /// Whether this node forwards the lock, and is neither its funder nor its beneficiary.
-    pub fn is_relayed(&self) -> bool {
+    pub fn is_relayed(&self, identity: &Identity) -> bool {
         let lock = &self.entry.lock;
-        if self.is_outgoing { lock.reference.is_some() } else { !lock.route.is_empty() }
+        if self.is_outgoing {
+            lock.get_reference(identity).is_some()
+        } else {
+            lock.get_next_hop(identity).is_some()
+        }
     }
 }
 

@@ -12,7 +12,8 @@ use crate::funding::{
 };
 use crate::ledger::LedgerStatus;
 use crate::limits::{FUNDING_BATCH_SIZE, MAX_FUNDING_LOCK_COUNT};
-use crate::lock::{ReleaseCause, ReleaseReason};
+use crate::lock::ReleaseCause;
+use crate::route::ReleaseReason;
 use crate::state::{Operation, OperationList, Side};
 
 /// The operations on funding locks that a list with an ordinary lock or resolution takes along. A

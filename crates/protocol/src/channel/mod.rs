@@ -24,9 +24,11 @@ pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
 use crate::funding::FundingSet;
+use crate::keys::Identity;
 use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel};
-use crate::lock::{ChannelId, Lock, ReleaseReason};
+use crate::lock::{ChannelId, Lock};
 use crate::message::{Handshake, Message};
+use crate::route::ReleaseReason;
 use crate::state::{BootNonce, Operation, Party, Side, SideState};
 use crate::terms::{Condition, Proof, SecretHash};
 
@@ -77,6 +79,8 @@ pub(crate) struct KnownLock<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Channel {
     pub id: ChannelId,
+    /// Of this end, which needs it to read the routes of its locks.
+    pub identity: Identity,
     pub peer_address: Address,
     pub listing: Arc<ListedChannel>,
     pub replica: Replica,
@@ -117,12 +121,14 @@ pub(crate) struct Channel {
 
 impl Channel {
     pub fn new(
+        identity: Identity,
         listing: Arc<ListedChannel>,
         replica: Replica,
         close_intent: CloseIntent,
         session: Session,
     ) -> Self {
         Self {
+            identity,
             id: replica.opening.to_channel_id(),
             peer_address: replica.opening.parties[replica.side.opposite()].key.to_address(),
             stored_funding: replica

@@ -60,10 +60,10 @@ impl Channel {
         let mut free_count = slot_count.min(MAX_LOCK_COUNT).saturating_sub(used_count) as u64;
         let mut held_counts = BTreeMap::<Option<ChannelId>, u64>::new();
         for (_, entry) in locks.iter().filter(|(index, _)| !droppable.contains(index)) {
-            *held_counts.entry(entry.lock.get_source()).or_default() += 1;
+            *held_counts.entry(entry.lock.get_source(&self.identity)).or_default() += 1;
         }
         let addable = self.queued_locks.extract_if(.., |queued| {
-            let source = queued.lock.get_source();
+            let source = queued.lock.get_source(&self.identity);
             let held_count = held_counts.entry(source).or_default();
             let has_slot =
                 free_count > 0 && (source.is_none() || !exceeds_share(*held_count, 1, free_count));

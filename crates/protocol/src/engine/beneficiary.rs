@@ -22,7 +22,7 @@ use crate::channel::FundingStep;
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
 use crate::keys::NodeKey;
 use crate::limits::UNREQUESTED_END_DELAY;
-use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
+use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, HighestClaim, Message,
     VoucherOffer,
@@ -93,7 +93,10 @@ impl IncomingReservation {
     ) -> impl Iterator<Item = KnownFundingLock<'a>> {
         channels.iter_funding_locks(&self.condition).filter(|known| {
             let lock = &known.entry.lock;
-            !known.is_outgoing && lock.route.is_empty() && lock.has_exact_amount()
+            let identity = &channels[known.location.channel].identity;
+            !known.is_outgoing
+                && lock.get_next_hop(identity).is_none()
+                && lock.amount == lock.condition.capacity
         })
     }
 
@@ -251,7 +254,10 @@ impl Beneficiary {
         let is_allowed = condition.id.requires_binding() || step != FundingStep::Added;
         let funder_locator = entry.lock.open_terms(&scope.services.identity);
         let Some(funder_locator) = funder_locator.filter(|_| is_allowed) else {
-            let reason = ReleaseReason::new(ReleaseCause::InvalidTerms, 0);
+            let reason = entry
+                .lock
+                .route
+                .create_report(&scope.services.identity, ReleaseCause::InvalidTerms);
             scope.channels.end_funding_lock(location, &condition, None, Some(reason));
             return Ok(());
         };

@@ -108,7 +108,13 @@ impl ChannelSet {
         let replica =
             Replica::new(opening, side, record).map_err(|error| report_corruption(id, error))?;
         let session = Session::new(services.derive_session_key(id));
-        let mut channel = Channel::new(Arc::new(listing), replica, close_intent, session);
+        let mut channel = Channel::new(
+            services.identity.clone(),
+            Arc::new(listing),
+            replica,
+            close_intent,
+            session,
+        );
         channel.request_transmission(Transmission::Snapshot);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);

@@ -25,12 +25,13 @@ use crate::funding::{
 };
 use crate::keys::NodeKey;
 use crate::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
-use crate::lock::{Hop, ReleaseCause, ReleaseReason};
+use crate::lock::{Hop, ReleaseCause};
 use crate::message::VoucherCommit;
 use crate::records::Path;
 use crate::reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
+use crate::route::ReleaseReason;
 use crate::store::StoreError;
 
 /// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait
@@ -96,7 +97,8 @@ impl Reservation {
     /// The record of `lock`, which this node offers `first_hop`.
     fn new(lock: &FundingLock, first_hop: Address, phase: Phase) -> Self {
         let condition = lock.condition;
-        let nodes = [first_hop].into_iter().chain(lock.route.iter().map(|hop| hop.node)).collect();
+        let hops = if let crate::Route::Clear { hops, .. } = &lock.route { &hops[..] } else { &[] };
+        let nodes = [first_hop].into_iter().chain(hops.iter().map(|hop| hop.node)).collect();
         let fee = lock.amount.saturating_sub(condition.capacity);
         Self {
             condition,
@@ -138,17 +140,26 @@ impl Reservation {
 
     fn find_lock<'a>(&'a self, channels: &'a ChannelSet) -> Option<&'a FundingEntry> {
         let mut locks = channels.iter_funding_locks(&self.condition);
-        let own = locks.find(|known| known.is_outgoing && known.entry.lock.reference.is_none());
+        let own = locks.find(|known| {
+            known.is_outgoing
+                && known
+                    .entry
+                    .lock
+                    .get_reference(&channels[known.location.channel].identity)
+                    .is_none()
+        });
         own.map(|known| known.entry)
     }
 
     /// Whether the first hop has no funding lock, and never will.
     fn is_lock_absent(&self, channels: &ChannelSet) -> bool {
         let first_hop = self.path.nodes[0];
-        let mut uncommitted =
-            channels.iter_with(first_hop).flat_map(|it| it.iter_uncommitted_funding_locks());
-        !uncommitted.any(|lock| lock.reference.is_none() && lock.condition == self.condition)
-            && matches!(channels.classify_absence(first_hop), Absence::Proven)
+        let is_uncommitted = channels.iter_with(first_hop).any(|channel| {
+            channel.iter_uncommitted_funding_locks().any(|lock| {
+                lock.condition == self.condition && lock.get_reference(&channel.identity).is_none()
+            })
+        });
+        !is_uncommitted && matches!(channels.classify_absence(first_hop), Absence::Proven)
     }
 
     fn get_public_phase(&self) -> ReservationPhase {
@@ -280,7 +291,10 @@ impl Funder {
         if let Some(claim) = &entry.claim {
             reservation.adopt_claim(scope, payer, claim);
         }
-        self.apply(scope, payer, &old, reservation, reason);
+        let (identity, route) = (&scope.services.identity, &entry.lock.route);
+        let refusal =
+            reason.map(|it| route.open_report(identity, &[], route.wrap_report(identity, it)));
+        self.apply(scope, payer, &old, reservation, refusal);
         Ok(())
     }
 
@@ -290,11 +304,11 @@ impl Funder {
         scope: &mut Scope<'_>,
         payer: &mut Payer,
         condition: &FundingCondition,
-        reason: ReleaseReason,
+        cause: ReleaseCause,
     ) {
         if let Some(old) = self.reservations.get(ReservationKey::at_funder(condition)).cloned() {
             let reservation = Reservation { has_lock_ended: true, ..old.clone() };
-            self.apply(scope, payer, &old, reservation, Some(reason));
+            self.apply(scope, payer, &old, reservation, Some((0, cause)));
         }
     }
 
@@ -337,14 +351,14 @@ impl Funder {
     }
 
     /// Draws the consequences of the first hop and of the time for `new`, and stores it in place of
-    /// `old`. `reason` is why the lock has ended. Returns whether it has just started to close, which sends the close request.
+    /// `old`. `refusal` is the hop index and the cause of a refused lock. Returns whether it has just started to close, which sends the close request.
     fn apply(
         &mut self,
         scope: &mut Scope<'_>,
         payer: &mut Payer,
         old: &Reservation,
         mut new: Reservation,
-        reason: Option<ReleaseReason>,
+        refusal: Option<(usize, ReleaseCause)>,
     ) -> bool {
         new.follow_first_hop(scope, payer);
         let failed_commit = new.take_failed_commit(scope.services);
@@ -363,11 +377,9 @@ impl Funder {
             let view = Box::new(new.describe(scope.channels));
             let is_unaccepted = old.phase == Phase::Opening && new.claim.is_none();
             scope.services.outbox.push(if is_unaccepted && new.has_lock_ended {
-                let hop_count = old.path.nodes.len();
-                let reason =
-                    reason.unwrap_or(ReleaseReason::new(ReleaseCause::Restarted, hop_count));
-                let hop_index = hop_count.saturating_sub(reason.remaining_hop_count.into());
-                Effect::FundingFailed { view, hop_index, cause: reason.cause }
+                let (hop_index, cause) = refusal.unwrap_or((0, ReleaseCause::Restarted));
+                let hop_index = hop_index.min(old.path.nodes.len());
+                Effect::FundingFailed { view, hop_index, cause }
             } else {
                 Effect::Reservation(view)
             });

@@ -42,12 +42,9 @@ pub trait Admission {
 #[derive(Clone, Copy, Debug)]
 pub struct LockOffer {
     pub peer: Address,
-    pub payee: Address,
     pub amount: Amount,
     /// Whether this node is the payer.
     pub is_own: bool,
-    /// The channels after this one.
-    pub remaining_hop_count: usize,
     /// Until the lock's deadline, by this node's clock.
     pub time_left: Duration,
     pub is_resumed: bool,

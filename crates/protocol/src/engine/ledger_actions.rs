@@ -178,7 +178,7 @@ fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
 /// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
 /// the lock. The proof is due when the channel is frozen, or when one more visit may be the last in time.
 fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
-    lock.route.is_empty()
+    lock.get_next_hop(&channel.identity).is_none()
         && !channel.is_frozen()
         && services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN < lock.get_claim_expiry()
 }

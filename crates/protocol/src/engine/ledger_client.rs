@@ -243,10 +243,12 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
     let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
         known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()
     });
-    let fees = paid_by_ledger.filter_map(|known| Some(known.lock.route.first()?.fee));
+    let fees =
+        paid_by_ledger.filter_map(|known| Some(known.lock.get_next_hop(&channel.identity)?.fee));
     let ended_by_ledger = (outcome.funding[channel.peer_side()].iter_ended(0))
         .filter(|(index, _)| channel.peer_state().funding.get_open(*index).is_some());
-    let fees: Amount = fees.chain(ended_by_ledger.map(|(_, entry)| entry.compute_fee())).sum();
+    let fees: Amount =
+        fees.chain(ended_by_ledger.map(|(_, entry)| entry.compute_fee(&channel.identity))).sum();
     let recorded = scope.load(Key::Payout(id))?;
     if recorded >= Some((total, fees)) {
         return Ok(());

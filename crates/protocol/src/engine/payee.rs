@@ -184,7 +184,10 @@ impl Payee {
         let phase = match recovery::find_earlier_resolution(scope, reference, lock, record.as_ref())
         {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
-            Some(Resolution::Release(reason)) => Phase::Releasing(reason.cause),
+            Some(Resolution::Release(reason)) => {
+                let cause = lock.route.read_own_report(&scope.services.identity, reason);
+                Phase::Releasing(cause.unwrap_or(ReleaseCause::PayerTimeout))
+            }
             // It may be of the set that a lost disk took, and only the payer can tell (M3).
             None if matches!(record, Some(IncomingRecord::Parts(_))) && deadline.is_none() => {
                 Phase::Accepted { timeout: None }

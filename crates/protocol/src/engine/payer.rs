@@ -91,7 +91,7 @@ impl Order {
 
     fn make_terms(&self, payer: NodeKey, hash: SecretHash, deadline: Timestamp) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
+        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding: None }
     }
 
     /// Whether a request with these terms repeats this order (S8).

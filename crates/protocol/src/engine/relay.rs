@@ -2,7 +2,7 @@
 
 mod funding;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant};
@@ -12,12 +12,16 @@ use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
+use crate::terms::Condition;
 
-/// The relay keeps no record of a forwarded lock: the two channels' states hold all of it.
+/// The relay stores nothing of a forwarded lock: the two channels' states hold all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Relay {
     /// The nodes that were asked for a channel that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
+    /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
+    /// would freeze one amount on several of its channels.
+    forwarded: BTreeMap<Condition, LockReference>,
 }
 
 impl Relay {
@@ -27,17 +31,28 @@ impl Relay {
         scope: &mut Scope<'_>,
         reference: LockReference,
         incoming: &Lock,
-        hop: Hop,
         deadline: Instant,
     ) {
         let result = scope.check_deadline(incoming, deadline).and_then(|()| {
-            let amount = check_forward(scope, reference.channel, incoming.amount, &incoming.route)?;
-            let route = incoming.route[1..].to_vec();
-            let outgoing = Lock { amount, route, reference: Some(reference), ..incoming.clone() };
-            scope.offer_lock(hop.node, Arc::new(outgoing), deadline)
+            let forward = incoming.to_forward(&scope.services.identity, Some(reference));
+            let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
+            check_forward(scope, reference.channel, hop, outgoing.amount)?;
+            if self.forwarded.contains_key(&incoming.condition) {
+                return Err(ReleaseCause::InvalidTerms);
+            }
+            scope.offer_lock(hop.node, Arc::new(outgoing), deadline)?;
+            self.forwarded.insert(incoming.condition, reference);
+            Ok(())
         });
         if let Err(cause) = result {
             scope.channels.release_lock(reference, incoming, cause);
+        }
+    }
+
+    /// Notes that the incoming `lock` at `reference` is resolved.
+    pub fn forget_lock(&mut self, reference: LockReference, lock: &Lock) {
+        if self.forwarded.get(&lock.condition) == Some(&reference) {
+            self.forwarded.remove(&lock.condition);
         }
     }
 
@@ -45,15 +60,19 @@ impl Relay {
     /// where no event told of it: after a boot, a resume or a close of the channels `ids`. It never
     /// forwards one (S4).
     pub fn reconcile_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
+        self.forwarded.retain(|_, reference| {
+            let channel = &scope.channels[reference.channel];
+            !channel.is_closed() && channel.peer_state().get_open_lock(reference.index).is_some()
+        });
         let is_known = |peer: &Address| {
             !matches!(scope.channels.classify_absence(*peer), Absence::NeedsChannel)
         };
         let mut peers = BTreeSet::from_iter(self.queried_peers.extract_if(.., is_known));
         peers.extend(ids.iter().map(|id| scope.channels[*id].peer_address));
-        for (reference, lock) in list_relayed_locks(scope.channels) {
+        for (reference, lock, next) in list_relayed_locks(scope.channels) {
             let previous = scope.channels[reference.channel].peer_address;
-            if peers.contains(&previous) || peers.contains(&lock.route[0].node) {
-                self.reconcile_lock(scope, reference, &lock);
+            if peers.contains(&previous) || peers.contains(&next) {
+                self.reconcile_lock(scope, reference, &lock, next);
             }
         }
         let funding = peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
@@ -62,10 +81,17 @@ impl Relay {
         }
     }
 
-    fn reconcile_lock(&mut self, scope: &mut Scope<'_>, reference: LockReference, lock: &Lock) {
-        let peer = lock.route[0].node;
-        let is_forward =
-            |other: &Lock| other.reference == Some(reference) && other.condition == lock.condition;
+    fn reconcile_lock(
+        &mut self,
+        scope: &mut Scope<'_>,
+        reference: LockReference,
+        lock: &Lock,
+        peer: Address,
+    ) {
+        let is_forward = |other: &Lock| {
+            other.get_reference(&scope.services.identity) == Some(reference)
+                && other.condition == lock.condition
+        };
         let forward =
             scope.channels.iter_with(peer).find_map(|next| next.find_outgoing(is_forward));
         match forward.map(|proof| proof.cloned()) {
@@ -103,7 +129,7 @@ impl Relay {
 
     /// The bug of [`Defect::RefundOnClock`](super::Defect::RefundOnClock).
     pub fn release_overdue_locks(&mut self, scope: &mut Scope<'_>) {
-        for (reference, lock) in list_relayed_locks(scope.channels) {
+        for (reference, lock, _) in list_relayed_locks(scope.channels) {
             if lock.deadline <= scope.now.wall {
                 scope.channels.release_lock(reference, &lock, ReleaseCause::Expired);
             }
@@ -111,44 +137,34 @@ impl Relay {
     }
 }
 
-/// Checks the route and the fee of a lock of `amount` that arrived on channel `source`, and returns
-/// the amount to forward (P3).
+/// Checks the next `hop` of a lock that arrived on channel `source`, and its fee for the `forwarded`
+/// amount (P3).
 fn check_forward(
     scope: &Scope<'_>,
     source: ChannelId,
-    amount: Amount,
-    route: &[Hop],
-) -> Result<Amount, ReleaseCause> {
-    let (fees, fee) = (scope.services.config.fees, route[0].fee);
-    let forwarded = amount.saturating_sub(fee);
-    if has_loop(scope, source, route) {
+    hop: Hop,
+    forwarded: Amount,
+) -> Result<(), ReleaseCause> {
+    let fees = scope.services.config.fees;
+    let visited = [scope.channels[source].peer_address, scope.services.identity.address()];
+    if visited.contains(&hop.node) {
         Err(ReleaseCause::InvalidTerms)
-    } else if forwarded.0 == 0 || fee < fees.compute_fee(forwarded) {
+    } else if forwarded.0 == 0 || hop.fee < fees.compute_fee(forwarded) {
         Err(ReleaseCause::Fee(fees))
     } else {
-        Ok(forwarded)
+        Ok(())
     }
 }
 
-/// Whether `route`, in a lock that arrived on channel `source`, visits a node twice. One such
-/// lock would freeze its amount on several channels of that node.
-fn has_loop(scope: &Scope<'_>, source: ChannelId, route: &[Hop]) -> bool {
-    let visited = [scope.channels[source].peer_address, scope.services.identity.address()];
-    route.iter().enumerate().any(|(index, hop)| {
-        visited.contains(&hop.node) || route[..index].iter().any(|other| other.node == hop.node)
-    })
-}
-
-/// Every open incoming lock that names a next hop and has no resolution yet.
-fn list_relayed_locks(channels: &ChannelSet) -> Vec<(LockReference, Arc<Lock>)> {
+/// Every open incoming lock that names a next hop and has no resolution yet, with that hop.
+fn list_relayed_locks(channels: &ChannelSet) -> Vec<(LockReference, Arc<Lock>, Address)> {
     let locks = channels.iter_busy().flat_map(|channel| {
         let open = channel.iter_locks(channel.peer_side()).filter(|known| {
-            known.proof.is_none()
-                && !known.lock.route.is_empty()
-                && !channel.resolutions.contains_key(&known.index)
+            known.proof.is_none() && !channel.resolutions.contains_key(&known.index)
         });
-        open.map(|known| {
-            (LockReference { channel: channel.id, index: known.index }, known.lock.clone())
+        open.filter_map(|known| {
+            let reference = LockReference { channel: channel.id, index: known.index };
+            Some((reference, known.lock.clone(), known.lock.get_next_hop(&channel.identity)?.node))
         })
     });
     locks.collect()

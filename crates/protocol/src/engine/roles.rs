@@ -12,8 +12,9 @@ use super::payer::Payer;
 use super::relay::Relay;
 use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause, ReleaseReason};
+use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::records::Activity;
+use crate::route::ReleaseReason;
 use crate::store::StoreError;
 
 /// The components that offer and resolve locks. The ends of a virtual channel pay and are paid
@@ -47,8 +48,11 @@ impl Roles {
         for event in events {
             self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
         }
+        let identity = scope.services.identity.clone();
         let is_own_end = |event: &&FundingEvent| {
-            event.is_outgoing && !event.is_relayed() && matches!(event.step, FundingStep::Ended(_))
+            event.is_outgoing
+                && !event.is_relayed(&identity)
+                && matches!(event.step, FundingStep::Ended(_))
         };
         let own_ends = funding_events.iter().filter(is_own_end);
         let ended_indices: BTreeSet<u64> = own_ends.map(|event| event.index).collect();
@@ -105,14 +109,22 @@ impl Roles {
         scope.services.trace_lock_event(&scope.channels[channel], &event);
         let LockEvent { is_outgoing, index, lock, step } = event;
         let reference = LockReference { channel, index };
+        if !is_outgoing && !matches!(step, LockStep::Added) {
+            self.relay.forget_lock(reference, &lock);
+        }
         match (is_outgoing, step) {
-            (true, LockStep::Settled(proof)) => match lock.reference {
-                Some(incoming) => {
-                    scope.channels.resolve_lock(incoming, &lock, Resolution::Settle(proof))
+            (true, LockStep::Settled(proof)) => {
+                match lock.get_reference(&scope.services.identity) {
+                    Some(incoming) => {
+                        scope.channels.resolve_lock(incoming, &lock, Resolution::Settle(proof))
+                    }
+                    None => self.payer.save_settled_payment(scope, &lock, &proof)?,
                 }
-                None => self.payer.save_settled_payment(scope, &lock, &proof)?,
-            },
-            (true, LockStep::Released(reason)) => self.handle_release(scope, &lock, reason),
+            }
+            (true, LockStep::Released(reason)) => {
+                let reason = lock.route.wrap_report(&scope.services.identity, reason);
+                self.handle_release(scope, &lock, reason)
+            }
             (false, LockStep::Added)
                 if !is_recovery && scope.channels[channel].is_refund_only() =>
             {
@@ -120,13 +132,14 @@ impl Roles {
             }
             (false, LockStep::Added) if !is_recovery => {
                 let deadline = find_deadline(deadlines, &scope.services.clock, scope.now, &lock);
-                match lock.route.first() {
-                    Some(hop) => self.relay.forward_lock(scope, reference, &lock, *hop, deadline),
+                match lock.get_next_hop(&scope.services.identity) {
+                    Some(_) => self.relay.forward_lock(scope, reference, &lock, deadline),
                     None => self.payee.track_lock(scope, reference, &lock, Some(deadline))?,
                 }
             }
             (false, LockStep::Settled(_)) => {
-                if let Some(fee) = lock.route.first().map(|hop| hop.fee).filter(|fee| fee.0 > 0) {
+                let hop = lock.get_next_hop(&scope.services.identity);
+                if let Some(fee) = hop.map(|hop| hop.fee).filter(|fee| fee.0 > 0) {
                     scope.append_history(Activity::FeeEarned { fee });
                 }
             }
@@ -142,7 +155,7 @@ impl Roles {
         event: &FundingEvent,
     ) -> Result<(), StoreError> {
         let FundingEvent { is_outgoing, index, ref entry, step } = *event;
-        if event.is_relayed() {
+        if event.is_relayed(&scope.services.identity) {
             self.relay.handle_funding_event(scope, channel, event);
             Ok(())
         } else if is_outgoing {
@@ -157,7 +170,7 @@ impl Roles {
 
     /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
     fn handle_release(&mut self, scope: &mut Scope<'_>, lock: &Lock, reason: ReleaseReason) {
-        match lock.reference {
+        match lock.get_reference(&scope.services.identity) {
             Some(incoming) => {
                 scope.channels.resolve_lock(incoming, lock, Resolution::Release(reason))
             }
@@ -169,16 +182,17 @@ impl Roles {
     pub fn withdraw_unviable_locks(&mut self, scope: &mut Scope<'_>) {
         scope.channels.touch_due_channels(scope.now.monotonic);
         for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
-            self.handle_release(scope, &lock, ReleaseReason::new(cause, lock.route.len() + 1));
+            let reason = lock.route.create_report(&scope.services.identity, cause);
+            self.handle_release(scope, &lock, reason);
         }
         for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
-            let reason = ReleaseReason::new(cause, lock.route.len() + 1);
-            match lock.reference {
+            let reason = lock.route.create_report(&scope.services.identity, cause);
+            match lock.get_reference(&scope.services.identity) {
                 Some(incoming) => {
                     scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason))
                 }
                 None => {
-                    self.funder.handle_withdrawal(scope, &mut self.payer, &lock.condition, reason)
+                    self.funder.handle_withdrawal(scope, &mut self.payer, &lock.condition, cause)
                 }
             }
         }

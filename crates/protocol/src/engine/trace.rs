@@ -14,6 +14,7 @@ use crate::funding::FundingEntry;
 use crate::lock::{Lock, ReleaseCause};
 use crate::message::VoucherOffer;
 use crate::records::Path;
+use crate::route::Route;
 use crate::state::Side;
 use crate::terms::{PaymentId, SecretHash};
 
@@ -30,6 +31,16 @@ fn iter_open_locks(channel: &Channel) -> impl Iterator<Item = (bool, u64, &Lock)
     )
 }
 
+/// Only the offerer of a lock can read its reference.
+fn describe_reference(
+    channel: &Channel,
+    is_outgoing: bool,
+    route: &Route,
+) -> Option<(ChannelName, u64)> {
+    let reference = is_outgoing.then(|| route.get_reference(&channel.identity))??;
+    Some((ChannelName(reference.channel.0), reference.index))
+}
+
 fn describe_lock(
     channel: &Channel,
     (outgoing, index, lock): (bool, u64, &Lock),
@@ -44,9 +55,7 @@ fn describe_lock(
         hash: to_fingerprint(&lock.condition.hash),
         amount: lock.amount.0,
         deadline: lock.deadline,
-        reference: lock
-            .reference
-            .map(|reference| (ChannelName(reference.channel.0), reference.index)),
+        reference: describe_reference(channel, outgoing, &lock.route),
         change,
         cause: cause.map(|cause| cause.as_str().to_owned()),
     }
@@ -67,7 +76,7 @@ fn describe_funding_lock(
         amount: lock.amount.0,
         capacity: lock.condition.capacity.0,
         total: entry.get_total().0,
-        reference: lock.reference.map(|source| (ChannelName(source.channel.0), source.index)),
+        reference: describe_reference(channel, outgoing, &lock.route),
         change,
     }
 }
@@ -161,10 +170,15 @@ impl Services {
     }
 
     pub fn trace_lock_event(&mut self, channel: &Channel, event: &LockEvent) {
+        if !self.config.record_history {
+            return;
+        }
         let (change, cause) = match event.step {
             LockStep::Added => (LockChange::Added, None),
             LockStep::Settled(_) => (LockChange::Settled, None),
-            LockStep::Released(reason) => (LockChange::Released, Some(reason.cause)),
+            LockStep::Released(reason) => {
+                (LockChange::Released, event.lock.route.read_own_report(&channel.identity, reason))
+            }
         };
         let lock = (event.is_outgoing, event.index, &*event.lock);
         self.trace(|| describe_lock(channel, lock, change, cause));

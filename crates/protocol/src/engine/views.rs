@@ -36,7 +36,7 @@ impl Engine {
     /// What the unresolved first-hop locks of `payment` hold, fees included.
     pub fn sum_locked_funds(&self, payment: &Payment) -> Amount {
         let is_of_payment = |lock: &Lock| {
-            (lock.reference, lock.condition.payee) == (None, payment.order.payee)
+            lock.get_reference(&self.services.identity).is_none()
                 && (lock.open_own_terms(&self.services.identity))
                     .is_some_and(|terms| terms.payment_id == payment.order.id)
         };
@@ -51,10 +51,14 @@ impl Engine {
             let incoming = channel.get_funding_set(channel.peer_side()).iter();
             incoming.filter(|(_, entry)| !entry.is_ended).filter_map(move |(index, entry)| {
                 let (lock, location) = (&entry.lock, LockReference { channel: channel.id, index });
-                let forwarded = lock.amount.saturating_sub(lock.route.first()?.fee);
+                let forwarded =
+                    lock.amount.saturating_sub(lock.get_next_hop(&channel.identity)?.fee);
                 // A dropped outgoing lock has left its claim in the incoming channel's queue.
                 let total = (self.channels.iter_funding_locks(&lock.condition))
-                    .filter(|it| it.is_outgoing && it.entry.lock.reference == Some(location))
+                    .filter(|it| {
+                        it.is_outgoing
+                            && it.entry.lock.get_reference(&channel.identity) == Some(location)
+                    })
                     .map(|it| it.entry.get_total())
                     .fold(get_claim_total(channel.find_highest_claim(index, entry)), Amount::max);
                 let [paid, redeemed] = [total, entry.get_total()]
@@ -166,7 +170,7 @@ fn describe_funding(channel: &Channel) -> FundingView {
 }
 
 fn describe_lock(channel: &Channel, is_outgoing: bool, index: u64, lock: &Lock) -> LockView {
-    let wait = match lock.route.first() {
+    let wait = match lock.get_next_hop(&channel.identity) {
         _ if channel.is_frozen() => LockWait::Ledger,
         _ if is_outgoing || channel.get_resolution(index).is_some() => LockWait::Peer,
         Some(hop) => LockWait::NextHop(hop.node),

@@ -17,8 +17,9 @@ pub use voucher::{Draw, FundingClaim, Voucher, get_claim_total};
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::keys::{Cipher, Identity, NodeKey};
-use crate::limits::{CLAIM_PERIOD, MAX_HOP_COUNT, MAX_PAYLOAD_BYTES};
+use crate::limits::{CLAIM_PERIOD, MAX_PAYLOAD_BYTES};
 use crate::lock::{Hop, LockReference};
+use crate::route::Route;
 
 define_bytes! {
     /// The random value in a [`FundingCondition`]. Anyone can copy it into another condition, so
@@ -69,10 +70,7 @@ pub struct FundingLock {
     pub condition: FundingCondition,
     /// The capacity plus the fees of `route`.
     pub amount: Amount,
-    /// The hops after the receiver; empty when the receiver is the beneficiary.
-    pub route: Vec<Hop>,
-    /// The offerer's incoming lock; absent when the offerer is the funder.
-    pub reference: Option<LockReference>,
+    pub route: Route,
     /// The funder's locator, sealed for the beneficiary under a key that depends on the condition.
     pub payload: Vec<u8>,
 }
@@ -89,8 +87,13 @@ impl FundingLock {
         let payload =
             derive_cipher(funder, &condition.beneficiary, &condition)?.encrypt(0, locator);
         let amount = sum_amount(&condition, &route)?;
-        Some(Self { condition, amount, route, reference: None, payload })
-            .filter(Self::is_well_formed)
+        Some(Self {
+            condition,
+            amount,
+            route: Route::Clear { hops: route, reference: None },
+            payload,
+        })
+        .filter(Self::is_well_formed)
     }
 
     /// The funder's locator, if the funder sealed this condition for `beneficiary`, and this is a
@@ -98,17 +101,33 @@ impl FundingLock {
     pub fn open_terms(&self, beneficiary: &Identity) -> Option<Vec<u8>> {
         let condition = &self.condition;
         if condition.beneficiary != beneficiary.key()
-            || !self.route.is_empty()
-            || !self.has_exact_amount()
+            || self.get_next_hop(beneficiary).is_some()
+            || self.amount != condition.capacity
         {
             return None;
         }
         derive_cipher(beneficiary, &condition.funder, condition)?.decrypt(0, &self.payload)
     }
 
-    /// Whether the amount is the capacity plus the fees of the remaining route.
-    pub fn has_exact_amount(&self) -> bool {
-        sum_amount(&self.condition, &self.route) == Some(self.amount)
+    /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
+    pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
+        self.route.get_next_hop(receiver, &self.condition.id.0)
+    }
+
+    /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
+    pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
+        self.route.get_reference(offerer)
+    }
+
+    /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
+    pub fn to_forward(
+        &self,
+        relay: &Identity,
+        reference: Option<LockReference>,
+    ) -> Option<(Hop, Self)> {
+        let (hop, route) = self.route.to_forward(relay, &self.condition.id.0, reference)?;
+        let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
+        Some((hop, Self { amount, route, payload, ..*self }))
     }
 
     /// Whether the amount, the capacity, the route and the payload are within their limits.
@@ -116,7 +135,7 @@ impl FundingLock {
         let is_in_range = |amount| amount > Amount::ZERO && amount <= Amount::MAX;
         is_in_range(self.amount)
             && is_in_range(self.condition.capacity)
-            && self.route.len() < MAX_HOP_COUNT
+            && self.route.is_well_formed()
             && self.payload.len() <= MAX_PAYLOAD_BYTES
     }
 
@@ -155,9 +174,9 @@ impl FundingEntry {
         Self { lock: self.lock.clone(), claim: claim.or(self.claim.as_ref()).cloned(), is_ended }
     }
 
-    /// What the receiver keeps of the payout as a relay: the rest goes to the next hop.
-    pub fn compute_fee(&self) -> Amount {
-        let Some(hop) = self.lock.route.first() else { return Amount::ZERO };
+    /// What `receiver` keeps of the payout as a relay: the rest goes to the next hop.
+    pub fn compute_fee(&self, receiver: &Identity) -> Amount {
+        let Some(hop) = self.lock.get_next_hop(receiver) else { return Amount::ZERO };
         let amount = self.lock.amount.saturating_sub(hop.fee);
         let forwarded = self.lock.condition.compute_payout(amount, self.get_total());
         self.get_payout().saturating_sub(forwarded)

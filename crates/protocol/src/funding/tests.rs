@@ -14,7 +14,12 @@ fn create_entry(cents: u64, is_ended: bool) -> FundingEntry {
         expiry: Timestamp(0),
     };
     let (route, payload) = (Vec::new(), Vec::new());
-    let lock = FundingLock { condition, amount: Amount(cents), route, reference: None, payload };
+    let lock = FundingLock {
+        condition,
+        amount: Amount(cents),
+        route: crate::Route::Clear { hops: route, reference: None },
+        payload,
+    };
     FundingEntry { lock: Arc::new(lock), claim: None, is_ended }
 }
 

@@ -229,7 +229,7 @@ impl VoucherOffer {
     pub fn to_terms(&self, condition: &FundingCondition) -> Terms {
         let Self { payment_id, invoice_id, hash, amount, deadline, .. } = *self;
         let (payer, payee) = (condition.funder, condition.beneficiary);
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline }
+        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding: None }
     }
 
     /// The voucher. It is not verified.

@@ -27,13 +27,13 @@ freeze! {
         hash: SecretHash,
         amount: Amount,
         deadline: Timestamp,
-    }
+    } with |_| { blinding: None }
     pub struct Receipt => crate::Receipt { terms: Terms, signature: Signature }
     pub struct Proof => crate::Proof { secret: Secret, receipt: Signature }
     pub struct Condition => crate::Condition { hash: SecretHash, terms_hash: Digest, payee: NodeKey }
     pub struct LockReference => crate::LockReference { channel: ChannelId, index: u64 }
     pub struct Hop => crate::Hop { node: Address, fee: Amount }
-    pub struct Lock => crate::Lock {
+    pub struct Lock {
         condition: Condition,
         amount: Amount,
         deadline: Timestamp,
@@ -42,7 +42,7 @@ freeze! {
         payload: Vec<u8>,
     }
     pub struct FeePolicy => crate::FeePolicy { base_cents: u64, rate_ppm: u64 }
-    pub struct ReleaseReason => crate::ReleaseReason { cause: ReleaseCause, remaining_hop_count: u8 }
+    pub struct ReleaseReason { cause: ReleaseCause, remaining_hop_count: u8 }
     pub enum ReleaseCause => crate::ReleaseCause {
         NoLiquidity,
         Unreachable,
@@ -56,6 +56,24 @@ freeze! {
         InvalidInvoice,
         InvoiceTaken,
         Aborted,
+    }
+}
+
+impl Upgrade for Lock {
+    type Current = crate::Lock;
+
+    fn upgrade(self) -> crate::Lock {
+        let Self { condition, amount, deadline, route, reference, payload } = self;
+        let route = crate::Route::Clear { hops: route.upgrade(), reference: reference.upgrade() };
+        crate::Lock { condition: condition.upgrade(), amount, deadline, route, payload }
+    }
+}
+
+impl Upgrade for ReleaseReason {
+    type Current = crate::ReleaseReason;
+
+    fn upgrade(self) -> Self::Current {
+        Self::Current::Clear { cause: self.cause.upgrade(), hop_count: self.remaining_hop_count }
     }
 }
 

@@ -100,7 +100,7 @@ pub(super) const SIGNED_LIST: Target = Target {
     },
     list_seeds: || {
         let world = create_world();
-        let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+        let reason = ReleaseReason::Clear { cause: ReleaseCause::Aborted, hop_count: 0 };
         let paths = [&PATH[..], &PATH[..2], &[DISHONEST, RELAY, DISHONEST, RELAY]];
         let adds = paths.map(|path| Operation::Add(world.forge_lock(path, 5, 1).0));
         let lists = [

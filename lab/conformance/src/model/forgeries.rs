@@ -6,7 +6,7 @@ use meshpay_protocol::funding::FundingCondition;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::message::{FunderRequest, PartSet};
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{Lock, Message, ReleaseCause, ReleaseReason};
+use meshpay_protocol::{Identity, Lock, Message, ReleaseCause, ReleaseReason};
 
 use super::steps::{Fault, Step};
 use crate::{DAY, Forgery, NodeIndex, World};
@@ -109,7 +109,7 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
         for index in
             offerer.iter_open_locks().map(|(index, _)| index).chain([offerer.next_lock_index])
         {
-            let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+            let reason = ReleaseReason::Clear { cause: ReleaseCause::Aborted, hop_count: 0 };
             operations.push(Operation::Release { index, reason });
             operations.extend(
                 proofs.iter().map(|(_, proof)| Operation::Settle { index, proof: proof.clone() }),
@@ -117,8 +117,10 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
             let channel = world.get_channel(peer, node).id;
             steps.push(Step::SubmitAction(node, Box::new(Action::Release { channel, index })));
         }
-        let variants =
-            world.list_known_locks(node).into_iter().flat_map(|lock| list_variants(&lock));
+        let variants = world
+            .list_known_locks(node)
+            .into_iter()
+            .flat_map(|lock| list_variants(world.get_identity(node), &lock));
         operations.extend(variants.map(|lock| Operation::Add(Arc::new(lock))));
         for (index, _) in offerer.funding.iter() {
             let channel = world.get_channel(peer, node).id;
@@ -137,11 +139,9 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
 
 /// What a dishonest relay may offer any peer for `incoming`: the lock with its whole route, the
 /// correct forward, and that with a smaller amount or a later deadline.
-fn list_variants(incoming: &Lock) -> Vec<Lock> {
-    let Some((hop, route)) = incoming.route.split_first() else { return Vec::new() };
-    let amount = incoming.amount.saturating_sub(hop.fee);
-    let forward = Lock { amount, route: route.to_vec(), ..incoming.clone() };
-    let smaller = Lock { amount: amount.saturating_sub(hop.fee), ..forward.clone() };
+fn list_variants(relay: &Identity, incoming: &Lock) -> Vec<Lock> {
+    let Some((hop, forward)) = incoming.to_forward(relay, None) else { return Vec::new() };
+    let smaller = Lock { amount: forward.amount.saturating_sub(hop.fee), ..forward.clone() };
     let later = Lock { deadline: forward.deadline + DAY, ..forward.clone() };
     vec![incoming.clone(), forward, smaller, later]
 }

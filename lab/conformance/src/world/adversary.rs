@@ -157,6 +157,7 @@ impl World {
             hash: secret.to_hash(),
             amount: Amount(cents),
             deadline: self.get_time() + TIMEOUT,
+            blinding: None,
         };
         change(&mut terms);
         let lock = Lock::new(

@@ -132,18 +132,17 @@ impl World {
         let copies = offered.iter().map(|(_, entry)| FundingLock::clone(&entry.lock));
         let known = self.list_known_funding_locks(node);
         let address = self.get_identity(peer).address();
-        let toward_peer =
-            known.iter().filter(|it| it.lock.route.first().is_some_and(|hop| hop.node == address));
-        let locks = copies.chain(toward_peer.flat_map(|entry| list_variants(&entry.lock)));
+        let forwards =
+            known.iter().filter_map(|it| it.lock.to_forward(self.get_identity(node), None));
+        let toward_peer = forwards.filter(|(hop, _)| hop.node == address);
+        let locks = copies.chain(toward_peer.flat_map(|(_, forward)| list_variants(&forward)));
         operations.extend(locks.map(|lock| Operation::AddFunding(Arc::new(lock))));
         operations
     }
 }
 
-/// The forward of `incoming` with a smaller amount, a smaller capacity or a later expiry.
-fn list_variants(incoming: &FundingLock) -> [FundingLock; 3] {
-    let amount = incoming.amount.saturating_sub(incoming.route[0].fee);
-    let forward = FundingLock { amount, route: incoming.route[1..].to_vec(), ..incoming.clone() };
+/// The correct `forward` with a smaller amount, a smaller capacity or a later expiry.
+fn list_variants(forward: &FundingLock) -> [FundingLock; 3] {
     let [mut smaller, mut narrower, mut later] = [(); 3].map(|()| forward.clone());
     smaller.amount.0 -= 1;
     narrower.amount.0 -= 1;

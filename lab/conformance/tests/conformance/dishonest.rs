@@ -129,7 +129,7 @@ fn altered_route_pays_the_payee_in_full() {
     world.pay(&PATH, AMOUNT);
     world.deliver_one(PAYER, Kind::Update);
     world.drop_packets();
-    let lock = strip_hop(&get_incoming_lock(&world, RELAY_1, PAYER));
+    let lock = build_forward(&world, RELAY_1, PAYER);
     world.deliver_forged_list([RELAY_1, detour], Forgery::Concurrent, &[Add(Arc::new(lock))]);
     assert_eq!(world.assert_heals(), [-12, 1, 0, 10, 1]);
 }
@@ -139,13 +139,11 @@ fn relay_that_takes_the_next_fee_is_refused() {
     let mut world = create_started();
     world.deliver_one(PAYER, Kind::Update);
     world.drop_packets();
-    let mut lock = strip_hop(&get_incoming_lock(&world, RELAY_1, PAYER));
-    (lock.amount, lock.route[0].fee) = (Amount(AMOUNT), Amount::ZERO);
+    let mut lock = build_forward(&world, RELAY_1, PAYER);
+    lock.amount = Amount(AMOUNT);
     world.deliver_forged_list([RELAY_1, RELAY_2], Forgery::Concurrent, &[Add(Arc::new(lock))]);
-    assert_eq!(
-        (count_locks(&world, RELAY_2, RELAY_1), count_locks(&world, RELAY_2, PAYEE)),
-        (1, 0)
-    );
+    // The next relay still keeps the fee that its layer names, so too little reaches the payee.
+    assert_eq!(world.get_channel(RELAY_2, PAYEE).locks[0].amount, Amount(AMOUNT - 1));
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 

@@ -132,15 +132,15 @@ fn free_proposals_do_not_take_all_channels() {
 }
 
 #[test]
-fn route_with_a_loop_is_not_forwarded() {
-    for path in [
-        &[PAYER, KIOSK, RESIDENT, KIOSK, VENDOR][..],
-        &[PAYER, KIOSK, SECOND_KIOSK, PAYER, SECOND_KIOSK],
-    ] {
-        let mut world = create_kiosk();
-        offer_locks(&mut world, path, AMOUNT, 0..1);
-        assert_eq!(count_added_locks(&world, KIOSK, path[2]), 0);
-        assert_resident_can_pay(&mut world);
+fn lock_that_returns_to_a_relay_is_released_on_every_hop() {
+    for path in [&[0, 1, 2, 1, 4][..], &[0, 1, 2, 3, 1, 4]] {
+        let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [1, 3], [1, 4]]));
+        let (lock, ..) = world.forge_lock(path, AMOUNT, 1);
+        world.deliver_forged_list([0, 1], Forgery::Concurrent, &[Add(lock)]);
+        world.deliver_matching(|packet| !packet.involves(0));
+        world.deliver_forged_list([0, 1], Forgery::Countersigning, &[]);
+        assert_eq!([2, 4].map(|peer| count_added_locks(&world, 1, peer)), [1, 0]);
+        assert_eq!([0, 2, 3].map(|peer| count_locks(&world, 1, peer)), [0; 3]);
     }
 }
 

@@ -177,8 +177,8 @@ fn offer_changed_lock(change: impl FnOnce(&mut FundingLock)) -> World {
 fn changed_funding_lock_is_ended_and_pays_nothing() {
     let changes: [fn(&mut FundingLock); 6] = [
         |lock| lock.amount.0 += 1,
-        |lock| lock.route[0].fee = Amount::ZERO,
-        |lock| lock.route.push(lock.route[0]),
+        |lock| lock.amount = lock.condition.capacity,
+        |lock| lock.condition.id.0[0] ^= 1,
         |lock| lock.condition.expiry = lock.condition.expiry + 60 * DAY,
         |lock| lock.condition.expiry.0 += 1,
         |lock| lock.payload.clear(),

@@ -93,13 +93,12 @@ fn get_incoming_lock(world: &World, node: NodeIndex, offerer: NodeIndex) -> Arc<
     state.sides[side.opposite()].locks[&0].lock.clone()
 }
 
-/// What an honest relay would forward for `incoming`, without its reference.
-fn strip_hop(incoming: &Lock) -> Lock {
-    let amount = incoming.amount.saturating_sub(incoming.route[0].fee);
-    Lock { amount, route: incoming.route[1..].to_vec(), reference: None, ..incoming.clone() }
+/// What an honest `relay` would forward for the first lock of `offerer`, without its reference.
+fn build_forward(world: &World, relay: NodeIndex, offerer: NodeIndex) -> Lock {
+    get_incoming_lock(world, relay, offerer).to_forward(world.get_identity(relay), None).unwrap().1
 }
 
 fn build_release(index: u64) -> Operation {
-    let reason = ReleaseReason { cause: ReleaseCause::Aborted, remaining_hop_count: 0 };
+    let reason = ReleaseReason::Clear { cause: ReleaseCause::Aborted, hop_count: 0 };
     Operation::Release { index, reason }
 }

@@ -146,7 +146,13 @@ fn locks_with_one_hash_are_resolved_independently() {
     let (relay, payees) = (1, [2, 3]);
     let mut world = World::new(&Setup::build_graph(&[[PAYER, relay], [relay, 2], [relay, 3]]));
     let (lock, _, proof) = world.forge_lock(&[PAYER, relay, payees[0]], AMOUNT, 1);
-    let misrouted = Lock { route: world.build_route(&payees[1..]), ..Lock::clone(&lock) };
+    let misrouted = Lock {
+        route: meshpay_protocol::Route::Clear {
+            hops: world.build_route(&payees[1..]),
+            reference: None,
+        },
+        ..Lock::clone(&lock)
+    };
     world.deliver_forged_list(
         [PAYER, relay],
         Forgery::Concurrent,
@@ -185,7 +191,7 @@ fn payee_releases_a_lock_that_differs_from_the_terms() {
         let mut world = create_started();
         world.deliver_matching(|packet| !packet.involves(PAYEE));
         world.drop_packets();
-        let mut lock = strip_hop(&get_incoming_lock(&world, RELAY_2, RELAY_1));
+        let mut lock = build_forward(&world, RELAY_2, RELAY_1);
         change(&mut lock);
         world.deliver_forged_list([RELAY_2, PAYEE], Forgery::Concurrent, &[Add(Arc::new(lock))]);
         assert_eq!(count_locks(&world, PAYEE, RELAY_2), 1);

@@ -96,7 +96,7 @@ fn payee_releases_a_part_that_a_relay_has_shrunk() {
     world.start_part(PAYMENT, &PATHS[0], PART_AMOUNTS[0]);
     world.deliver_matching(|packet| !packet.involves(PAYEE));
     world.drop_packets();
-    let mut lock = strip_hop(&get_incoming_lock(&world, RELAY_1, PAYER));
+    let mut lock = build_forward(&world, RELAY_1, PAYER);
     lock.amount.0 -= 1;
     world.deliver_forged_list(
         [RELAY_1, PAYEE],

@@ -62,7 +62,10 @@ impl ChannelSet {
             || self.iter_funding_locks_toward(peer).next().is_some()
             || incoming.any(|known| {
                 known.proof.is_none()
-                    && known.lock.route.first().is_some_and(|hop| hop.node == peer)
+                    && known
+                        .lock
+                        .get_next_hop(&channel.identity)
+                        .is_some_and(|hop| hop.node == peer)
             })
     }
 

@@ -108,7 +108,7 @@ impl ChannelSet {
     /// The settled outgoing locks whose proof no upstream channel needs any more (C4).
     fn find_droppable_locks(&self, services: &Services, id: ChannelId) -> BTreeSet<u64> {
         let is_safe = |lock: &Lock| {
-            !self.is_proof_needed(lock) || services.config.has_defect(Defect::EarlyDrop)
+            !self.is_proof_needed(&self[id], lock) || services.config.has_defect(Defect::EarlyDrop)
         };
         let locks = self[id].own_state().locks.iter();
         locks
@@ -124,12 +124,12 @@ impl ChannelSet {
     ) -> impl Iterator<Item = (&'a Arc<Lock>, &'a Proof)> {
         let outgoing = channel.iter_locks(channel.replica.side);
         let paid = outgoing.filter_map(|known| Some((known.lock, known.proof?)));
-        paid.filter(|(lock, _)| self.is_proof_needed(lock))
+        paid.filter(|(lock, _)| self.is_proof_needed(channel, lock))
     }
 
     /// Whether `outgoing` has an incoming lock that is not known to be resolved for good.
-    fn is_proof_needed(&self, outgoing: &Lock) -> bool {
-        outgoing.reference.is_some_and(|reference| {
+    fn is_proof_needed(&self, channel: &Channel, outgoing: &Lock) -> bool {
+        outgoing.get_reference(&channel.identity).is_some_and(|reference| {
             !self.channels.get(&reference.channel).is_some_and(|upstream| {
                 (upstream.is_resumed || upstream.is_closed())
                     && upstream.is_resolution_countersigned(reference.index)

@@ -11,7 +11,8 @@ use crate::channel::{Channel, FundingEvent, FundingStep, exceeds_share};
 use crate::engine::{Admission, Defect, FundingLimits, Services};
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
 use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT, MAX_QUEUED_LOCK_COUNT};
-use crate::lock::{ChannelId, LockReference, ReleaseCause, ReleaseReason};
+use crate::lock::{ChannelId, LockReference, ReleaseCause};
+use crate::route::ReleaseReason;
 use crate::state::{Operation, OperationList, Side};
 
 /// How long claims wait for an open incoming lock. One whose payee is away stays open for hours.
@@ -100,7 +101,9 @@ impl ChannelSet {
         if used_count > FUNDING_SLOT_COUNT || uncommitted.len() > MAX_QUEUED_LOCK_COUNT {
             return Err(ReleaseCause::TooManyLocks);
         }
-        if let Some(source) = lock.reference.map(|reference| reference.channel) {
+        if let Some(source) =
+            lock.get_reference(&channel.identity).map(|reference| reference.channel)
+        {
             let held_count = self.funding_index.get_forwarded_count(channel.id, source);
             if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
                 return Err(ReleaseCause::TooManyLocks);
@@ -156,9 +159,11 @@ impl ChannelSet {
     /// Returns whether it did.
     pub fn cancel_own_funding_lock(&mut self, peer: Address, condition: &FundingCondition) -> bool {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
-        let queued = &mut self.touch(id).funding_queue.locks;
-        let is_own = |lock: &FundingLock| lock.reference.is_none() && lock.condition == *condition;
-        queued.extract_if(.., |(lock, _)| is_own(lock)).count() > 0
+        let Channel { identity, funding_queue, .. } = self.touch(id);
+        let is_own = |lock: &FundingLock| {
+            lock.get_reference(identity).is_none() && lock.condition == *condition
+        };
+        funding_queue.locks.extract_if(.., |(lock, _)| is_own(lock)).count() > 0
     }
 
     /// Queues the valid `claim` for the incoming lock at `location`, if it is the highest so far.
@@ -203,14 +208,14 @@ impl ChannelSet {
             });
             // The incoming lock of such a claim may be missing from an old copy of its channel.
             let outgoing = channel.get_funding_set(channel.replica.side).iter();
-            let outgoing = outgoing.filter(|(_, entry)| self.is_claim_needed(entry));
+            let outgoing = outgoing.filter(|(_, entry)| self.is_claim_needed(channel, entry));
             incoming.chain(outgoing.filter_map(|(_, it)| Some((&it.lock, it.claim.as_ref()?))))
         })
     }
 
     /// Whether the upstream channel of `outgoing` may still need its claim (C4, V8).
-    fn is_claim_needed(&self, outgoing: &FundingEntry) -> bool {
-        outgoing.lock.reference.is_some_and(|reference| {
+    fn is_claim_needed(&self, channel: &Channel, outgoing: &FundingEntry) -> bool {
+        outgoing.lock.get_reference(&channel.identity).is_some_and(|reference| {
             !self.get(reference.channel).is_some_and(|upstream| {
                 !self.is_old_copy(upstream.id)
                     && upstream.is_total_countersigned(reference.index, outgoing.get_total())
@@ -247,7 +252,7 @@ impl ChannelSet {
         let ended = Vec::from_iter(funding.iter_ended(cursor).take(FUNDING_BATCH_SIZE));
         let next_cursor = ended.get(FUNDING_BATCH_SIZE - 1).map_or(0, |(index, _)| index + 1);
         let droppable = ended.into_iter().filter(|(_, entry)| {
-            !self.is_claim_needed(entry) || services.config.has_defect(Defect::EarlyDrop)
+            !self.is_claim_needed(&self[id], entry) || services.config.has_defect(Defect::EarlyDrop)
         });
         list.extend(droppable.map(|(index, _)| Operation::Drop { index }));
         self.touch(id).funding_queue.drop_cursor = next_cursor;

@@ -60,10 +60,10 @@ impl FundingIndex {
         let funder_key = (channel.id, offerer, lock.condition.funder);
         add_to_sum(&mut self.locked_cents, funder_key, entry.get_locked_amount().0, is_present);
         if offerer == channel.replica.side {
-            if let Some(source) = lock.reference {
+            if let Some(source) = lock.get_reference(&channel.identity) {
                 add_to_sum(&mut self.forwarded_counts, (channel.id, source.channel), 1, is_present);
             }
-        } else if let Some(hop) = lock.route.first().filter(|_| !entry.is_ended) {
+        } else if let Some(hop) = lock.get_next_hop(&channel.identity).filter(|_| !entry.is_ended) {
             set_member(&mut self.by_next_hop, hop.node, location, is_present);
         }
     }

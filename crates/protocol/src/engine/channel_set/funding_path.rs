@@ -22,22 +22,23 @@ impl Engine {
         let mut locks = Vec::from_iter(locks.filter_map(|(location, offerer)| {
             let channel = &self.channels[location.channel];
             let entry = channel.get_funding_set(offerer).get(location.index)?;
-            Some((entry, offerer == channel.replica.side, channel.peer_address))
+            Some((entry, offerer == channel.replica.side, channel))
         }));
         // An open lock overrides the ended ones of routes that failed.
         locks.sort_by_key(|(entry, ..)| !entry.is_ended);
         let [mut upstream, mut downstream] = [None; 2];
-        for (entry, is_outgoing, peer) in locks {
+        for (entry, is_outgoing, channel) in locks {
+            let peer = channel.peer_address;
             let (lock, condition) = (&entry.lock, &entry.lock.condition);
             if is_outgoing {
                 downstream = Some(FundingHop::Peer(peer));
-                if lock.reference.is_none() {
+                if lock.get_reference(&channel.identity).is_none() {
                     let other_end = condition.beneficiary.to_address();
                     upstream = Some(FundingHop::End { other_end });
                 }
             } else {
                 upstream = Some(FundingHop::Peer(peer));
-                if lock.route.is_empty() {
+                if lock.get_next_hop(&channel.identity).is_none() {
                     let other_end = condition.funder.to_address();
                     downstream = Some(FundingHop::End { other_end });
                 }

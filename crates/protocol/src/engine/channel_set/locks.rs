@@ -8,7 +8,7 @@ use super::ChannelSet;
 use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
 use crate::engine::{Context, LockOffer, Services};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause, ReleaseReason};
+use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::terms::SecretHash;
 
 /// Whether a lock that this node does not see on its channels with a peer can still exist.
@@ -39,10 +39,9 @@ impl ChannelSet {
         let time_left = deadline - now.monotonic;
         let wait = context.admission.admit(&LockOffer {
             peer,
-            payee: lock.route.last().map_or(peer, |hop| hop.node),
+
             amount: lock.amount,
-            is_own: lock.reference.is_none(),
-            remaining_hop_count: lock.route.len(),
+            is_own: lock.get_reference(&channel.identity).is_none(),
             time_left,
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
@@ -54,11 +53,8 @@ impl ChannelSet {
 
     /// Releases the incoming `lock` at `reference` for a cause that this node found.
     pub fn release_lock(&mut self, reference: LockReference, lock: &Lock, cause: ReleaseCause) {
-        self.resolve_lock(
-            reference,
-            lock,
-            Resolution::Release(ReleaseReason::new(cause, lock.route.len())),
-        );
+        let reason = lock.route.create_report(&self[reference.channel].identity, cause);
+        self.resolve_lock(reference, lock, Resolution::Release(reason));
     }
 
     /// Queues the resolution of the incoming lock at `reference`, which has the condition of
@@ -104,8 +100,10 @@ impl ChannelSet {
     /// Withdraws this node's own lock with `hash` from the channel with `peer`, unless it is signed.
     pub fn cancel_own_lock(&mut self, peer: Address, hash: SecretHash) {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
-        let is_cancelled = |lock: &Lock| lock.reference.is_none() && lock.condition.hash == hash;
-        self.touch(id).queued_locks.retain(|queued| !is_cancelled(&queued.lock));
+        let Channel { identity, queued_locks, .. } = self.touch(id);
+        let is_cancelled =
+            |lock: &Lock| lock.get_reference(identity).is_none() && lock.condition.hash == hash;
+        queued_locks.retain(|queued| !is_cancelled(&queued.lock));
     }
 
     /// Whether every lock that `peer` ever offered this node shows in a channel's state. Asks `peer`
@@ -129,8 +127,9 @@ fn check_capacity(channel: &Channel, kind: NodeKind, lock: &Lock) -> Result<(), 
     if spendable < lock.amount {
         return Err(ReleaseCause::NoLiquidity);
     }
+    let source = lock.get_source(&channel.identity);
     let is_from_source =
-        |other: &&Arc<Lock>| lock.reference.is_some() && other.get_source() == lock.get_source();
+        |other: &&Arc<Lock>| source.is_some() && other.get_source(&channel.identity) == source;
     let queued = channel.queued_locks.iter().map(|queued| &queued.lock);
     let free_count = MAX_QUEUED_LOCK_COUNT.saturating_sub(queued.len()) as u64;
     let unresolved = channel.iter_unresolved_locks();
@@ -144,11 +143,4 @@ fn check_capacity(channel: &Channel, kind: NodeKind, lock: &Lock) -> Result<(), 
         return Err(ReleaseCause::TooManyLocks);
     }
     Ok(())
-}
-
-impl ReleaseReason {
-    /// The reason of the node whose incoming lock names `remaining_hop_count` further hops.
-    pub(crate) fn new(cause: ReleaseCause, remaining_hop_count: usize) -> Self {
-        Self { cause, remaining_hop_count: u8::try_from(remaining_hop_count).unwrap_or(u8::MAX) }
-    }
 }

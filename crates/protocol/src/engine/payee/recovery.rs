@@ -14,8 +14,9 @@ impl Payee {
         id: ChannelId,
     ) -> Result<(), StoreError> {
         let channel = &scope.channels[id];
-        let last_hop =
-            channel.iter_locks(channel.peer_side()).filter(|known| known.lock.route.is_empty());
+        let last_hop = channel
+            .iter_locks(channel.peer_side())
+            .filter(|known| known.lock.get_next_hop(&channel.identity).is_none());
         let locks: Vec<_> =
             last_hop.map(|known| (known.index, known.lock.clone(), known.proof.cloned())).collect();
         for (index, lock, proof) in locks {

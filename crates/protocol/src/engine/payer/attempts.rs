@@ -9,9 +9,10 @@ use crate::amount::Amount;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
-use crate::lock::{Hop, Lock, LockDetails, ReleaseCause, ReleaseReason};
+use crate::lock::{Hop, Lock, LockDetails, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::records::{HistoryState, Path, PaymentStatus};
+use crate::route::ReleaseReason;
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
@@ -110,7 +111,7 @@ impl Payer {
                         HistoryState::Complete => ReleaseCause::InvalidInvoice,
                         _ => ReleaseCause::InvoiceUnknown,
                     };
-                    self.fail_attempt(scope, hash, 0, cause);
+                    self.fail_attempt(scope, hash, MAX_HOP_COUNT, cause);
                 } else if !self.abandon_if_forgotten(scope, id, payee_history) {
                     match self.attempts[&hash].part {
                         Some(_) => self.accept_part(scope, id, hash),
@@ -145,12 +146,10 @@ impl Payer {
         lock: &Lock,
         reason: ReleaseReason,
     ) {
-        self.fail_attempt(
-            scope,
-            lock.condition.hash,
-            reason.remaining_hop_count.into(),
-            reason.cause,
-        );
+        if self.attempts.contains_key(&lock.condition.hash) {
+            let (hop_index, cause) = lock.route.open_report(&scope.services.identity, &[], reason);
+            self.fail_attempt(scope, lock.condition.hash, hop_index, cause);
+        }
         self.fail_refused_payments(scope);
     }
 
@@ -169,7 +168,7 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         hash: SecretHash,
-        remaining_hop_count: usize,
+        hop_index: usize,
         cause: ReleaseCause,
     ) {
         let Some(attempt) = self.attempts.remove(&hash) else { return };
@@ -177,7 +176,7 @@ impl Payer {
             active.attempts.remove(&hash);
         }
         self.update_set_timeout(scope, attempt.terms.payment_id);
-        let hop_index = attempt.path.nodes.len().saturating_sub(remaining_hop_count);
+        let hop_index = hop_index.min(attempt.path.nodes.len());
         report_failed_attempt(scope, attempt, hop_index, cause);
     }
 }

@@ -185,6 +185,6 @@ fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenanc
 /// The payments of this node of which a channel holds an open or signed lock.
 fn list_locked(scope: &Scope<'_>) -> BTreeSet<PaymentId> {
     let locks = scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
-    let own = locks.filter(|lock| lock.reference.is_none());
+    let own = locks.filter(|lock| lock.get_reference(&scope.services.identity).is_none());
     own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity)?.payment_id)).collect()
 }

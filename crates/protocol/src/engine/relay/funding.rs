@@ -6,8 +6,9 @@ use super::{Relay, check_forward};
 use crate::channel::{FundingEvent, FundingStep};
 use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
-use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause, ReleaseReason};
+use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause};
 use crate::records::Activity;
+use crate::route::ReleaseReason;
 
 impl Relay {
     /// Acts on a change of a lock on `channel` that this node forwards.
@@ -19,15 +20,17 @@ impl Relay {
     ) {
         let FundingEvent { is_outgoing, index, ref entry, step } = *event;
         let location = LockReference { channel, index };
-        match (is_outgoing, step, entry.lock.route.first()) {
-            (true, FundingStep::Redeemed, _) => pass_upstream(scope, entry, None),
-            (true, FundingStep::Ended(reason), _) => pass_upstream(scope, entry, reason),
-            (false, FundingStep::Added, Some(hop)) => forward(scope, location, &entry.lock, *hop),
-            (false, FundingStep::Recovered, Some(_)) => {
-                self.reconcile_funding_lock(scope, location)
+        let identity = &scope.services.identity;
+        match (is_outgoing, step) {
+            (true, FundingStep::Redeemed) => pass_upstream(scope, entry, None),
+            (true, FundingStep::Ended(reason)) => {
+                let reason = reason.map(|reason| entry.lock.route.wrap_report(identity, reason));
+                pass_upstream(scope, entry, reason)
             }
-            (false, FundingStep::Ended(_), Some(_)) if entry.compute_fee().0 > 0 => {
-                scope.append_history(Activity::FeeEarned { fee: entry.compute_fee() });
+            (false, FundingStep::Added) => forward(scope, location, &entry.lock),
+            (false, FundingStep::Recovered) => self.reconcile_funding_lock(scope, location),
+            (false, FundingStep::Ended(_)) if entry.compute_fee(identity).0 > 0 => {
+                scope.append_history(Activity::FeeEarned { fee: entry.compute_fee(identity) });
             }
             _ => {}
         }
@@ -43,9 +46,10 @@ impl Relay {
         let channel = &scope.channels[location.channel];
         let incoming = channel.get_funding_set(channel.peer_side()).get_open(location.index);
         let Some(lock) = incoming.map(|entry| entry.lock.clone()) else { return };
-        let peer = lock.route[0].node;
+        let Some(Hop { node: peer, .. }) = lock.get_next_hop(&channel.identity) else { return };
         let is_forward = |other: &FundingLock| {
-            other.reference == Some(location) && other.condition == lock.condition
+            other.get_reference(&channel.identity) == Some(location)
+                && other.condition == lock.condition
         };
         let committed = (scope.channels.iter_funding_locks(&lock.condition))
             .find(|known| known.is_outgoing && is_forward(&known.entry.lock))
@@ -62,14 +66,18 @@ impl Relay {
 }
 
 /// Forwards, or else ends, a lock that arrived for the first time (P3).
-fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLock, hop: Hop) {
+fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLock) {
     let result = scope.check_expiry(&incoming.condition).and_then(|()| {
-        let amount = check_forward(scope, location.channel, incoming.amount, &incoming.route)?;
-        if !incoming.has_exact_amount() {
+        let forward = incoming.to_forward(&scope.services.identity, Some(location));
+        let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
+        check_forward(scope, location.channel, hop, outgoing.amount)?;
+        let has_loop = scope
+            .channels
+            .iter_funding_locks(&incoming.condition)
+            .any(|it| !it.is_outgoing && it.location.channel != location.channel);
+        if has_loop || outgoing.amount < outgoing.condition.capacity {
             return Err(ReleaseCause::InvalidTerms);
         }
-        let route = incoming.route[1..].to_vec();
-        let outgoing = FundingLock { amount, route, reference: Some(location), ..incoming.clone() };
         scope.offer_funding_lock(hop.node, Arc::new(outgoing))
     });
     if let Err(cause) = result {
@@ -78,13 +86,13 @@ fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLoc
 }
 
 fn refuse(scope: &mut Scope<'_>, location: LockReference, lock: &FundingLock, cause: ReleaseCause) {
-    let reason = ReleaseReason::new(cause, lock.route.len());
+    let reason = lock.route.create_report(&scope.services.identity, cause);
     scope.channels.end_funding_lock(location, &lock.condition, None, Some(reason));
 }
 
 /// Gives the incoming lock of `outgoing` its claim, and ends it if `outgoing` has ended.
 fn pass_upstream(scope: &mut Scope<'_>, outgoing: &FundingEntry, reason: Option<ReleaseReason>) {
-    let Some(location) = outgoing.lock.reference else { return };
+    let Some(location) = outgoing.lock.get_reference(&scope.services.identity) else { return };
     let (condition, config) = (&outgoing.lock.condition, &scope.services.config);
     let claim = outgoing.claim.clone();
     if outgoing.is_ended || claim.is_some() && config.has_defect(Defect::EndOnRedeem) {

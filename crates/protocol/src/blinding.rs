@@ -1,0 +1,112 @@
+//! One-time keys, which stand for the two ends of a lock.
+//!
+//! A one-time key is an identity key plus `t` times the base point, where `t` is the hash of a
+//! [`Blinding`], as in BIP 32. Without the blinding it cannot be linked to the identity key.
+
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use meshpay_base::define_bytes;
+use serde::Serialize;
+use sha2::{Digest as _, Sha512};
+
+use crate::codec::Digest;
+use crate::keys::{Identity, NodeKey, SharedSecret, Signature};
+
+define_bytes! {
+    /// The secret from which the two ends of a lock derive their one-time keys.
+    Blinding, 16
+}
+
+/// One end of a payment or a virtual channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// The payer or the funder.
+    Payer,
+    /// The payee or the beneficiary.
+    Payee,
+}
+
+impl Blinding {
+    /// The blinding of the lock that `name` identifies. `name` must be unique and is public, so a
+    /// `payer` that lost its disk derives the blinding again from the lock.
+    pub fn derive(payer: &Identity, name: &impl Serialize) -> Self {
+        Self(payer.derive_private_digest("blinding", name).truncate())
+    }
+
+    fn to_scalar(self, end: End) -> Scalar {
+        let domain = match end {
+            End::Payer => "meshpay/1/payer-key\0",
+            End::Payee => "meshpay/1/payee-key\0",
+        };
+        let digest = Sha512::new().chain_update(domain).chain_update(self.0).finalize();
+        Scalar::from_bytes_mod_order_wide(&digest.into())
+    }
+
+    /// The one-time key of `end`, whose identity key is `key`. `None` if `key` is invalid.
+    pub fn blind_key(self, end: End, key: &NodeKey) -> Option<NodeKey> {
+        add_base_multiple(key, &self.to_scalar(end))
+    }
+
+    /// The inverse of [`blind_key`](Self::blind_key).
+    pub fn unblind_key(self, end: End, one_time_key: &NodeKey) -> Option<NodeKey> {
+        add_base_multiple(one_time_key, &-self.to_scalar(end))
+    }
+
+    /// The private half of the one-time key of `identity` as `end`.
+    pub fn blind_identity(self, end: End, identity: &Identity) -> OneTimeKey {
+        let scalar = *identity.to_scalar() + self.to_scalar(end);
+        let public = VerifyingKey::from(EdwardsPoint::mul_base(&scalar));
+        // Two keys with a known difference must never sign with one nonce.
+        let hash_prefix = identity.derive_private_digest("nonce-prefix", public.as_bytes()).0;
+        OneTimeKey { secret: ExpandedSecretKey { scalar, hash_prefix }, public }
+    }
+}
+
+/// A one-time key pair.
+pub struct OneTimeKey {
+    secret: ExpandedSecretKey,
+    public: VerifyingKey,
+}
+
+impl OneTimeKey {
+    /// The public key.
+    pub fn key(&self) -> NodeKey {
+        NodeKey(self.public.to_bytes())
+    }
+
+    /// An ordinary Ed25519 signature of `digest` under [`key`](Self::key).
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(raw_sign::<Sha512>(&self.secret, &digest.0, &self.public).to_bytes())
+    }
+
+    /// The secret that `other` derives with [`Identity::agree_secret`]. `None` if `other` is invalid.
+    pub(crate) fn agree_secret(&self, other: &NodeKey) -> Option<SharedSecret> {
+        SharedSecret::agree(&self.secret.scalar, other, [self.key(), *other])
+    }
+}
+
+fn add_base_multiple(key: &NodeKey, scalar: &Scalar) -> Option<NodeKey> {
+    let sum = key.decompress()?.to_edwards() + EdwardsPoint::mul_base(scalar);
+    Some(NodeKey(sum.compress().to_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_time_key_signs_and_leads_back_to_its_identity() {
+        let (identity, digest) = (Identity::from_seed(&[1; 32]), Digest([2; 32]));
+        let mut keys = vec![identity.key()];
+        for (name, end) in [(1u8, End::Payer), (1, End::Payee), (2, End::Payee)] {
+            let blinding = Blinding::derive(&identity, &name);
+            let key = blinding.blind_key(end, &identity.key()).unwrap();
+            let signature = blinding.blind_identity(end, &identity).sign(&digest);
+            assert!(key.verify(&digest, &signature));
+            assert!(keys.iter().all(|other| !other.verify(&digest, &signature)));
+            assert_eq!(blinding.unblind_key(end, &key), Some(identity.key()));
+            keys.push(key);
+        }
+    }
+}
