@@ -18,6 +18,9 @@ const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(120);
 const SILENCE_MARGIN: Duration = Duration::from_secs(900);
 /// The time that a fast delivery takes, as a share of the delay that the mesh expects.
 const FAST_DELIVERY_FACTOR: f32 = 0.3;
+/// A funding lock waits for the square of the carry delay in this unit, up to the maximum.
+const FUNDING_DELAY_UNIT: Duration = Duration::from_secs(20);
+const MAX_FUNDING_DELAY: Duration = Duration::from_secs(1800);
 
 /// Judges locks by what the mesh knows now.
 pub(crate) struct Policy<'a> {
@@ -33,8 +36,15 @@ impl Admission for Policy<'_> {
         )
     }
 
-    fn is_carried(&self, peer: meshpay_base::Address) -> bool {
-        self.mesh.is_probably_carried(self.now, peer)
+    /// A list of its own blocks the channel for a round trip. Both the chance that a payment meets
+    /// that and its wait grow with the carry delay.
+    fn get_funding_delay(&self, peer: meshpay_base::Address) -> Duration {
+        if !self.mesh.is_probably_carried(self.now, peer) {
+            return Duration::ZERO;
+        }
+        let delay = self.mesh.estimate_carry_delay(self.now, peer, None);
+        let delay = delay.unwrap_or(DEFAULT_CARRY_DELAY).min(MAX_FUNDING_DELAY);
+        delay.mul_f32(delay.div_duration_f32(FUNDING_DELAY_UNIT)).min(MAX_FUNDING_DELAY)
     }
 
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {

@@ -16,9 +16,10 @@ mod release;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Instant, Timestamp};
+use meshpay_base::{Address, Instant, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Amount, FailureReason, NodeKey, Path, Payment, PaymentId, PaymentStatus, ReleaseCause,
@@ -38,8 +39,9 @@ use self::record::PolicyRecord;
 
 /// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
-/// With live routes to this many kiosks, one slow purchase is taken as an exception.
-const MIN_CONNECTED_KIOSK_COUNT: usize = 4;
+/// One that takes this long had no live route.
+const CARRIED_PURCHASE_TIME: Duration = Duration::from_secs(120);
+const MAX_ADVERTISER_COUNT: usize = 32;
 const MAX_WATCHED_PURCHASE_COUNT: usize = 64;
 /// A reservation that has paid nothing for this long is closed, unless it is kept for an outage.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4 * 86_400);
@@ -86,6 +88,16 @@ pub(crate) enum Action {
     Close(ReservationId),
 }
 
+/// How much of the town a node reaches by live routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Coverage {
+    /// One slow purchase is taken as an exception.
+    Connected,
+    /// Every purchase is slow, a reservation is expensive to open, and vendors advertise.
+    Partitioned,
+    Unknown,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     PaidByRoute,
@@ -124,6 +136,8 @@ pub(crate) struct ReservationPolicy {
     record: PolicyRecord,
     /// The purchases that are not evaluated yet.
     purchases: Vec<Purchase>,
+    /// The senders of the latest adverts, the latest first.
+    advertisers: VecDeque<Address>,
     follow_up: Option<FollowUp>,
     upkeep_at: Option<Instant>,
 }
@@ -131,7 +145,14 @@ pub(crate) struct ReservationPolicy {
 impl ReservationPolicy {
     fn new(options: ReservationOptions, record: PolicyRecord, now: Instant) -> Self {
         let upkeep_at = Some(now + UPKEEP_INTERVAL);
-        Self { options, record, purchases: Vec::new(), follow_up: None, upkeep_at }
+        Self {
+            options,
+            record,
+            purchases: Vec::new(),
+            advertisers: VecDeque::new(),
+            follow_up: None,
+            upkeep_at,
+        }
     }
 
     /// Whether the wallet opens reservations by itself.
@@ -213,13 +234,12 @@ impl ReservationPolicy {
     fn handle_timeout(
         &mut self,
         (now, time): (Instant, Timestamp),
-        reachable_kiosk_count: usize,
+        coverage: Coverage,
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
         if let Some(index) = self.purchases.iter().position(|purchase| purchase.end.is_some()) {
             let purchase = self.purchases.remove(index);
-            let is_connected = reachable_kiosk_count >= MIN_CONNECTED_KIOSK_COUNT;
-            if self.evaluate_purchase(time, &purchase, is_connected) && self.is_enabled() {
+            if self.evaluate_purchase(time, &purchase, coverage) && self.is_enabled() {
                 return self.refill(&get_funds(), purchase.payee, None);
             }
         } else if self.upkeep_at.take_if(|upkeep_at| *upkeep_at <= now).is_some() {
@@ -233,19 +253,28 @@ impl ReservationPolicy {
         &mut self,
         time: Timestamp,
         purchase: &Purchase,
-        is_connected: bool,
+        coverage: Coverage,
     ) -> bool {
         let (history, Some((outcome, ended_at))) = (&mut self.record.history, purchase.end) else {
             return false;
         };
-        let is_slow = ended_at - purchase.started_at >= SLOW_PURCHASE_TIME
-            && !(purchase.lacked_liquidity && is_connected);
+        let (duration, is_connected) =
+            (ended_at - purchase.started_at, coverage == Coverage::Connected);
+        let is_slow =
+            duration >= SLOW_PURCHASE_TIME && !(purchase.lacked_liquidity && is_connected);
         if outcome == Outcome::PaidByRoute || outcome == Outcome::Failed && is_slow {
             history.record_speed(time, is_slow);
         }
         match outcome {
             Outcome::PaidByRoute if is_connected => {
                 !purchase.lacked_liquidity && history.is_often_slow(time)
+            }
+            // Most first purchases at a payee that does not advertise are also the last.
+            Outcome::PaidByRoute
+                if coverage == Coverage::Partitioned || duration >= CARRIED_PURCHASE_TIME =>
+            {
+                let address = purchase.payee.key.to_address();
+                history.get_rank(address).0 > 1 || self.advertisers.contains(&address)
             }
             Outcome::PaidByRoute => is_slow || history.is_often_slow(time),
             Outcome::PaidByVoucher { is_automatic } => {
@@ -263,8 +292,10 @@ impl ReservationPolicy {
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
         let (address, history) = (advert.vendor.key.to_address(), &self.record.history);
+        self.advertisers.truncate(MAX_ADVERTISER_COUNT - 1);
+        self.advertisers.push_front(address);
         if !self.is_enabled()
-            || !(self.options.reserve_ahead || history.has_paid(address))
+            || !(self.options.reserve_ahead && advert.has_room || history.has_paid(address))
             || !history.is_ready_for_advert(time, address)
         {
             return Vec::new();

@@ -8,6 +8,11 @@ use crate::replication::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
 impl Mesh {
+    /// Whether most of the town is reached only by replicas, and those are in use.
+    pub fn is_partitioned(&self, now: Instant) -> bool {
+        self.replicator.is_partitioned(now)
+    }
+
     /// Whether a message to `destination` would probably be replicated.
     pub fn is_probably_carried(&self, now: Instant, destination: Address) -> bool {
         match self.estimate_path(now, destination, None) {

@@ -67,6 +67,13 @@ impl Replicator {
         self.update_at.is_some()
     }
 
+    /// Whether replicas arrive, and live routes lead to less than half of the known kiosks.
+    pub fn is_partitioned(&self, now: Instant) -> bool {
+        self.demand.is_present(now)
+            && !self.is_covered(now)
+            && 2 * self.attachment.kiosk_count < self.news.count_kiosks()
+    }
+
     /// Whether live routes are unreliable here, and a flood of the component is affordable.
     pub fn is_hedging_useful(&self, now: Instant) -> bool {
         self.demand.is_steady(now) && !self.is_covered(now)

@@ -15,11 +15,13 @@ use crate::fifo_map::FifoMap;
 
 /// A node with fewer sales in about a day, and fewer reservations, is no vendor.
 const MIN_CUSTOMER_COUNT: u32 = 10;
-/// Customers reserve where purchases are slow. A vendor advertises once it has this many funding
-/// locks per recent sale, so nobody does in a connected town.
+/// A node that is cut off from most of the town advertises from this many sales on.
+const MIN_PARTITIONED_SALE_COUNT: u32 = 4;
+/// Customers reserve where purchases are slow. Any other vendor advertises once it has this many
+/// funding locks per recent sale, so nobody does in a connected town.
 const MIN_LOCKS_PER_SALE: f32 = 0.1;
-/// It stops when funding locks hold this share of what it can receive. The rest is for customers
-/// who have bought something.
+/// It invites no strangers once funding locks hold this share of what it can receive. The rest is
+/// for customers who have bought something.
 const MAX_RESERVED_PERCENT: u64 = 45;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 /// Measuring takes time in proportion to the channels and reservations.
@@ -32,6 +34,8 @@ pub(crate) struct Advert {
     pub vendor: Contact,
     /// Absent before the vendor's first sale.
     pub typical_amount: Option<Amount>,
+    /// Whether it invites customers who have never paid it.
+    pub has_room: bool,
 }
 
 impl Advert {
@@ -94,28 +98,30 @@ pub(crate) struct Advertiser {
 }
 
 impl Advertiser {
-    /// Returns whether the new radio neighbor `neighbor` is to get an advert.
+    /// If the new radio neighbor `neighbor` is to get an advert, returns its `has_room`.
     pub fn admit_advert(
         &mut self,
         (now, time): (Instant, Timestamp),
         history: &PurchaseHistory,
-        neighbor: Address,
+        (neighbor, is_partitioned): (Address, bool),
         get_inbound: impl FnOnce() -> Inbound,
-    ) -> bool {
+    ) -> Option<bool> {
         let sale_count = history.get_sales(time).0;
-        if sale_count < MIN_CUSTOMER_COUNT as f32
+        let min_count =
+            if is_partitioned { MIN_PARTITIONED_SALE_COUNT } else { MIN_CUSTOMER_COUNT };
+        if sale_count < min_count as f32
             || self.sent_at.get(&neighbor).is_some_and(|sent_at| now < *sent_at + REPEAT_INTERVAL)
         {
-            return false;
+            return None;
         }
         self.inbound.take_if(|(_, expires_at)| *expires_at <= now);
         let (inbound, _) =
             *self.inbound.get_or_insert_with(|| (get_inbound(), now + INBOUND_LIFETIME));
-        let is_due = inbound.has_room_for_strangers()
-            && inbound.reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count;
-        if is_due {
+        let is_needed =
+            is_partitioned || inbound.reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count;
+        is_needed.then(|| {
             self.sent_at.insert(neighbor, now);
-        }
-        is_due
+            inbound.has_room_for_strangers()
+        })
     }
 }

@@ -25,8 +25,6 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(2 * 86_400);
 pub(crate) struct Listing {
     pub advert: Advert,
     pub customer_count: u32,
-    /// Whether it invites customers who have never paid it.
-    pub has_room: bool,
     pub issued_at: Timestamp,
     /// The channels that the listing has crossed.
     pub hop_count: u8,
@@ -104,7 +102,7 @@ impl VendorDirectory {
     pub fn publish(&mut self, mut listing: Listing) {
         if let Some(old) = self.find_listing(listing.advert.vendor.key) {
             let counts = [old.customer_count, listing.customer_count];
-            if old.has_room == listing.has_room
+            if old.advert.has_room == listing.advert.has_room
                 && counts[0].abs_diff(counts[1]) < counts[0].min(counts[1])
                 && listing.issued_at < old.issued_at + RENEWAL_INTERVAL / 2
             {

@@ -15,7 +15,8 @@ use super::funds::take_percent;
 use super::record::PolicyRecord;
 use super::release::{EchoTarget, Releaser};
 use super::{
-    Action, Advert, Funds, Listing, Origin, ReservationOptions, ReservationPolicy, VendorDirectory,
+    Action, Advert, Coverage, Funds, Listing, Origin, ReservationOptions, ReservationPolicy,
+    VendorDirectory,
 };
 use crate::api::Preparation;
 use crate::fifo_map::FifoMap;
@@ -27,6 +28,8 @@ use crate::wallet::get_fee_limit;
 /// How long a reservation looks for routes: over the radio, and in a preparation.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(120);
+/// A node with live routes to this many kiosks is in a connected town, unless that has many more.
+const MIN_CONNECTED_KIOSK_COUNT: usize = 4;
 /// The record is stored this long after a change, so that a burst of payments writes it once.
 const STORE_DELAY: Duration = Duration::from_secs(30);
 /// The history entries in which a preparation looks for payees whose address the record lacks.
@@ -242,12 +245,18 @@ impl Node {
         }
         let (times, engine) = (self.get_times(now), &self.engine);
         let get_inbound = || measure_inbound(engine, self.config.funding.max_channel_percent);
+        let is_partitioned = self.mesh.is_partitioned(now.monotonic);
         let PolicyDriver { policy, advertiser, .. } = &mut self.policy_driver;
         if policy.options.advertise
             && engine.find_reservation_peer_key(neighbor).is_none()
-            && advertiser.admit_advert(times, &policy.record.history, neighbor, get_inbound)
+            && let Some(has_room) = advertiser.admit_advert(
+                times,
+                &policy.record.history,
+                (neighbor, is_partitioned),
+                get_inbound,
+            )
         {
-            let message = ReservationMessage::Advert(self.make_advert(now));
+            let message = ReservationMessage::Advert(self.make_advert(now, has_room));
             self.send_reservation_message(now.monotonic, neighbor, &message);
         }
     }
@@ -310,9 +319,15 @@ impl Node {
         self.apply_actions(now, store, actions);
         while is_due(self.policy_driver.policy.get_next_deadline()) {
             let get_funds = || measure_funds(&self.engine, &self.reservations, time);
-            let kiosk_count = self.mesh.get_reachable_kiosk_count();
+            let coverage = if self.mesh.is_partitioned(instant) {
+                Coverage::Partitioned
+            } else if self.mesh.get_reachable_kiosk_count() >= MIN_CONNECTED_KIOSK_COUNT {
+                Coverage::Connected
+            } else {
+                Coverage::Unknown
+            };
             let actions =
-                self.policy_driver.policy.handle_timeout((instant, time), kiosk_count, get_funds);
+                self.policy_driver.policy.handle_timeout((instant, time), coverage, get_funds);
             self.apply_actions(now, store, actions);
         }
         if is_due(self.policy_driver.policy.get_follow_up_deadline()) {
@@ -356,9 +371,9 @@ impl Node {
         self.apply_actions(now, store, action);
     }
 
-    fn make_advert(&self, now: Now) -> Advert {
+    fn make_advert(&self, now: Now, has_room: bool) -> Advert {
         let sales = self.policy_driver.policy.record.history.get_sales(self.engine.get_time(now));
-        Advert { vendor: self.make_address(now.monotonic), typical_amount: sales.1 }
+        Advert { vendor: self.make_address(now.monotonic), typical_amount: sales.1, has_room }
     }
 
     /// Lists this node if it is a vendor, and sends the directory's changes to the channel peers.
@@ -370,9 +385,8 @@ impl Node {
         if let Some(customer_count) = inbound.count_customers(time, &policy.record.history)
             && policy.options.advertise
         {
-            let (advert, has_room) = (self.make_advert(now), inbound.has_room_for_strangers());
-            let listing =
-                Listing { advert, customer_count, has_room, issued_at: time, hop_count: 0 };
+            let advert = self.make_advert(now, inbound.has_room_for_strangers());
+            let listing = Listing { advert, customer_count, issued_at: time, hop_count: 0 };
             directory.publish(listing);
         }
         for (peer, listings) in directory.flush(instant, |it| self.has_internet_link(instant, it)) {

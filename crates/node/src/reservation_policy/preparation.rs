@@ -134,7 +134,7 @@ impl ReservationPolicy {
         });
         let is_enabled = self.options.reserve_ahead && history.is_buyer();
         let inviting =
-            unknown.take(MAX_UNKNOWN_VENDOR_COUNT).filter(|it| is_enabled && it.has_room);
+            unknown.take(MAX_UNKNOWN_VENDOR_COUNT).filter(|it| is_enabled && it.advert.has_room);
         inviting.map(|it| (it.advert.vendor.clone(), it.advert.typical_amount)).collect()
     }
 }

@@ -29,7 +29,7 @@ struct Wallet {
     balance: Amount,
     reservations: Vec<ReservationView>,
     id_count: u64,
-    reachable_kiosk_count: usize,
+    coverage: Coverage,
 }
 
 fn create_contact(index: u8) -> Contact {
@@ -51,7 +51,7 @@ impl Wallet {
             balance,
             reservations: Vec::new(),
             id_count: 0,
-            reachable_kiosk_count: 0,
+            coverage: Coverage::Unknown,
         }
     }
 
@@ -104,8 +104,7 @@ impl Wallet {
         {
             self.elapsed = self.elapsed.max(Duration::from_micros(due_at.0));
             let funds = self.get_funds();
-            let actions =
-                self.policy.handle_timeout(self.get_times(), self.reachable_kiosk_count, || funds);
+            let actions = self.policy.handle_timeout(self.get_times(), self.coverage, || funds);
             self.apply_actions(actions);
         }
         self.elapsed = end;
@@ -148,7 +147,11 @@ impl Wallet {
 
     fn receive_advert(&mut self, vendor_index: u8, typical_amount: Amount) {
         let (advert, funds) = (
-            Advert { vendor: create_contact(vendor_index), typical_amount: Some(typical_amount) },
+            Advert {
+                vendor: create_contact(vendor_index),
+                typical_amount: Some(typical_amount),
+                has_room: true,
+            },
             self.get_funds(),
         );
         let actions = self.policy.handle_advert(self.get_times().1, advert, || funds);
@@ -187,7 +190,7 @@ fn only_a_slow_purchase_brings_a_reservation() {
 
 #[test]
 fn in_a_connected_town_only_the_second_slow_purchase_that_had_liquidity_brings_a_reservation() {
-    let mut wallet = Wallet { reachable_kiosk_count: 100, ..Wallet::new(100_000) };
+    let mut wallet = Wallet { coverage: Coverage::Connected, ..Wallet::new(100_000) };
     let routes = [Route::NoLiquidity, Route::Slow, Route::NoLiquidity, Route::Slow];
     (1..).zip(routes).for_each(|(index, route)| wallet.buy(index, PRICE, route));
     assert_eq!(wallet.list_remainders(), [(4, 1200)]);
@@ -236,8 +239,8 @@ fn declined_payee_and_switch_hold_over_a_reboot() {
 }
 
 fn create_listing((index, customer_count, has_room): (u8, u32, bool)) -> Listing {
-    let advert = Advert { vendor: create_contact(index), typical_amount: None };
-    Listing { advert, customer_count, has_room, issued_at: START, hop_count: 1 }
+    let advert = Advert { vendor: create_contact(index), typical_amount: None, has_room };
+    Listing { advert, customer_count, issued_at: START, hop_count: 1 }
 }
 
 /// Each vendor is its index, its customer count and whether it has room.
@@ -406,7 +409,7 @@ fn idle_reservation_is_closed_in_spite_of_reboots_and_the_users_own_stays() {
 fn refills_end_when_no_purchase_has_been_slow_for_days() {
     let mut wallet = Wallet::new(100_000);
     wallet.buy(1, PRICE, Route::Slow);
-    wallet.reachable_kiosk_count = 100;
+    wallet.coverage = Coverage::Connected;
     for _ in 0..40 {
         wallet.advance_time(6 * HOUR);
         wallet.buy(1, PRICE, Route::Fast);
@@ -433,8 +436,8 @@ fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
 }
 
 #[test]
-fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() {
-    let is_advertising = |sale_count, reservation_count, reserved_cents| {
+fn busy_vendor_advertises_if_it_is_partitioned_or_its_customers_reserve() {
+    let admit_advert = |sale_count, reservation_count, reserved_cents, is_partitioned| {
         let mut history = PurchaseHistory::default();
         (0..sale_count).for_each(|_| history.record_sale(START, PRICE));
         let inbound = Inbound {
@@ -445,14 +448,28 @@ fn vendor_advertises_only_if_it_is_busy_its_customers_reserve_and_it_has_room() 
         };
         let mut advertiser = Advertiser::default();
         let [first, repeat] = [0, 1].map(|time_us| {
-            advertiser
-                .admit_advert((Instant(time_us), START), &history, Address([1; 6]), || inbound)
+            advertiser.admit_advert(
+                (Instant(time_us), START),
+                &history,
+                (Address([1; 6]), is_partitioned),
+                || inbound,
+            )
         });
-        assert!(!repeat);
+        assert_eq!(repeat, None);
         first
     };
-    assert!(is_advertising(100, 20, 5000));
-    assert!(!is_advertising(9, 20, 5000));
-    assert!(!is_advertising(100, 9, 5000));
-    assert!(!is_advertising(100, 20, 9000));
+    assert_eq!(admit_advert(100, 20, 5000, false), Some(true));
+    assert_eq!(admit_advert(9, 20, 5000, false), None);
+    assert_eq!(admit_advert(100, 9, 5000, false), None);
+    assert_eq!(admit_advert(100, 20, 9000, false), Some(false));
+    assert_eq!([3, 4].map(|count| admit_advert(count, 0, 0, true)), [None, Some(true)]);
+}
+
+#[test]
+fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advertiser() {
+    let mut wallet = Wallet { coverage: Coverage::Partitioned, ..Wallet::new(100_000) };
+    let (advert, funds) = (create_listing((1, 0, false)).advert, wallet.get_funds());
+    assert_eq!(wallet.policy.handle_advert(START, advert, || funds), []);
+    [1, 2, 3, 3].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
+    assert_eq!(wallet.list_remainders(), [(1, 1200), (3, 1400)]);
 }

@@ -32,9 +32,9 @@ pub trait Admission {
     /// Whether a message to `peer` is expected to arrive within seconds.
     fn is_reachable(&self, peer: Address) -> bool;
 
-    /// Whether a message to `peer` is expected to take minutes.
-    fn is_carried(&self, _peer: Address) -> bool {
-        false
+    /// How long a funding lock for `peer` waits for a list that is sent anyway.
+    fn get_funding_delay(&self, _peer: Address) -> Duration {
+        Duration::ZERO
     }
 }
 

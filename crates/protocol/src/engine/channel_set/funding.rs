@@ -21,9 +21,6 @@ const MAX_LOCK_PRIORITY_DELAY: Duration = Duration::from_secs(3);
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
-/// How long it waits for a list that is sent anyway, if lists to the peer are carried.
-const MAX_FUNDING_DELAY: Duration = Duration::from_secs(30 * 60);
-
 /// When the oldest unsigned funding lock of `channel` was queued.
 pub(super) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
     let (_, expires_at) = channel.funding_queue.locks.first()?;
@@ -242,7 +239,7 @@ impl ChannelSet {
             delay >= max_delay || !is_lock_first && admission.is_reachable(channel.peer_address)
         };
         let are_adds_due = find_funding_queue_time(channel).is_some_and(|queued_at| {
-            now - queued_at >= MAX_FUNDING_DELAY || !admission.is_carried(channel.peer_address)
+            now - queued_at >= admission.get_funding_delay(channel.peer_address)
         });
         channel.append_funding_operations(list, are_adds_due, are_claims_due);
         if list.is_empty() {
