@@ -1,6 +1,7 @@
 //! The wallet commands. All but `init`, `restore`, `phrase`, `payee` and `receipt` call a running
 //! node.
 
+mod balance;
 mod batch;
 mod channel;
 mod history;
@@ -158,7 +159,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Payee(args) => run_command(args, payee::manage_payees),
         Command::Status(args) => run_command(args, status::show_status),
         Command::Cancel(args) => run_command(args, status::cancel_request),
-        Command::Balance(args) => run_command(args, overview::show_balance),
+        Command::Balance(args) => run_command(args, balance::show_balance),
         Command::History(args) => run_command(args, history::show_history),
         Command::Takings(args) => run_command(args, takings::show_takings),
         Command::Channel(args) => run_command(args, channel::manage_channels),

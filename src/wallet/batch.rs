@@ -3,6 +3,7 @@
 //! The command keeps no state. Each payment's id follows from the batch's name, the recipient's
 //! key and the number of failures before it, so the node's history says who has been paid.
 
+mod forecast;
 mod name;
 mod recipients;
 mod results;
@@ -14,8 +15,9 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
-use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest, format_amount};
+use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
 
+use self::forecast::forecast_payments;
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
@@ -59,17 +61,11 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         check_due_rows(&statuses, &histories)?;
     }
     let summary = Summary::count(&recipients, &statuses);
-    let (due_cents, balance_cents) = (summary.get_due_cents(), info.balance.balance_cents);
-    let doubt = doubt.filter(|_| !args.force && due_cents > 0);
-    let shortage = (due_cents > balance_cents + info.balance.releasable_cents).then(|| {
-        let [due, balance] = [due_cents, balance_cents].map(format_amount);
-        let held = info.balance.describe_held_funds();
-        format!("the batch needs {due} and the relays' fees, and you have {balance}.{held}")
-    });
+    let doubt = doubt.filter(|_| !args.force && summary.get_due_cents() > 0);
     if args.dry_run {
         results::print_plan(context, &recipients, &statuses, &summary)?;
     }
-    if let Some(cause) = doubt.or(shortage) {
+    if let Some(cause) = doubt {
         anyhow::bail!("nothing was paid: {cause}");
     }
     ensure!(
@@ -77,8 +73,13 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         "nothing was paid: {} lists this wallet's own address",
         args.file.display()
     );
+    let rows = recipients.iter().zip(&statuses);
+    let due = Vec::from_iter(rows.filter(|it| matches!(it.1, Status::Due { .. })).map(|it| it.0));
+    let forecast = forecast_payments(&context.create_client(Duration::ZERO)?, &args, &due).await;
+    let failures = forecast.context("nothing was paid")?;
     if args.dry_run {
-        return Ok(Outcome::Success);
+        context.printer.print_warnings(&failures);
+        return Ok(if failures.is_empty() { Outcome::Success } else { Outcome::Negative });
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
     let result_path = args.out.clone().unwrap_or_else(default_path);
@@ -141,6 +142,11 @@ async fn pay_recipient(
     }
     let request = PayRequest {
         amount_cents: Some(status.get_amount_cents(recipient)),
+        // Else the quote's fee is the limit, and the other payments may have used its route up.
+        max_fee_cents: Some(PayRequest::compute_fee_limit(
+            recipient.amount_cents,
+            args.limits.max_fee,
+        )),
         memo: Some(args.batch.to_string()),
         is_repeat,
         ..args.limits.create_request(id, recipient.address.clone())

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ChannelId;
+use meshpay_protocol::text::Contact;
 use meshpay_runtime::model::{
     Channel, ChannelPhase, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse,
     format_amount, get_variant_name,
@@ -75,6 +76,8 @@ pub(super) async fn manage_channels(
             context
                 .printer
                 .print_result(&response, || describe_opening(&response, peer_deposit_cents > 0))?;
+            let channels = client.list_channels().await.unwrap_or_default();
+            context.printer.print_warnings(describe_crossing(&request, &channels).as_slice());
         }
         ChannelCommand::Accept { id } => {
             client.visit_ledger().await?;
@@ -147,6 +150,20 @@ fn describe_opening(response: &OpenChannelResponse, needs_acceptance: bool) -> V
         format!("Proposed channel {id}. It opens when the peer runs `meshpay channel {command}`."),
         format!("Until then, `meshpay channel close {id}` withdraws it."),
     ]
+}
+
+/// Says what becomes of a proposal of the peer that crosses `request`.
+fn describe_crossing(request: &OpenChannelRequest, channels: &[Channel]) -> Option<String> {
+    let peer_key = request.peer.parse::<Contact>().ok()?.key;
+    let (id, proposal) = channels.iter().filter(|it| it.peer_key == peer_key).find_map(|it| {
+        Some((it.id, it.proposal.as_ref().filter(|it| !it.is_outgoing && it.refusal.is_none())?))
+    })?;
+    Some(format!(
+        "The peer has proposed channel {id} too, with its deposit of {}. One channel opens with both \
+         deposits, unless a proposal asks for more than the other offers. Then accepting one drops \
+         the other.",
+        format_amount(proposal.peer_deposit_cents)
+    ))
 }
 
 fn describe_close(channel: &Channel, force: bool) -> String {

@@ -1,4 +1,4 @@
-//! `address`, `balance`, `wallet`, and `status` without an id.
+//! `address`, `wallet`, and `status` without an id.
 
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -11,7 +11,6 @@ use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
 use super::payee::Payees;
-use super::reservation::describe_reservation;
 use super::{Context, NoArgs, Outcome};
 
 #[derive(clap::Args)]
@@ -66,59 +65,6 @@ pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
             lock.explanation
         )
     })
-}
-
-pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
-    let client = context.create_client(Duration::ZERO)?;
-    let (mut info, channels) = tokio::try_join!(client.get_info(), client.list_channels())?;
-    info.warnings.extend(client.get_takings(0..0).await?.warnings);
-    let (balance, payees) = (info.balance, Payees::load(context)?);
-    let mut reservations = client.list_reservations().await?;
-    reservations.retain(|it| it.is_outgoing && it.failure.is_none());
-    context.printer.print_result(&balance, || {
-        let fields = [
-            ("Balance", balance.balance_cents),
-            ("Locked", balance.locked_cents),
-            ("Reserved", balance.reserved_cents),
-            ("Can send", balance.max_sendable_cents),
-            ("Can receive", balance.max_receivable_cents),
-            ("At the ledger", balance.account_cents),
-        ];
-        let fields = fields.map(|(label, cents)| format_field(label, format_amount(cents)));
-        let parts = [
-            (
-                balance.unredeemed_cents,
-                "is owed to you from reservations, and joins the balance when your channel \
-                 peers are in contact.",
-            ),
-            (balance.reserved_by_payers_cents, "is reserved for you by your payers."),
-            (balance.relayed_cents, "of your funds is held for the reservations of others."),
-            (
-                balance.unconfirmed_cents,
-                "of the balance is unconfirmed: its peers have not answered yet.",
-            ),
-            (
-                balance.closing_cents,
-                "of the balance is in closing channels, and goes to the ledger.",
-            ),
-            (
-                balance.proposed_cents,
-                "at the ledger is proposed for channels that have not opened.",
-            ),
-        ];
-        let parts = parts.into_iter().filter(|(cents, _)| *cents > 0);
-        let parts = parts.map(|(cents, text)| format!("{} {text}", format_amount(cents)));
-        let reservations = reservations.iter().map(|it| describe_reservation(it, &payees));
-        let locks = channels.iter().flat_map(describe_locks);
-        fields
-            .into_iter()
-            .chain(reservations)
-            .chain(parts)
-            .chain(locks)
-            .chain(describe_warnings(&info))
-            .collect()
-    })?;
-    Ok(Outcome::Success)
 }
 
 pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {

@@ -29,8 +29,11 @@ pub(super) async fn request_quote(
         // The node names the cause.
         Err(_) => {}
     }
-    let request =
-        QuoteRequest { target: request.target.clone(), amount_cents: request.amount_cents };
+    let request = QuoteRequest {
+        target: request.target.clone(),
+        amount_cents: request.amount_cents,
+        max_fee_cents: request.max_fee_cents,
+    };
     Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
 }
 

@@ -13,6 +13,7 @@ mod compatibility;
 mod discovery;
 mod embedding;
 mod failures;
+mod funds;
 mod ledger;
 mod link;
 mod network;

@@ -17,19 +17,24 @@ use crate::process::{Process, assert_contains, wait_until};
 const VENDOR: usize = 4;
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
 
-/// Starts four channels in a line, and a link between its two ends.
 fn start_town() -> Network {
-    let mut network = Network::start_line(VENDOR + 1);
+    start_town_of(VENDOR + 1)
+}
+
+/// Starts a line of channels, and a link between its ends. The first saves the last as Water.
+pub fn start_town_of(node_count: usize) -> Network {
+    let vendor = node_count - 1;
+    let mut network = Network::start_line(node_count);
     let addresses =
-        [0, VENDOR].map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
-    for (index, neighbor) in [(0, addresses[1]), (VENDOR, addresses[0])] {
+        [0, vendor].map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
+    for (index, neighbor) in [(0, addresses[1]), (vendor, addresses[0])] {
         let node = &mut network.nodes[index];
         node.kill();
         node.edit_config(|config| config.neighbors.push(neighbor.into()));
         node.start();
     }
     network.wait_until_idle();
-    network.nodes[0].run_json(&["payee", "add", "Water", &network.nodes[VENDOR].get_address()]);
+    network.nodes[0].run_json(&["payee", "add", "Water", &network.nodes[vendor].get_address()]);
     network
 }
 
@@ -105,7 +110,7 @@ fn relay_counts_what_it_paid_downstream_and_has_not_redeemed_upstream() {
         // The next two relays' fees for a quarter of the capacity are 1 cent.
         assert_eq!(get_cents(relay, "unredeemed_cents"), 501);
         assert_eq!(relay.get_balance() + relayed_cents + 501, 2 * DEPOSIT_CENTS);
-        assert_contains(&relay.run(&["balance"]).stdout, "5.01 is owed to you");
+        assert_contains(&relay.run(&["balance"]).stdout, "5.01  It was paid to you");
         assert!(!relay.list_history_kinds().contains(&"adjustment".to_owned()));
     };
     expect_funds(&network.nodes[1], 1503);
@@ -156,7 +161,7 @@ fn quote_and_shortage_take_reserved_money_into_account() {
     payer.run_json(&["pay", &relay_address, "75.00"]);
     for options in [&[][..], &["--quote"]] {
         let exit = payer.run(&[&["pay", &relay_address, "10.00"], options].concat()).expect_code(3);
-        assert_contains(&exit.stdout, "you have 4.94. 20.06 more is in your reservations");
+        assert_contains(&exit.stdout, "4.94 can be paid now. Of your 25.00, 20.06 is in your res");
     }
     let quote = payer.run_json(&["pay", "Water", "10.00", "--quote"]);
     assert_eq!(quote["fee_cents"], 3 * FEE_CENTS / 2);
@@ -191,7 +196,7 @@ fn make_slow_purchase(network: &Network) {
 }
 
 /// Makes the wallet of node 0 reserve at node 2. Returns how much.
-fn trigger_automatic_reservation(network: &Network) -> i64 {
+pub fn trigger_automatic_reservation(network: &Network) -> i64 {
     make_slow_purchase(network);
     let payer = &network.nodes[0];
     let get_phase = || payer.run_json(&["reservation", "list"])[0]["phase"].clone();

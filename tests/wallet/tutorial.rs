@@ -36,14 +36,14 @@ fn tutorial_runs_as_written() {
 
     let mut shell = Shell(Process::spawn(command));
     assert_eq!(shell.0.wait_for_exit(), Some(0));
-    shell.0.wait_for_log("At the ledger  10.50");
+    shell.0.wait_for_log("At the ledger   10.50");
     assert!(!shell.0.get_log().contains("No channels"), "a sync did not open a proposed channel");
     for expected in [
         "Paid 2.50",
         "Valid receipt",
         "6.50 to 2 recipients",
         "3.00 of 5.00 left",
-        "At the ledger  88.00",
+        "At the ledger   88.00",
     ] {
         assert_contains(&shell.0.get_log(), expected);
     }

@@ -118,6 +118,11 @@ impl Client {
         self.get("/v1/info").await
     }
 
+    /// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
+    pub async fn get_funds(&self) -> Result<Funds, ClientError> {
+        self.get("/v1/funds").await
+    }
+
     /// Creates an invoice.
     pub async fn create_invoice(&self, request: &InvoiceRequest) -> Result<Invoice, ClientError> {
         self.post("/v1/invoices", request).await

@@ -16,6 +16,8 @@ pub use meshpay_protocol::{
 pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
+pub use crate::funds::{Funds, PeerFunds};
+pub use crate::wallet::get_fee_limit;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
@@ -43,7 +45,8 @@ pub enum Request {
     FindInvoicePayment { invoice: String },
     /// [`Response::Quote`]: what paying the invoice or address `target` would cost now. For an
     /// address without `amount`, the quote is for the most that this node can send there.
-    Quote { target: String, amount: Option<Amount> },
+    /// `max_fee` is as in [`PayRequest`].
+    Quote { target: String, amount: Option<Amount>, max_fee: Option<Amount> },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
@@ -226,29 +229,11 @@ pub struct NodeInfo {
     pub kind: NodeKind,
     /// The static address, in text form.
     pub contact: String,
-    /// The node's balances in channels that are not closed, without open locks.
-    pub balance: Amount,
-    /// The part of `balance` that is in closing or disputed channels.
-    pub closing: Amount,
-    /// The part of `balance` that is in channels that have not resumed.
-    pub unconfirmed: Amount,
-    /// The open locks that the node offered, those that are pending at the ledger too.
-    pub locked: Amount,
-    /// The deposits of the node's own proposals. They are still in `account_balance`.
-    pub proposed: Amount,
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
-    pub reserved: ReservedFunds,
-    /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
-    pub releasable: Amount,
+    pub funds: Funds,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
-    /// The most that one payment can deliver over all usable channels, after their peers' fees.
-    pub max_sendable: Amount,
-    /// The most that one payment can bring over all usable channels.
-    pub max_receivable: Amount,
-    /// The ledger account's balance at `ledger_time`.
-    pub account_balance: Amount,
     pub ledger_time: Timestamp,
     /// Present while the wall clock disagrees with the ledger's or the channel peers'. Payments do
     /// not depend on it; the times in the history do.
@@ -258,7 +243,7 @@ pub struct NodeInfo {
     pub statistics: Statistics,
 }
 
-/// The money that funding locks hold. None of it is in [`NodeInfo::balance`].
+/// The money that funding locks hold. None of it is in [`Funds::balance`].
 #[derive(Clone, Copy, Debug)]
 pub struct ReservedFunds {
     /// What is left in this node's reservations, with the fees for it.

@@ -9,6 +9,7 @@ mod config;
 mod delayed_ack;
 mod duplicate_filter;
 mod fifo_map;
+mod funds;
 mod io;
 mod node;
 mod pathfinding;

@@ -127,7 +127,7 @@ impl Node {
         for (id, request, action_index) in requests {
             let view = view.as_ref().map_err(ApiError::clone);
             let result =
-                view.and_then(|view| self.answer_request(now, view, request, action_index));
+                view.and_then(|view| self.answer_request(now, store, view, request, action_index));
             self.emit_when_durable(Output::Reply { id, result });
         }
         Ok(())
@@ -186,13 +186,16 @@ impl Node {
     fn answer_request(
         &self,
         now: Now,
+        store: &dyn Store,
         view: &AccountView,
         request: LedgerRequest,
         action_index: u32,
     ) -> Result<Response, ApiError> {
         let rejection = view.rejections.iter().find(|it| it.action_index == action_index);
         match (request, rejection) {
-            (LedgerRequest::Synchronize, _) => Ok(Response::Info(Box::new(self.get_info(now)))),
+            (LedgerRequest::Synchronize, _) => {
+                Ok(Response::Info(Box::new(self.get_info(now, store))))
+            }
             (_, Some(rejection)) => Err(ApiError::LedgerRejected(rejection.message.clone())),
             (LedgerRequest::Open(opening), None) => {
                 let id = opening.to_channel_id();

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_PART_COUNT, MAX_TIMEOUT};
+use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
-    Amount, ChannelId, ChannelPhase, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId,
-    InvoiceRecord, InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
+    Amount, ChannelId, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId, InvoiceRecord,
+    InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
 };
 
 use crate::api::{
@@ -18,7 +18,6 @@ use crate::api::{
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reserved_funds::sum_reserved_funds;
 use crate::transport::encode_locator;
 use crate::visits::LedgerRequest;
 
@@ -75,7 +74,7 @@ impl Node {
         request: Request,
     ) -> Outcome {
         Ok(Some(match request {
-            Request::GetInfo => Response::Info(Box::new(self.get_info(now))),
+            Request::GetInfo => Response::Info(Box::new(self.get_info(now, store))),
             Request::CreateInvoice { amount, memo, lifetime } => {
                 check_amount(amount)?;
                 check_memo(&memo)?;
@@ -106,8 +105,8 @@ impl Node {
                 let payment = self.engine.find_invoice_payment(store, payee.key, id);
                 Response::Payments(Vec::from_iter(payment.map_err(Failure::Store)?))
             }
-            Request::Quote { target, amount } => {
-                return self.start_quote(now, request_id, &target, amount);
+            Request::Quote { target, amount, max_fee } => {
+                return self.start_quote(now, store, request_id, &target, (amount, max_fee));
             }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
@@ -201,7 +200,7 @@ impl Node {
             }
             Request::SetAutomaticReservations { is_enabled } => {
                 self.set_automatic_reservations(now, store, is_enabled);
-                Response::Info(Box::new(self.get_info(now)))
+                Response::Info(Box::new(self.get_info(now, store)))
             }
             Request::Prepare { purchases, is_dry_run } => {
                 let limit = MAX_PAST_PURCHASE_COUNT;
@@ -288,24 +287,48 @@ impl Node {
     fn start_quote(
         &mut self,
         now: Now,
+        store: &dyn Store,
         request_id: RequestId,
         target: &str,
-        amount: Option<Amount>,
+        (amount, max_fee): (Option<Amount>, Option<Amount>),
     ) -> Outcome {
         let target = target.parse()?;
+        let refuse = |reason| Ok(Some(Response::Quote(Err(reason))));
+        if let Target::Invoice(invoice) = &target {
+            let earlier = self.engine.find_invoice_payment(store, invoice.payee.key, invoice.id);
+            match earlier.map_err(Failure::Store)?.map(|it| (it.order.id, it.status)) {
+                Some((id, meshpay_protocol::PaymentStatus::Saved { .. })) => {
+                    Err(Refusal::InvoiceAlreadyPaid(id))?
+                }
+                Some((id, _)) => Err(Refusal::InvoiceBeingPaid(id))?,
+                // Only the payee's clock counts, so one that is known to be wrong says nothing.
+                None if invoice.expires_at < now.wall
+                    && self.engine.find_clock_error(now).is_none() =>
+                {
+                    return refuse(FailureReason::InvalidInvoice);
+                }
+                None => {}
+            }
+        }
         let is_max = matches!(target, Target::Address(_)) && amount.is_none();
         let (payee, _, amount, _) =
             resolve_target(target, amount.or(is_max.then_some(Amount::MAX)))?;
         self.check_other_node(&payee)?;
         check_amount(amount)?;
-        if let Some(fee) = self.engine.quote_voucher(payee.key, amount).filter(|_| !is_max) {
+        let max_fee = get_fee_limit(amount, max_fee);
+        if let Some(fee) =
+            self.engine.quote_voucher(payee.key, amount).filter(|fee| !is_max && *fee <= max_fee)
+        {
+            if !self.is_in_reach(now.monotonic, payee.key.to_address()) {
+                return refuse(FailureReason::Timeout);
+            }
             return Ok(Some(Response::Quote(Ok(Quote { amount, fee, part_count: 1 }))));
         }
         let request = RouteRequest {
             payee: payee.key.to_address(),
             hints: payee.hints,
             amount,
-            max_fee: Amount::MAX,
+            max_fee,
             deadline: now.monotonic + QUOTE_TIMEOUT,
             // The client waits, as for an invoice.
             is_invoice: true,
@@ -398,38 +421,17 @@ impl Node {
         Contact { hints: self.get_hints(now, get_hint_capacity(&contact), None), ..contact }
     }
 
-    pub(crate) fn get_info(&self, now: Now) -> NodeInfo {
+    pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {
         let contact = self.make_address(now.monotonic);
-        let channels: Vec<_> = self.engine.iter_channels().collect();
-        let sum_balances = |filter: fn(ChannelPhase) -> bool| {
-            channels.iter().filter(|it| filter(it.phase)).map(|it| it.own_balance).sum()
-        };
-        let proposals = self.engine.iter_proposals().filter(|proposal| proposal.is_outgoing);
-        let usable = channels.iter().filter(|channel| channel.phase == ChannelPhase::Open);
-        let mut inbound = Vec::from_iter(usable.map(|channel| channel.peer_balance));
-        inbound.sort_unstable();
-        let locks = channels.iter().flat_map(|channel| &channel.locks);
-        let (ledger_time, account_balance) = self.engine.get_account();
         NodeInfo {
             key: self.key,
             address: self.key.to_address(),
             kind: self.config.kind,
             contact: contact.to_string(),
-            balance: sum_balances(|phase| !matches!(phase, ChannelPhase::Closed { .. })),
-            closing: sum_balances(|phase| {
-                matches!(phase, ChannelPhase::Closing | ChannelPhase::Disputed { .. })
-            }),
-            unconfirmed: sum_balances(|phase| phase == ChannelPhase::Resuming),
-            proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
+            funds: self.compute_funds(now, store),
             ledger_mismatch: self.visits.mismatch.clone(),
-            locked: locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum(),
-            reserved: sum_reserved_funds(&self.engine, &channels),
-            releasable: self.sum_releasable_funds(now),
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),
-            max_sendable: self.pathfinder.router.estimate_max_sendable(now.monotonic),
-            max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
-            account_balance,
-            ledger_time,
+            ledger_time: self.engine.get_account().0,
             history: self.engine.get_history_state(),
             clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),
@@ -472,7 +474,7 @@ fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
 }
 
 /// `max_fee`, or else the default for `amount`.
-pub(crate) fn get_fee_limit(amount: Amount, max_fee: Option<Amount>) -> Amount {
+pub fn get_fee_limit(amount: Amount, max_fee: Option<Amount>) -> Amount {
     max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT))
 }
 

@@ -334,10 +334,14 @@ impl Router {
         self.update_search(now, search, radio, event);
     }
 
-    /// The most that this node's channels can deliver in one payment, after the fees of their peers.
+    /// The most that own channels with `balances` can deliver in one payment, after their peers' fees.
     /// Further relays may charge more.
-    pub fn estimate_max_sendable(&self, now: Instant) -> Amount {
-        estimate_max_sendable(&self.shared, now)
+    pub fn estimate_max_sendable(
+        &self,
+        now: Instant,
+        balances: &BTreeMap<Address, Amount>,
+    ) -> Amount {
+        estimate_max_sendable(&self.shared, now, balances)
     }
 
     /// Handles the end of an attempt. The node before `route[failed_hop_index]` released it: this

@@ -180,6 +180,7 @@ macro_rules! export_operations {
 
 export_operations! {
     get_info() -> Info;
+    get_funds() -> Funds;
     visit_ledger() -> Info;
     create_invoice(request: InvoiceRequest) -> Invoice;
     get_invoice(id: InvoiceId, query: WaitQuery) -> Invoice;

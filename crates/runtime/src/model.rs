@@ -4,6 +4,7 @@
 
 mod channel;
 mod failure;
+mod funds;
 mod history;
 mod invoice;
 mod node;
@@ -20,10 +21,11 @@ pub use channel::{
     OpenChannelResponse,
 };
 pub use failure::{Failure, FailureParty};
+pub use funds::{Balance, Funds, FundsPart, FundsState, Peer};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
 pub use meshpay_node::api::HistoryState;
-pub use node::{Balance, ErrorBody, ErrorCode, Event, Info, Statistics};
+pub use node::{ErrorBody, ErrorCode, Event, Info, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
@@ -42,6 +44,14 @@ pub fn format_amount(cents: impl Into<i128>) -> String {
     let cents = cents.into();
     let sign = if cents < 0 { "-" } else { "" };
     format!("{sign}{}.{:02}", cents.unsigned_abs() / 100, cents.unsigned_abs() % 100)
+}
+
+/// Formats seconds in the largest unit of which they are about two or more, such as `5 minutes`.
+fn format_duration(duration_s: u64) -> String {
+    let units = [(365 * 86_400, "years"), (86_400, "days"), (3600, "hours"), (60, "minutes")];
+    let unit = units.into_iter().find(|(unit_s, _)| duration_s >= unit_s * 3 / 2);
+    let (unit_s, unit_name) = unit.unwrap_or((1, "seconds"));
+    format!("{} {unit_name}", (duration_s + unit_s / 2) / unit_s)
 }
 
 /// Returns the name that a fieldless enum variant has in JSON.

@@ -16,12 +16,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use meshpay_base::Instant;
-use meshpay_node::api::{Request, Response, WalletEvent};
+use meshpay_node::api::{NodeInfo, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
 use self::history_index::HistoryIndex;
-use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
+use crate::model::{
+    ErrorBody, ErrorCode, Event, Funds, HistoryQuery, Info, PayRequest, Wait, WaitQuery,
+};
 use crate::runtime::{Command, NodeHandle};
 use crate::{AddressBook, Config};
 
@@ -94,6 +96,14 @@ impl Wallet {
         self.request_info(Request::GetInfo).await
     }
 
+    /// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
+    pub async fn get_funds(&self) -> Answer<Funds> {
+        let info = call_node!(self, Request::GetInfo, Response::Info);
+        let funds = info.funds.clone();
+        let Info { time, warnings, .. } = self.describe_info(*info);
+        Ok(Funds::describe(&funds, time, warnings))
+    }
+
     /// Visits the ledger now: opens agreed channels, submits closes and reads the account.
     pub async fn visit_ledger(&self) -> Answer<Info> {
         self.request_info(Request::VisitLedger).await
@@ -105,12 +115,15 @@ impl Wallet {
     }
 
     async fn request_info(&self, request: Request) -> Answer<Info> {
-        let info = call_node!(self, request, Response::Info);
-        let mut info = Info::describe(*info, self.handle.clock.get_now().wall);
+        Ok(self.describe_info(*call_node!(self, request, Response::Info)))
+    }
+
+    fn describe_info(&self, info: NodeInfo) -> Info {
+        let mut info = Info::describe(info, self.handle.clock.get_now().wall);
         let (links, warnings) = self.handle.get_link_status();
         info.links = links;
         info.warnings.extend(warnings);
-        Ok(info)
+        info
     }
 
     /// Returns when the wait that `query` asks for ends.

@@ -22,6 +22,12 @@ pub(super) async fn get_info(State(wallet): State<Wallet>) -> Answer<Info> {
     Ok(Json(wallet.get_info().await?))
 }
 
+/// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
+#[utoipa::path(get, path = "/v1/funds", responses((status = OK, description = "The funds", body = Funds)))]
+pub(super) async fn get_funds(State(wallet): State<Wallet>) -> Answer<Funds> {
+    Ok(Json(wallet.get_funds().await?))
+}
+
 /// Visits the ledger now: opens agreed channels, submits closes and reads the account.
 #[utoipa::path(post, path = "/v1/ledger/visit",
     responses((status = OK, description = "The node after the visit", body = Info)))]

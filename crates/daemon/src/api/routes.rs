@@ -15,6 +15,7 @@ use super::handlers::*;
 pub(super) fn build_routes() -> Router<Wallet> {
     Router::new()
         .route("/v1/info", get(get_info))
+        .route("/v1/funds", get(get_funds))
         .route("/v1/invoices", get(list_invoices).post(create_invoice))
         .route("/v1/invoices/{id}", get(get_invoice))
         .route("/v1/invoices/{id}/cancel", post(cancel_invoice))
@@ -55,7 +56,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
-        set_automatic_reservations
+        get_funds, set_automatic_reservations
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -5,7 +5,7 @@ use meshpay_base::{Address, Now, Timestamp};
 use super::Engine;
 use super::channel_set::prune_record;
 use crate::amount::Amount;
-use crate::channel::Channel;
+use crate::channel::{Channel, Resolution};
 use crate::clock::ClockError;
 use crate::codec::encode;
 use crate::envelope::PeerSession;
@@ -13,8 +13,9 @@ use crate::funding::get_claim_total;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
 use crate::lock::{ChannelId, Lock, LockReference};
-use crate::records::Payment;
+use crate::records::{Payment, PaymentStatus};
 use crate::state::ChannelState;
+use crate::store::Store;
 use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
 
 impl Engine {
@@ -67,6 +68,44 @@ impl Engine {
             })
         });
         amounts.sum()
+    }
+
+    /// What the open first-hop locks of saved payments hold. That money is the payee's and the
+    /// relays'. A lock whose payment cannot be read counts as unspent.
+    pub fn sum_spent_locks(&self, store: &dyn Store) -> Amount {
+        let is_spent = |lock: &Lock| {
+            let terms = lock.open_own_terms(&self.services.identity)?;
+            let status = self.get_payment(store, terms.payment_id).ok()??.status;
+            let PaymentStatus::Saved { receipt, path } = status else { return None };
+            let is_part =
+                path.is_some_and(|path| path.part_count > 1) && lock.amount < terms.amount;
+            Some(is_part || receipt.terms.hash == terms.hash)
+        };
+        let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
+        let own = locks.filter(|lock| lock.get_reference(&self.services.identity).is_none());
+        own.filter(|lock| is_spent(lock) == Some(true)).map(|lock| lock.amount).sum()
+    }
+
+    /// What the open incoming locks hold that this node has paid onward, with its fees.
+    pub fn sum_settled_forwards(&self) -> Amount {
+        let amounts = self.channels.iter_busy().flat_map(|channel| {
+            let open = channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none());
+            open.filter(|it| it.lock.get_next_hop(&self.services.identity).is_some())
+                .filter(|it| {
+                    matches!(channel.get_resolution(it.index), Some(Resolution::Settle(_)))
+                })
+                .map(|it| it.lock.amount)
+        });
+        amounts.sum()
+    }
+
+    /// What this node's own funding locks will hold once they are signed. It is still in the balance.
+    pub fn sum_unsigned_reservations(&self) -> Amount {
+        let queued = self.channels.iter().flat_map(|channel| &channel.funding_queue.locks);
+        queued
+            .filter(|(lock, _)| lock.get_reference(&self.services.identity).is_none())
+            .map(|(lock, _)| lock.amount)
+            .sum()
     }
 
     /// The committed state of channel `id`.

@@ -144,15 +144,19 @@ fn find_max_amount(max_amount: Amount, fits: impl Fn(Amount) -> bool) -> Amount 
     Amount(low)
 }
 
-/// The most that the own channels can deliver in one payment, after the fees of their peers.
-pub fn estimate_max_sendable(shared: &Shared, now: Instant) -> Amount {
-    let mut channels = Vec::from_iter(shared.table.get_own_channels().values());
-    channels.retain(|channel| channel.is_usable);
-    channels.sort_by_key(|channel| Reverse(channel.outbound));
-    let amounts = channels.iter().take(MAX_PART_COUNT).map(|channel| {
-        let fees = shared.fee_demands.get_policy(now, shared.table.get_graph(), channel.peer);
-        let fits = |amount| fees.compute_fee(amount).saturating_add(amount) <= channel.outbound;
-        find_max_amount(channel.outbound, fits)
+/// The most that own channels with `balances` can deliver in one payment, after their peers' fees.
+pub fn estimate_max_sendable(
+    shared: &Shared,
+    now: Instant,
+    balances: &BTreeMap<Address, Amount>,
+) -> Amount {
+    let mut channels = Vec::from_iter(balances);
+    channels.sort_by_key(|(_, balance)| Reverse(**balance));
+    let amounts = channels.into_iter().take(MAX_PART_COUNT).map(|(&peer, &balance)| {
+        let fees = shared.fee_demands.get_policy(now, shared.table.get_graph(), peer);
+        find_max_amount(balance, |amount| {
+            fees.compute_fee(amount).saturating_add(amount) <= balance
+        })
     });
     amounts.sum()
 }

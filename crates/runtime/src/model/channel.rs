@@ -127,7 +127,9 @@ fn explain_proposal(proposal: &Proposal) -> String {
              then, and you can withdraw the proposal."
                 .into()
         }
-        None => "Waits for you to accept or decline. Accepting moves both deposits.".into(),
+        None => "Waits for you to accept or decline. Accepting moves both deposits, and drops \
+                 any proposal of yours to this peer."
+            .into(),
         Some(ProposalRefusal::Declined) => format!("Refused: {recipient} declined it."),
         Some(ProposalRefusal::ChannelLimit) => format!(
             "Refused: {recipient} has {MAX_AUTOMATIC_CHANNEL_COUNT} channels and accepts no more by \

@@ -69,10 +69,10 @@ impl Failure {
         }
     }
 
-    /// Whether the payer's own funds were too small.
-    pub fn is_own_shortage(&self) -> bool {
-        self.reason == FailureReason::NoLiquidity.as_str()
-            && self.party == Some(FailureParty::Payer)
+    /// Whether money that was out of reach, or too little, can have caused the failure.
+    pub(crate) fn may_be_shortage(&self) -> bool {
+        let reasons = [FailureReason::NoLiquidity, FailureReason::NoRoute, FailureReason::Timeout];
+        reasons.iter().any(|reason| reason.as_str() == self.reason)
     }
 
     /// Records that the payment's open locks hold `locked`, and says so in the message.

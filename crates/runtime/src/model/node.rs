@@ -6,7 +6,8 @@ use meshpay_protocol::NodeKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Payment, Receipt, format_amount};
+use super::funds::describe_lost_contact;
+use super::{Balance, Payment, Receipt, format_duration};
 use crate::link::LinkDescription;
 
 /// A node's identity, funds and counters.
@@ -42,53 +43,6 @@ pub struct Info {
     pub statistics: Statistics,
 }
 
-/// A node's funds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
-pub struct Balance {
-    /// The node's balances in channels that are not closed, without open locks.
-    pub balance_cents: u64,
-    /// The part of `balance_cents` in channels that are closing or disputed. The ledger will pay it out.
-    pub closing_cents: u64,
-    /// The part of `balance_cents` in channels whose peer has not answered since the node started.
-    pub unconfirmed_cents: u64,
-    /// The part of `account_cents` that the node's proposals would move into channels.
-    pub proposed_cents: u64,
-    /// The open locks that the node offered, also those that are pending at the ledger after a close.
-    pub locked_cents: u64,
-    /// What is left in this node's reservations, with the fees for it. Not in `balance_cents`.
-    pub reserved_cents: u64,
-    /// The part of `reserved_cents` that the wallet takes back by itself when a payment needs it.
-    pub releasable_cents: u64,
-    /// This node's money that it holds as a relay for others' reservations. Not in `balance_cents`.
-    pub relayed_cents: u64,
-    /// What reservations owe this node as a payee or a relay, and `balance_cents` does not show yet.
-    pub unredeemed_cents: u64,
-    /// What payers can still pay from their reservations at this node.
-    pub reserved_by_payers_cents: u64,
-    /// The most that one payment can deliver over all channels, after their peers' fees.
-    pub max_sendable_cents: u64,
-    /// The most that one payment can bring over all channels.
-    pub max_receivable_cents: u64,
-    /// The ledger account's balance at the last ledger visit.
-    pub account_cents: u64,
-}
-
-impl Balance {
-    /// Returns a sentence on each part of the node's money that is not in `balance_cents`, to append
-    /// to a message on a shortage.
-    pub fn describe_held_funds(&self) -> String {
-        let parts = [
-            (self.locked_cents, "is locked for payments that have not ended"),
-            (self.reserved_cents, "is in your reservations; closing one returns its money"),
-            (self.unredeemed_cents, "joins the balance when your channel peers are in contact"),
-            (self.relayed_cents, "is held for the reservations of others"),
-        ];
-        let held = parts.into_iter().filter(|(cents, _)| *cents > 0);
-        held.map(|(cents, state)| format!(" {} more {state}.", format_amount(cents))).collect()
-    }
-}
-
 /// Gauges, and counters since the node's boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
@@ -112,19 +66,15 @@ pub struct Statistics {
 }
 
 fn describe_clock_error(api::ClockError { offset_s, reference }: api::ClockError) -> String {
-    let magnitude_s = offset_s.unsigned_abs();
-    let units = [(365 * 86_400, "years"), (86_400, "days"), (3600, "hours"), (60, "minutes")];
-    let unit = units.into_iter().find(|(unit_s, _)| magnitude_s >= unit_s * 3 / 2);
-    let (unit_s, unit_name) = unit.unwrap_or((1, "seconds"));
     let direction = if offset_s < 0 { "behind" } else { "ahead of" };
     let reference = match reference {
         api::ClockReference::Ledger => "the ledger's",
         api::ClockReference::Peers => "its channel peers'",
     };
     format!(
-        "This device's clock is about {} {unit_name} {direction} {reference}. Either may be wrong: \
+        "This device's clock is about {} {direction} {reference}. Either may be wrong: \
          check the date and time, which the history records.",
-        (magnitude_s + unit_s / 2) / unit_s
+        format_duration(offset_s.unsigned_abs())
     )
 }
 
@@ -140,9 +90,23 @@ impl Info {
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }
-        let capacities =
-            [info.max_sendable, info.max_receivable, info.reserved.own, info.reserved.receivable];
-        if capacities.iter().all(|amount| amount.0 == 0) {
+        warnings.extend(info.funds.voucher_waits.first().map(|peer| {
+            format!(
+                "This device has restarted, and waits for channel peer {peer} to confirm its data. \
+                 Until then, customers cannot pay from the reservations through that peer. Bring the \
+                 two devices in range once."
+            )
+        }));
+        let balance = Balance::from(&info.funds);
+        let capacities = [
+            balance.max_sendable_cents,
+            balance.max_receivable_cents,
+            balance.reserved_cents,
+            balance.reserved_by_payers_cents,
+        ];
+        if let Some(warning) = describe_lost_contact(&info.funds.peers) {
+            warnings.extend((counters.link_count > 0).then_some(warning));
+        } else if capacities == [0; 4] {
             warnings.push("No channel can carry a payment now. Check yours, or open one.".into());
         }
         Self {
@@ -153,21 +117,7 @@ impl Info {
             time: time.0,
             ledger_time: info.ledger_time.0,
             history: info.history,
-            balance: Balance {
-                balance_cents: info.balance.0,
-                closing_cents: info.closing.0,
-                unconfirmed_cents: info.unconfirmed.0,
-                proposed_cents: info.proposed.0,
-                locked_cents: info.locked.0,
-                reserved_cents: info.reserved.own.0,
-                releasable_cents: info.releasable.0,
-                relayed_cents: info.reserved.relayed.0,
-                unredeemed_cents: info.reserved.unredeemed.0,
-                reserved_by_payers_cents: info.reserved.receivable.0,
-                max_sendable_cents: info.max_sendable.0,
-                max_receivable_cents: info.max_receivable.0,
-                account_cents: info.account_balance.0,
-            },
+            balance,
             has_automatic_reservations: info.has_automatic_reservations,
             links: Vec::new(),
             warnings,

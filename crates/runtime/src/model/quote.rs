@@ -1,9 +1,10 @@
 //! The cost of a payment, before it is made.
 
+use meshpay_protocol::Amount;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Failure;
+use super::{Failure, PayRequest};
 
 /// A question about the cost of a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -14,6 +15,9 @@ pub struct QuoteRequest {
     pub target: String,
     /// Without it, the quote for an address is for the most that this node can send there.
     pub amount_cents: Option<u64>,
+    /// The limit that the payment will have, with the same default.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub max_fee_cents: Option<u64>,
 }
 
 /// What a payment would cost now. The payment itself may take other routes.
@@ -28,4 +32,11 @@ pub struct Quote {
     pub part_count: u8,
     /// Why the payment would fail. The other fields are then zero.
     pub failure: Option<Failure>,
+}
+
+impl PayRequest {
+    /// Returns `max_fee_cents`, or else the default limit of a payment of `amount_cents`.
+    pub fn compute_fee_limit(amount_cents: u64, max_fee_cents: Option<u64>) -> u64 {
+        meshpay_node::api::get_fee_limit(Amount(amount_cents), max_fee_cents.map(Amount)).0
+    }
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use meshpay_node::api::{self, ApiError, Request, Response};
-use meshpay_protocol::{Amount, PaymentId, Refusal, text};
+use meshpay_protocol::{Amount, NodeKey, PaymentId, Refusal, text};
 
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
 use crate::model::{
-    Failure, Info, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+    Failure, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
 };
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
@@ -80,20 +80,24 @@ impl Wallet {
             && let Ok(Response::LockedFunds(locked)) =
                 self.handle.call_node(Request::GetLockedFunds { id: payment.id }).await
         {
-            self.add_held_funds(failure, locked).await;
+            self.explain_shortage(failure, payment.payee_key, Amount(payment.amount_cents)).await;
             failure.set_locked_funds(locked);
         }
         payment
     }
 
-    /// Adds the money outside the balance to a `failure` for lack of own funds. `excluded` is what
-    /// the failed payment itself has locked.
-    pub(super) async fn add_held_funds(&self, failure: &mut Failure, excluded: Amount) {
-        if failure.is_own_shortage()
-            && let Ok(Info { mut balance, .. }) = self.get_info().await
+    /// Adds to the `failure` of a payment or a quote what can be paid to `payee` now, if that is less
+    /// than `amount`.
+    pub(super) async fn explain_shortage(
+        &self,
+        failure: &mut Failure,
+        payee: NodeKey,
+        amount: Amount,
+    ) {
+        if failure.may_be_shortage()
+            && let Ok(funds) = self.get_funds().await
         {
-            balance.locked_cents = balance.locked_cents.saturating_sub(excluded.0);
-            failure.message += &balance.describe_held_funds();
+            failure.message.extend(funds.explain_shortage(payee, amount.0));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The cost of a payment, before it is made.
+//! The verdict on a payment, before it is made.
 
 use meshpay_node::api::{ApiError, Request, Response};
 use meshpay_protocol::Amount;
@@ -10,12 +10,13 @@ use crate::model::{Failure, Quote, QuoteRequest};
 impl Wallet {
     /// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
-        let (target, amount) = (request.target, request.amount_cents.map(Amount));
-        let asked_amount = match target.parse().map_err(ApiError::from)? {
-            Target::Invoice(invoice) => invoice.amount,
-            Target::Address(_) => amount.unwrap_or(Amount(1)),
+        let QuoteRequest { target, amount_cents, max_fee_cents } = request;
+        let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
+        let (payee, asked_amount) = match target.parse().map_err(ApiError::from)? {
+            Target::Invoice(invoice) => (invoice.payee.key, invoice.amount),
+            Target::Address(contact) => (contact.key, amount.unwrap_or(Amount(1))),
         };
-        Ok(match call_node!(self, Request::Quote { target, amount }, Response::Quote) {
+        Ok(match call_node!(self, Request::Quote { target, amount, max_fee }, Response::Quote) {
             Ok(quote) => Quote {
                 amount_cents: quote.amount.0,
                 fee_cents: quote.fee.0,
@@ -24,7 +25,7 @@ impl Wallet {
             },
             Err(reason) => {
                 let mut failure = Failure::new(reason, asked_amount);
-                self.add_held_funds(&mut failure, Amount::ZERO).await;
+                self.explain_shortage(&mut failure, payee, asked_amount).await;
                 Quote { failure: Some(failure), ..Quote::default() }
             }
         })

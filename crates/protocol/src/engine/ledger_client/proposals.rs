@@ -60,7 +60,8 @@ impl LedgerClient {
         })
     }
 
-    /// Agrees to the unanswered proposals that cost this node nothing, or says why it does not.
+    /// Agrees to the unanswered proposals that cost this node nothing, or says why it does not. One that
+    /// crosses an own proposal is answered with both deposits, if that meets the terms of both.
     pub fn answer_proposals(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let mut channel_count = channels.iter().len();
         let proposals = self.iter_proposals(services.identity.key());
@@ -74,9 +75,26 @@ impl LedgerClient {
                     own_deposit,
                     peer.deposit,
                 );
-                let refusal = match expected {
-                    Ok(expected) if expected.parties != opening.parties => {
+                let crossing = (self.iter_proposals(services.identity.key()))
+                    .find(|it| it.is_outgoing && it.refusal.is_none() && it.peer.key == peer.key);
+                let refusal = match (expected, crossing) {
+                    (Ok(expected), _) if expected.parties != opening.parties => {
                         ProposalRefusal::WrongKind
+                    }
+                    (_, Some(own)) => {
+                        let is_compatible =
+                            own_deposit <= own.own_deposit && own.peer.deposit <= peer.deposit;
+                        let merged = make_opening(
+                            services,
+                            channels,
+                            (peer.key, peer.kind),
+                            own.own_deposit,
+                            peer.deposit,
+                        );
+                        return merged
+                            .ok()
+                            .filter(|_| is_compatible)
+                            .map(|it| sign_opening(services, it));
                     }
                     _ if own_deposit > Amount::ZERO => return None,
                     _ if channel_count >= MAX_AUTOMATIC_CHANNEL_COUNT => {

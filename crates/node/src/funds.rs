@@ -1,0 +1,166 @@
+//! What a node owns, and what of it can be paid now. The balance and the quote read the same three
+//! sources as a payment: its vouchers, the reservations that it would close, and the router.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind, Now};
+use meshpay_mesh::PathEstimate;
+use meshpay_protocol::limits::MAX_PART_COUNT;
+use meshpay_protocol::{Amount, ChannelPhase, ChannelView, NodeKey, Store};
+
+use crate::api::ReservedFunds;
+use crate::node::Node;
+use crate::reserved_funds::sum_reserved_funds;
+
+/// A node's money. [`Self::sum_owned`] counts each cent once.
+#[derive(Clone, Debug)]
+pub struct Funds {
+    /// The node's balances in channels that are not closed, without open locks.
+    pub balance: Amount,
+    /// The part of `balance` that is in closing or disputed channels.
+    pub closing: Amount,
+    /// The part of `balance` that is in other channels whose peer is not in reach.
+    pub out_of_reach: Amount,
+    /// The part of `out_of_reach` that is in channels that have not resumed.
+    pub unconfirmed: Amount,
+    /// The open locks that the node offered, those that are pending at the ledger too.
+    pub locked: Amount,
+    /// The node's own money in open locks: `locked` without its saved payments, and with the
+    /// incoming locks that it has paid onward as a relay.
+    pub unsettled: Amount,
+    pub reserved: ReservedFunds,
+    /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
+    pub releasable: Amount,
+    /// The ledger account's balance at the last visit, less the deposits since.
+    pub account: Amount,
+    /// The deposits of the node's own proposals. They are still in `account`.
+    pub proposed: Amount,
+    /// The most that one payment can deliver over the channels in reach, after their peers' fees.
+    pub max_sendable: Amount,
+    /// The same, if the payment takes back `releasable`.
+    pub max_payable: Amount,
+    /// The most that one payment can bring over the channels in reach.
+    pub max_receivable: Amount,
+    /// The peers of the channels that are not closed, and the payees of open reservations.
+    pub peers: Vec<PeerFunds>,
+    /// The channel peers that must answer since the boot before reservations through them pay (R1).
+    pub voucher_waits: Vec<Address>,
+}
+
+/// The money that depends on one other node.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerFunds {
+    pub key: NodeKey,
+    /// Absent without a channel.
+    pub kind: Option<NodeKind>,
+    pub is_in_reach: bool,
+    /// The time since this boot last heard of the peer, if it has.
+    pub silence: Option<Duration>,
+    /// This node's balance in the channel.
+    pub balance: Amount,
+    /// The most that one payment to the peer can take from reservations.
+    pub reserved: Amount,
+}
+
+impl Funds {
+    /// Everything that the node owns. Only a saved, received or relayed payment changes it.
+    pub fn sum_owned(&self) -> Amount {
+        let ReservedFunds { own, relayed, unredeemed, .. } = self.reserved;
+        [self.balance, self.unsettled, own, relayed, unredeemed, self.account].into_iter().sum()
+    }
+}
+
+impl Node {
+    /// Whether a message can reach `peer` without being carried.
+    pub(crate) fn is_in_reach(&self, now: Instant, peer: Address) -> bool {
+        self.mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable
+    }
+
+    fn describe_peer(&self, now: Instant, key: NodeKey) -> PeerFunds {
+        let silence = match self.mesh.estimate_path(now, key.to_address(), None) {
+            PathEstimate::Live { hop_count: 0, .. } => Some(Duration::ZERO),
+            _ => self.mesh.get_news_age(now, key.to_address()),
+        };
+        let is_in_reach = self.is_in_reach(now, key.to_address());
+        PeerFunds {
+            key,
+            kind: None,
+            is_in_reach,
+            silence,
+            balance: Amount::ZERO,
+            reserved: Amount::ZERO,
+        }
+    }
+
+    fn list_peers(&self, now: Instant, channels: &[&ChannelView]) -> BTreeMap<NodeKey, PeerFunds> {
+        let mut peers = BTreeMap::new();
+        for channel in channels {
+            let mut peer = self.describe_peer(now, channel.peer);
+            (peer.kind, peer.balance) = (Some(channel.peer_kind), channel.own_balance);
+            peer.is_in_reach &= channel.phase != ChannelPhase::Resuming;
+            peers.insert(peer.key, peer);
+        }
+        for view in self.engine.iter_reservations().filter(|it| it.get_available() > Amount::ZERO) {
+            let peer = peers.entry(view.peer).or_insert_with(|| self.describe_peer(now, view.peer));
+            peer.reserved = self.engine.get_voucher_limit(view.peer);
+        }
+        peers
+    }
+
+    pub(crate) fn compute_funds(&self, now: Now, store: &dyn Store) -> Funds {
+        let all_channels = Vec::from_iter(self.engine.iter_channels());
+        let is_closed = |it: &ChannelView| matches!(it.phase, ChannelPhase::Closed { .. });
+        let channels = Vec::from_iter(all_channels.iter().filter(|it| !is_closed(it)));
+        let peers = self.list_peers(now.monotonic, &channels);
+        let sum_balances = |filter: &dyn Fn(&ChannelView) -> bool| -> Amount {
+            channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
+        };
+        let is_closing =
+            |it: &ChannelView| !matches!(it.phase, ChannelPhase::Open | ChannelPhase::Resuming);
+        let usable = channels.iter().filter(|it| !is_closing(it) && peers[&it.peer].is_in_reach);
+
+        let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));
+        inbound.sort_unstable();
+        let mut outbound =
+            BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
+        let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
+        let releasable = self.sum_releasable_funds(now);
+        let total = [sum_balances(&|it| !is_closing(it)), releasable].into_iter().sum();
+        for ([sender, receiver], cents) in self.predict_release(now, total) {
+            if sender == self.key.to_address() {
+                outbound.entry(receiver).and_modify(|balance| balance.0 += cents);
+            }
+        }
+
+        let locks = all_channels.iter().flat_map(|channel| &channel.locks);
+        let locked: Amount = locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum();
+        let unsettled: Amount = [locked, self.engine.sum_settled_forwards()].into_iter().sum();
+        let mut reserved = sum_reserved_funds(&self.engine, &all_channels);
+        reserved.own = reserved.own.saturating_sub(self.engine.sum_unsigned_reservations());
+        // A peer can bring the news of an opening before the ledger does.
+        let [proposed, deposited] = [false, true].map(|is_open| {
+            let proposals = self.engine.iter_proposals().filter(|proposal| {
+                proposal.is_outgoing && self.engine.get_channel(proposal.id).is_some() == is_open
+            });
+            proposals.map(|proposal| proposal.own_deposit).sum()
+        });
+        Funds {
+            balance: sum_balances(&|_| true),
+            closing: sum_balances(&is_closing),
+            out_of_reach: sum_balances(&|it| !is_closing(it) && !peers[&it.peer].is_in_reach),
+            unconfirmed: sum_balances(&|it| it.phase == ChannelPhase::Resuming),
+            locked,
+            unsettled: unsettled.saturating_sub(self.engine.sum_spent_locks(store)),
+            reserved,
+            releasable,
+            account: self.engine.get_account().1.saturating_sub(deposited),
+            proposed,
+            max_sendable,
+            max_payable: self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound),
+            max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
+            voucher_waits: self.engine.list_voucher_waits(),
+            peers: peers.into_values().collect(),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `balance`: what the wallet owns, what it can pay now and to whom, and what waits for what.
+
+use std::time::Duration;
+
+use meshpay_runtime::model::{Funds, format_amount, get_variant_name};
+
+use super::output::{format_field, format_table};
+use super::overview::describe_locks;
+use super::payee::Payees;
+use super::reservation::describe_reservation;
+use super::{Context, NoArgs, Outcome};
+
+/// The most peers, reservations and locks that are listed each. A kiosk has thousands.
+const MAX_LISTED_COUNT: usize = 12;
+
+pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
+    let client = context.create_client(Duration::ZERO)?;
+    let funds = client.get_funds().await?;
+    let mut lines = Vec::new();
+    if !context.printer.is_json {
+        let (channels, reservations, takings) = tokio::try_join!(
+            client.list_channels(),
+            client.list_reservations(),
+            client.get_takings(0..0)
+        )?;
+        let payees = Payees::load(context)?;
+        let own = reservations.iter().filter(|it| it.is_outgoing && it.failure.is_none());
+        let warnings = funds.warnings.iter().chain(&takings.warnings);
+        let sections = [
+            describe_limits(&funds, &payees),
+            describe_parts(&funds),
+            describe_peers(&funds, &payees),
+            limit_lines(own.map(|it| describe_reservation(it, &payees)), "reservation list"),
+            limit_lines(channels.iter().flat_map(describe_locks), "channel list"),
+            warnings.map(|warning| format!("warning: {warning}")).collect(),
+        ];
+        let sections = sections.iter().filter(|it| !it.is_empty()).map(|it| it.join("\n"));
+        lines.push(Vec::from_iter(sections).join("\n\n"));
+    }
+    context.printer.print_result(&funds, || lines)?;
+    Ok(Outcome::Success)
+}
+
+/// Returns the first of `lines`, and names the `command` that shows the others.
+fn limit_lines(mut lines: impl Iterator<Item = String>, command: &str) -> Vec<String> {
+    let mut first = Vec::from_iter(lines.by_ref().take(MAX_LISTED_COUNT));
+    first.extend(describe_rest(lines.count(), command));
+    first
+}
+
+fn describe_rest(count: usize, command: &str) -> Option<String> {
+    (count > 0).then(|| format!("`meshpay {command}` shows {count} more."))
+}
+
+fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
+    let describe = |label, cents, scope: &str| format_field(label, format_amount(cents) + scope);
+    let mut lines = vec![
+        describe("You own", balance.owned_cents, ""),
+        describe("Can pay now", balance.payable_cents, " to anyone"),
+    ];
+    lines.extend(peers.iter().filter(|it| it.reserved_cents > 0).take(MAX_LISTED_COUNT).map(
+        |peer| {
+            let condition = if peer.is_in_reach { "" } else { ", once it is in reach" };
+            let scope =
+                format!(" to {} from reservations{condition}", payees.format_node(peer.key));
+            describe("", peer.reserved_cents, &scope)
+        },
+    ));
+    lines.push(describe("Can receive", balance.max_receivable_cents, " from anyone"));
+    if balance.reserved_by_payers_cents > 0 {
+        lines.push(describe("", balance.reserved_by_payers_cents, " from customers' reservations"));
+    }
+    lines
+}
+
+fn describe_parts(funds: &Funds) -> Vec<String> {
+    let rows = (funds.parts.iter())
+        .map(|it| [it.label.clone(), format_amount(it.amount_cents), it.explanation.clone()]);
+    Vec::from_iter((rows.len() > 0).then(|| format_table(["YOUR MONEY", "AMOUNT", ""], &[1], rows)))
+}
+
+fn describe_peers(Funds { peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
+    let rows = peers.iter().take(MAX_LISTED_COUNT).map(|peer| {
+        [
+            payees.format_node(peer.key),
+            peer.kind.map_or_else(|| "payee".into(), get_variant_name),
+            format_amount(peer.balance_cents),
+            format_amount(peer.reserved_cents),
+            peer.contact.clone(),
+        ]
+    });
+    let header = ["PEER", "KIND", "CHANNEL", "RESERVED", "CONTACT"];
+    let table = (!peers.is_empty()).then(|| format_table(header, &[2, 3], rows));
+    let rest = describe_rest(peers.len().saturating_sub(MAX_LISTED_COUNT), "balance --json");
+    table.into_iter().chain(rest).collect()
+}
