@@ -44,7 +44,7 @@ impl RosterTown {
         network.start_ledger();
         let mut peers = BTreeMap::<&str, Vec<&str>>::new();
         for (first, second, ..) in channels {
-            peers.entry(first).or_default().push(second);
+            peers.entry(first).or_default();
             peers.entry(second).or_default().push(first);
         }
         let mut roster = String::from("name,kind,peer,deposit,peer_deposit\n");
@@ -191,6 +191,19 @@ fn split_that_lacks_only_its_fees_says_so() {
 }
 
 #[test]
+fn split_for_the_payees_channels_that_lacks_only_its_fees_says_so() {
+    let mut channels = vec![make_channel("payer", "kiosk", 3_005, 0)];
+    for kiosk in ["kiosk-a", "kiosk-b", "kiosk-c"] {
+        channels.push(make_channel("kiosk", kiosk, 5_000, 0));
+        channels.push(make_channel(kiosk, "payee", 1_000, 0));
+    }
+    let town = RosterTown::start(&channels);
+    town.wait_until_idle();
+    let exit = town["payer"].run(&["pay", &town["payee"].get_address(), "30.00"]);
+    assert_contains(&exit.expect_code(3).stdout, "with the relays' fee of 0.12");
+}
+
+#[test]
 fn twelve_parts_are_paid_right_after_the_start() {
     for (payer_cents, is_invoice) in [(1_002, false), (1_002, true), (20_000, true)] {
         let town = start_fan(12, payer_cents, 1_000);
@@ -237,9 +250,7 @@ fn pay_all_without_hints(wallet_count: usize) {
     wallets.iter().for_each(|name| writeln!(list, "{name},{},5", town.addresses[name]).unwrap());
     let path = town.network.directory.path().join("list.csv");
     fs::write(&path, list).unwrap();
-    let started_at = std::time::Instant::now();
     town["payer"].run(&["pay-all", path.to_str().unwrap(), "--batch", "aid"]).expect_code(0);
-    eprintln!("PAYALL {:?}", started_at.elapsed());
     for name in &wallets {
         wait_until("the wallet holds its 5.00", || town[name].get_balance() == 500);
     }

@@ -308,9 +308,6 @@ impl Strategy {
         let has_link = !step.radio.get_neighbors().is_empty()
             || peers.any(|&peer| step.radio.estimate_path(peer).may_be_live());
         self.has_had_link |= has_link;
-        if step.shared.table.get_own_channels().is_empty() {
-            return Err(FailureReason::NoChannel);
-        }
         if self.may_start_split(step) && self.lacks_own_channel(step) {
             self.start_split();
         }
@@ -461,7 +458,8 @@ impl Strategy {
             Err(FailureReason::Timeout)
         };
         self.knowledge.trim_overlay(step, &plan, max_edge_count);
-        let is_needed = self.lacks_own_channel(step) && !step.has_own_locks();
+        let lacks_funds = matches!(result, Err(FailureReason::InsufficientFunds { .. }));
+        let is_needed = (lacks_funds || self.lacks_own_channel(step)) && !step.has_own_locks();
         let reason = match result {
             Ok(None) => {
                 self.split = Some(split);
