@@ -22,13 +22,17 @@ pub(crate) struct MeshRadio<'a> {
     pub now: Instant,
 }
 
-impl Radio for MeshRadio<'_> {
-    fn estimate_path(&self, destination: Address) -> PathEstimate {
+impl MeshRadio<'_> {
+    fn convert_estimate(
+        &self,
+        destination: Address,
+        estimate: meshpay_mesh::PathEstimate,
+    ) -> PathEstimate {
         let carried = || {
             let delay = self.mesh.estimate_carry_delay(self.now, destination, None)?;
             Some(PathEstimate::Carried { delay })
         };
-        match self.mesh.estimate_path(self.now, destination, None) {
+        match estimate {
             meshpay_mesh::PathEstimate::Live { hop_count: 0, .. } => PathEstimate::Internet,
             meshpay_mesh::PathEstimate::Live { latency, hop_count } => PathEstimate::Live {
                 latency,
@@ -40,9 +44,16 @@ impl Radio for MeshRadio<'_> {
             }
         }
     }
+}
 
-    fn get_queue_delay(&self, destination: Address) -> std::time::Duration {
-        self.mesh.get_queue_delay(self.now, destination)
+impl Radio for MeshRadio<'_> {
+    fn estimate_path(&self, destination: Address) -> PathEstimate {
+        self.convert_estimate(destination, self.mesh.estimate_path(self.now, destination, None))
+    }
+
+    fn estimate_paths(&self, destinations: &[Address]) -> Vec<PathEstimate> {
+        let estimates = destinations.iter().zip(self.mesh.estimate_paths(self.now, destinations));
+        estimates.map(|(&destination, it)| self.convert_estimate(destination, it)).collect()
     }
 
     fn is_congested(&self) -> bool {

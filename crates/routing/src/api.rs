@@ -78,9 +78,9 @@ pub trait Radio {
     /// Estimates the way from this node to `destination`.
     fn estimate_path(&self, destination: Address) -> PathEstimate;
 
-    /// The standing queue delay that was last measured on the radio path to `destination`.
-    fn get_queue_delay(&self, _destination: Address) -> Duration {
-        Duration::ZERO
+    /// [`Self::estimate_path`] for each of `destinations`.
+    fn estimate_paths(&self, destinations: &[Address]) -> Vec<PathEstimate> {
+        destinations.iter().map(|&destination| self.estimate_path(destination)).collect()
     }
 
     /// Whether this node's radio, or a path that it used recently, has a standing queue.

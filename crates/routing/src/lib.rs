@@ -15,7 +15,6 @@ mod fees;
 mod graph;
 mod load;
 mod neighbors;
-mod pacing;
 mod path;
 mod probe;
 mod query;

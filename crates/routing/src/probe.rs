@@ -50,18 +50,7 @@ pub fn forward_probe(shared: &mut Shared, mut probe: Probe, radio: &dyn Radio) {
         reports.truncate(position.saturating_sub(1));
         reports.push(RelayReport { outbound: channel.outbound, fees: shared.config.fees });
     }
-    let limit_ms =
-        if probe.is_interactive { crate::knob("ILIM", 1000000) } else { crate::knob("BLIM", 200) };
     match check_channel(channel, probe.amount, radio) {
-        Ok(())
-            if radio
-                .get_queue_delay(next)
-                .max(radio.get_queue_delay(probe.path[position.saturating_sub(1)]))
-                .as_millis()
-                > limit_ms.into() =>
-        {
-            send_result(shared, &probe, Some((position as u8, ReleaseCause::TooManyLocks)))
-        }
         Ok(()) => shared.send_message(next, &Message::Probe(probe)),
         Err(cause) => send_result(shared, &probe, Some((position as u8, cause))),
     }

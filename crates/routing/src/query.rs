@@ -73,7 +73,6 @@ pub fn answer_query(
     now: Instant,
     payer: Address,
     query: &Query,
-    is_congested: bool,
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
@@ -102,6 +101,9 @@ pub fn answer_query(
         edges.extend(select_access_edges(&graph, address, direction, query.amount, count));
     }
     let graph = shared.encode_graph(&graph.select_edges(edges), now);
-    shared.send_message(payer, &Message::Answer { search: query.search, graph, is_congested });
+    shared.send_message(
+        payer,
+        &Message::Answer { search: query.search, graph, is_congested: radio.is_congested() },
+    );
     Ok(())
 }

@@ -52,12 +52,10 @@ fn to_ms(duration: std::time::Duration) -> u32 {
 /// have a live path.
 pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> (Vec<Reach>, f32) {
     let vertices = graph.get_vertices();
-    let estimates: Vec<PathEstimate> = (vertices.iter())
-        .map(|vertex| match vertex.address {
-            address if address == own => PathEstimate::Internet,
-            address => radio.estimate_path(address),
-        })
-        .collect();
+    let mut estimates = radio.estimate_paths(&Vec::from_iter(vertices.iter().map(|it| it.address)));
+    if let Some(index) = graph.find_vertex(own) {
+        estimates[index] = PathEstimate::Internet;
+    }
     let get_hub_delay_ms = |index: usize| match estimates[index] {
         _ if !vertices[index].is_hub() => None,
         PathEstimate::Carried { delay } => Some(to_ms(delay)),

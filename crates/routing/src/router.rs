@@ -14,7 +14,6 @@ use crate::context::Shared;
 use crate::fees::{FeeDemands, sum_fees};
 use crate::graph::Graph;
 use crate::neighbors::Neighbors;
-use crate::pacing::Pacer;
 use crate::probe::forward_probe;
 use crate::query::{answer_query, encode_hints};
 use crate::search::{Event, Search, estimate_max_sendable};
@@ -42,7 +41,6 @@ pub struct Router {
     neighbors: Neighbors,
     searches: SearchSet,
     checkpointer: Checkpointer,
-    pacer: Pacer,
     query_limit: TokenBucket,
     probe_limit: TokenBucket,
     export_limit: TokenBucket,
@@ -66,7 +64,6 @@ impl Router {
             shared,
             searches: SearchSet::default(),
             checkpointer: Checkpointer::new(now),
-            pacer: Pacer::default(),
             query_limit: TokenBucket::default(),
             probe_limit: TokenBucket::default(),
             export_limit: TokenBucket::default(),
@@ -143,13 +140,7 @@ impl Router {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
             Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
-                let is_congested = crate::knob("PACER", 1) > 0
-                    && !query.is_interactive
-                    && query.excluded_hops.is_empty()
-                    && query.path_count < 4
-                    && self.pacer.add_payer(now, source)
-                    || crate::knob("ANS", 1) > 0 && radio.is_congested();
-                answer_query(&mut self.shared, now, source, &query, is_congested, radio)?;
+                answer_query(&mut self.shared, now, source, &query, radio)?;
             }
             Message::Answer { search, graph, is_congested } => {
                 let graph = graph.to_graph(tick)?;
@@ -372,7 +363,7 @@ impl Router {
     /// Gives `event` to a search, if it is running.
     fn update_search(&mut self, now: Instant, id: SearchId, radio: &dyn Radio, event: Event<'_>) {
         let Some(mut search) = self.searches.remove(id) else { return };
-        if event.reports_congestion() || radio.is_congested() && crate::knob("WOWN", 1) > 0 {
+        if radio.is_congested() || matches!(event, Event::Answer { is_congested: true, .. }) {
             self.searches.window.handle_congestion(now);
         }
         // Searches may take a third of the limit, and the table gives way to them.

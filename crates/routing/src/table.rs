@@ -198,10 +198,13 @@ impl Table {
         now: Tick,
         radio: &dyn Radio,
     ) -> Graph {
-        let measure_channel = |(peer, kind): (Address, NodeKind)| {
+        let (addresses, kinds): (Vec<Address>, Vec<NodeKind>) = peers.unzip();
+        let estimates = radio.estimate_paths(&addresses);
+        let peers = addresses.into_iter().zip(kinds).zip(estimates);
+        let measure_channel = |((peer, kind), estimate)| {
             let state = self.own_channels.get(&peer).map(|channel| EdgeState {
                 liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
-                delay: self.loads[&peer].estimate_lock_delay(now, radio.estimate_path(peer)),
+                delay: self.loads[&peer].estimate_lock_delay(now, estimate),
             });
             (Vertex::new(peer, kind), state.unwrap_or_default())
         };

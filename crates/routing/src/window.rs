@@ -23,7 +23,7 @@ impl Default for Window {
 
 impl Window {
     pub fn get_size(&self) -> usize {
-        (self.size as usize).max(crate::knob("WMIN", 2) as usize)
+        (self.size as usize).max(crate::knob("WMIN", 16) as usize)
     }
 
     /// Grows the window after an accept while searches were waiting for it.
@@ -36,7 +36,7 @@ impl Window {
     pub fn handle_congestion(&mut self, now: Instant) {
         if self.decreased_at.is_none_or(|at| now - at >= RECOVERY_PERIOD) {
             (self.size, self.decreased_at) =
-                ((self.size / 2.0).max(crate::knob("WMIN", 2) as f32), Some(now));
+                ((self.size / 2.0).max(crate::knob("WMIN", 16) as f32), Some(now));
         }
     }
 }

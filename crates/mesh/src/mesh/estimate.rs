@@ -40,7 +40,31 @@ impl Mesh {
         locator: Option<Locator>,
     ) -> PathEstimate {
         let direct = self.links.iter_neighbors().filter(|neighbor| neighbor.address == destination);
-        match direct.map(|neighbor| neighbor.is_radio).min() {
+        self.estimate_path_with(now, destination, locator, direct.map(|it| it.is_radio).min())
+    }
+
+    /// [`Self::estimate_path`] for each of `destinations`, with one pass over the links.
+    pub fn estimate_paths(&self, now: Instant, destinations: &[Address]) -> Vec<PathEstimate> {
+        let mut links =
+            Vec::from_iter(self.links.iter_neighbors().map(|it| (it.address, it.is_radio)));
+        links.sort_unstable();
+        let estimate = |&destination: &Address| {
+            let first = links.get(links.partition_point(|link| link.0 < destination));
+            let is_radio = first.filter(|link| link.0 == destination).map(|link| link.1);
+            self.estimate_path_with(now, destination, None, is_radio)
+        };
+        destinations.iter().map(estimate).collect()
+    }
+
+    /// `is_radio` is present if `destination` is a neighbor, and describes the best link to it.
+    fn estimate_path_with(
+        &self,
+        now: Instant,
+        destination: Address,
+        locator: Option<Locator>,
+        is_radio: Option<bool>,
+    ) -> PathEstimate {
+        match is_radio {
             Some(false) => return PathEstimate::Live { latency: INTERNET_LATENCY, hop_count: 0 },
             Some(true) => return self.estimate_hops(1),
             None => {}

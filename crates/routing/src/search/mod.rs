@@ -65,16 +65,6 @@ pub enum Event<'a> {
     },
 }
 
-impl Event<'_> {
-    pub fn reports_congestion(&self) -> bool {
-        matches!(
-            self,
-            Self::Answer { is_congested: true, .. }
-                | Self::ProbeResult { failure: Some((_, ReleaseCause::TooManyLocks)), .. }
-        )
-    }
-}
-
 /// What the other searches leave to one search.
 #[derive(Clone, Copy)]
 pub struct Allowance {
@@ -218,16 +208,14 @@ struct Strategy {
 
 impl Strategy {
     fn handle_event(&mut self, step: &mut Step<'_>, event: Event<'_>) -> Result<(), FailureReason> {
-        // After the first backoff, only a probe of the route itself decides.
-        let is_repeat = matches!(event, Event::Answer { .. })
-            && self.knowledge.discovery.has_answer()
-            && crate::knob("REPEAT", 0) == 0;
-        if event.reports_congestion() && !is_repeat {
-            self.whole.handle_congestion(step);
-        }
         match event {
             Event::Timeout => {}
-            Event::Answer { graph, .. } => self.knowledge.handle_answer(graph),
+            Event::Answer { graph, is_congested } => {
+                if is_congested {
+                    self.whole.handle_congestion(step);
+                }
+                self.knowledge.handle_answer(graph);
+            }
             Event::ProbeResult { route, failure, reports } => {
                 self.handle_probe_result(step, route, failure, reports);
             }
@@ -258,7 +246,7 @@ impl Strategy {
             (Some(failure), Some(_)) => {
                 knowledge.record_failure(step, (route, Amount::ZERO), failure, Duration::ZERO);
             }
-            (Some((_, ReleaseCause::TooManyLocks)), None) | (None, Some(_)) => {}
+            (None, Some(_)) => {}
             // A part may fit where the whole amount does not.
             (Some((_, ReleaseCause::NoLiquidity)), None) if split.is_some() => {}
             (Some(failure), None) => whole.handle_probe_refusal(step, knowledge, route, failure),
@@ -351,14 +339,17 @@ impl Strategy {
         Ok(())
     }
 
-    /// A search whose routes are all too expensive waits only for an answer with a cheaper one.
+    /// A search whose routes are all too expensive, or at their funding limit, waits only for an answer.
     fn get_idle_timeout(&self, step: &Step<'_>) -> Duration {
+        let last_failure = self.knowledge.failures.iter_hops().next();
+        let is_limited = matches!(last_failure, Some((_, ReleaseCause::FundingLimit)))
+            && step.timers.replan_from.is_some();
         match self.whole.get_unaffordable_reason() {
-            None => step.schedule.idle_timeout,
+            None if !is_limited => step.schedule.idle_timeout,
             Some(FailureReason::InsufficientFunds { .. }) if step.has_own_locks() => {
                 step.schedule.idle_timeout
             }
-            Some(_) => step.schedule.idle_timeout.min(ANSWER_TIMEOUT),
+            _ => step.schedule.idle_timeout.min(ANSWER_TIMEOUT),
         }
     }
 

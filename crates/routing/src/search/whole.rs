@@ -84,13 +84,13 @@ impl WholePayment {
         self.waiting_since = self.waiting_since.map(|since| since + duration);
     }
 
-    /// Backs off for a random part of the remaining time, if the deadline is distant.
     pub fn handle_congestion(&mut self, step: &mut Step<'_>) {
-        self.has_met_congestion = true;
-        let has_time = step.order.timeout > MAX_INTERACTIVE_TIMEOUT;
-        if has_time && !step.schedule.is_interactive && self.deferred_until <= step.now {
-            let spread = ((step.order.get_give_up_time() - step.now) / crate::knob("DIV", 4))
-                .min(MAX_INTERACTIVE_TIMEOUT);
+        if !std::mem::replace(&mut self.has_met_congestion, true)
+            && crate::knob("SPREAD", 0) > 0
+            && step.now - step.order.started_at < Duration::from_secs(2)
+            && !step.schedule.is_interactive
+        {
+            let spread = (step.order.get_give_up_time() - step.now) / crate::knob("SPREAD", 0);
             self.deferred_until = step.now + spread.mul_f64(step.shared.random.random());
             (self.idle_since, self.waiting_since) = (self.deferred_until, None);
         }
@@ -160,7 +160,9 @@ impl WholePayment {
 
     /// Sends the queries, the probes and the attempt that are due.
     pub fn advance(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
-        self.has_met_congestion |= step.radio.is_congested() && crate::knob("OWN", 1) > 0;
+        if step.radio.is_congested() {
+            self.handle_congestion(step);
+        }
         self.watch_carried_attempts(step, plan);
         if step.now < self.deferred_until {
             return step.schedule_wake(self.deferred_until);
@@ -194,7 +196,9 @@ impl WholePayment {
         let is_confirmed = probes.iter_current(time).any(|probe| probe.round_trip.is_some());
         let max_count = step.schedule.max_parallel_count
             + CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(is_confirmed);
-        let max_count = if self.has_met_congestion {
+        let max_count = if self.has_met_congestion
+            && time < self.lock_arrival_at + Duration::from_secs(crate::knob("LATE", 9999).into())
+        {
             max_count.min(crate::knob("MAXOPEN", 1) as usize)
         } else {
             max_count
@@ -338,7 +342,7 @@ impl WholePayment {
         } else if knowledge.failures.predicts_refusal(step.get_payer(), &route) {
             order.timeout
         } else if self.has_met_congestion {
-            order.timeout * crate::knob("BLIND", 7) / 10
+            order.timeout * crate::knob("BLIND", 10) / 10
         } else {
             (order.timeout / 8).min(Duration::from_secs(100))
         };
@@ -350,10 +354,25 @@ impl WholePayment {
     fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
         let now = step.now;
         if self.probe_round_at.take_if(|time| *time <= now).is_some() {
-            self.run_probe_round(step, probes, plan);
+            if !self.has_met_congestion
+                || self.attempts.get_open().is_empty()
+                || crate::knob("IDLEPROBE", 0) > 0
+            {
+                self.run_probe_round(step, probes, plan);
+            }
             let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
             if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {
                 let interval = step.schedule.hedge_delay.max((now - self.deferred_until) / 4);
+                let interval = if self.has_met_congestion && !step.schedule.is_interactive {
+                    interval
+                        .max(
+                            ((now - self.deferred_until) * crate::knob("BACK", 0) / 2)
+                                .min((step.order.get_give_up_time() - now) / 2),
+                        )
+                        .max(Duration::from_secs(crate::knob("MININT", 0).into()))
+                } else {
+                    interval
+                };
                 self.probe_round_at = Some(now + interval);
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_routing::RouterOptions;
 
 use crate::network::Network;
-use crate::towns::{create_network, create_town};
+use crate::towns::create_network;
 
 /// Phone 5 pays phone 6 through kiosk 1 or through kiosk 2.
 fn create_diamond() -> Network {
@@ -68,34 +68,5 @@ fn settled_phone_becomes_a_relay() {
         }
         network.run_for(Duration::from_secs(150));
         assert_eq!(network.pay_invoice(3, 2, 100).result, Some(Ok(vec![0, expected_relay, 2])));
-    }
-}
-
-#[test]
-fn burst_defers_only_payments_with_a_distant_deadline() {
-    let mut network = create_town(30, 600);
-    network.run_before_storm();
-    let mut measure_duration = |other_payer_count: usize, timeout_s| {
-        // Phones whose numbers differ by 30 hear the same kiosk.
-        (1..=other_payer_count).for_each(|index| network.start_idle_search(100 + 30 * index, 556));
-        let payment = network.pay_address(100, 555, timeout_s);
-        assert!(matches!(payment.result, Some(Ok(_))));
-        payment.duration
-    };
-    let limit = Duration::from_secs(2);
-    assert!(measure_duration(0, 600) < limit);
-    assert!(measure_duration(5, 30) < limit);
-    assert!((limit..Duration::from_secs(100)).contains(&measure_duration(5, 600)));
-}
-
-#[test]
-fn payment_in_a_burst_waits_longer_for_a_probe_before_it_locks() {
-    for (other_payer_count, expected_range_s) in [(0, 10..80), (5, 250..550)] {
-        let mut network = create_town(30, 600);
-        network.run_before_storm();
-        network.mesh.silent_nodes.insert(555);
-        (1..=other_payer_count).for_each(|index| network.start_idle_search(100 + 30 * index, 556));
-        let delay = network.pay_address(100, 555, 600).first_attempt_delay.unwrap();
-        assert!(expected_range_s.contains(&delay.as_secs()), "{delay:?}");
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the router through its public interface.
 
 mod attempts;
+mod congestion;
 mod costs;
 mod discovery;
 mod failures;

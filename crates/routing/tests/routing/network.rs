@@ -30,6 +30,7 @@ fn get_node(Address([a, b, c, d, ..]): Address) -> usize {
 pub struct Mesh {
     pub kinds: Vec<NodeKind>,
     pub has_internet: bool,
+    pub congested_nodes: BTreeSet<usize>,
     /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
     pub carry_delay: Option<Duration>,
     /// Whether routing messages still reach a neighbor while `carry_delay` is present.
@@ -73,6 +74,10 @@ impl Radio for NodeRadio<'_> {
                 PathEstimate::Live { latency: *latency.unwrap_or(&MESSAGE_DELAY), hop_count: 5 }
             }
         }
+    }
+
+    fn is_congested(&self) -> bool {
+        self.0.congested_nodes.contains(&self.1)
     }
 
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
