@@ -12,6 +12,7 @@ mod network;
 mod process;
 mod receipt;
 mod record;
+mod recovery;
 mod reservations;
 mod run;
 

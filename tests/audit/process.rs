@@ -13,8 +13,10 @@ use rustix::process::{
 /// Bounds every wait, so that a defect fails the audit instead of hanging it.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
+/// `AUDIT_BINARY` selects another build of `meshpay`, such as an earlier release.
 pub fn create_command(arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    let binary = std::env::var_os("AUDIT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_meshpay").into());
+    let mut command = Command::new(binary);
     command.args(arguments).stdin(Stdio::null());
     command
 }
@@ -32,8 +34,7 @@ pub fn read_output(command: &mut Command) -> Result<Vec<u8>, String> {
 
 /// Compiles the library that makes a pause look like a suspend into `directory`.
 pub fn build_suspend_library(directory: &Path) -> PathBuf {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/suspend.c");
-    let library = directory.join("suspend.so");
+    let (source, library) = ("tests/wallet/suspend.c", directory.join("suspend.so"));
     read_output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).unwrap();
     library
 }
@@ -60,19 +61,29 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn spawn(arguments: &[&str], log_path: PathBuf, suspend_library: Option<PathBuf>) -> Self {
+    pub fn new(arguments: &[&str], log_path: PathBuf, suspend_library: Option<PathBuf>) -> Self {
         let arguments = arguments.iter().map(|&it| it.into()).collect();
-        let service = Self { arguments, log_path, suspend_library, child: Mutex::default() };
+        Self { arguments, log_path, suspend_library, child: Mutex::default() }
+    }
+
+    pub fn spawn(arguments: &[&str], log_path: PathBuf, suspend_library: Option<PathBuf>) -> Self {
+        let service = Self::new(arguments, log_path, suspend_library);
         service.start();
         service
     }
 
     pub fn start(&self) {
+        self.start_with_clock_offset(0);
+    }
+
+    /// The offset of the wall clock needs the suspend library.
+    pub fn start_with_clock_offset(&self, offset_s: u64) {
         let log = File::options().create(true).append(true).open(&self.log_path).unwrap();
         let mut command = create_command(&[]);
         command.args(&self.arguments).stdout(log.try_clone().unwrap()).stderr(log);
         if let Some(library) = &self.suspend_library {
             command.env("LD_PRELOAD", library).env("SUSPEND_FILE", self.get_suspend_path());
+            command.env("WALL_OFFSET_S", offset_s.to_string());
         }
         *self.child.lock().unwrap() = Some(command.spawn().unwrap());
     }
