@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use meshpay_runtime::model::{InvoiceRequest, PayRequest, Wait};
+use meshpay_daemon::ClientError;
+use meshpay_runtime::model::{
+    ErrorBody, ErrorCode, Invoice, InvoiceRequest, InvoiceStatus, PayRequest, Wait,
+};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -74,9 +77,23 @@ pub async fn repeat_order(network: &Network, index: usize, wait_ms: u64) -> bool
 /// Reads the invoice at `index` from its payee, once it is final or after `timeout`.
 pub async fn read_invoice(network: &Network, index: usize, timeout: Duration) {
     let Till { payee, views, .. } = network.lock_record().invoices[index].clone();
-    if let Ok(view) = network.nodes[payee].client.wait_for_invoice(views[0].id, timeout).await {
-        network.lock_record().invoices[index].views.push(view);
-    }
+    let view = match network.nodes[payee].client.wait_for_invoice(views[0].id, timeout).await {
+        Ok(view) => view,
+        // It tells the till that the invoice was never paid.
+        Err(ClientError::Api(ErrorBody { code: ErrorCode::NotFound, .. })) => {
+            let is_cancelled = views.iter().any(|it| it.status == InvoiceStatus::Cancelled);
+            let status =
+                if is_cancelled { InvoiceStatus::Cancelled } else { InvoiceStatus::Expired };
+            Invoice { status, ..views[0].clone() }
+        }
+        Err(_) => return,
+    };
+    network.lock_record().invoices[index].views.push(view);
+}
+
+fn read_invoice_later(network: &Arc<Network>, index: usize) {
+    let network = network.clone();
+    tokio::spawn(async move { read_invoice(&network, index, Duration::ZERO).await });
 }
 
 /// Cancels the invoice at `index` after `delay`, and waits a little for its outcome.
@@ -130,8 +147,7 @@ pub async fn pay_order(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     if let Some(invoice_index) = invoice_index {
-        let network = network.clone();
-        tokio::spawn(async move { read_invoice(&network, invoice_index, Duration::ZERO).await });
+        read_invoice_later(network, invoice_index);
     }
     index
 }
@@ -162,11 +178,17 @@ impl Payer {
         }
     }
 
-    /// A node that answered a request and keeps its disk must also recognize an unmarked copy.
+    /// A node that answered a request must also recognize an unmarked copy. Only its own disk knows of
+    /// a failure, so without that disk the copy of a request that is not saved may be a new one.
     async fn resend_order(&mut self, index: usize) {
         let order = self.network.lock_record().orders[index].clone();
-        if !self.may_lose_disk && order.iter_answers().next().is_some() && self.rng.random() {
-            let request = PayRequest { sent_at_ms: None, ..order.request };
+        let is_known =
+            order.is_saved() || !self.may_lose_disk && order.iter_answers().next().is_some();
+        if let Some(invoice_index) = order.invoice_index {
+            read_invoice_later(&self.network, invoice_index);
+        }
+        if is_known && self.rng.random() {
+            let request = PayRequest { sent_at_ms: None, is_first: false, ..order.request };
             call_payer(&self.network, index, request, TIMEOUT).await;
         } else {
             repeat_order(&self.network, index, 1_000).await;
