@@ -108,6 +108,7 @@ fn invalid_roster_creates_nothing() {
         ("ana,1,ben,5\nben,,ana,5", "listed twice"),
         ("ana,1,,\nGrand Total:,1,,", "looks like a sum"),
         ("ana,1,,\nben,2,,\n合計,3,,", "looks like a sum"),
+        ("ana,1,,\nExported on Monday", "or a note"),
         ("ana,12,50,", "funds could be 12 or 12,50"),
     ] {
         run_setup(&network, &format!("name,funds,peer,deposit\n{rows}\n"), &[])

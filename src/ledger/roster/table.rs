@@ -104,7 +104,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     }
     if let Some(Member { name, funds, .. }) = roster.find_summary_row() {
         bail!(
-            "{}: {name:?} with funds of {funds} looks like a sum of other rows; remove that row, \
+            "{}: {name:?} with funds of {funds} looks like a sum or a note; remove that row, \
              or give it a kind if it is a wallet",
             path.display()
         );
@@ -113,7 +113,8 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
 }
 
 impl Roster {
-    /// Finds a member with only a name and funds, whose name or amount is that of a sum.
+    /// Finds a member with only a name and funds, whose name or amount is that of a sum, or one with
+    /// only a name in a roster that gives money.
     fn find_summary_row(&self) -> Option<&Member> {
         let ends: HashSet<usize> = self.channels.iter().flat_map(|it| it.nodes).collect();
         let funds = self.members.iter().map(|it| u128::from(it.funds.0)).filter(|it| *it > 0);
@@ -122,8 +123,9 @@ impl Roster {
             let name = fold_name(&member.name);
             let mut words = name.split(|it: char| !it.is_alphabetic());
             let is_sum = funded_count > 2 && 2 * u128::from(member.funds.0) == sum;
+            let is_note = member.funds == Amount::ZERO && funded_count + ends.len() > 0;
             (member.kind.is_none() && member.key.is_none() && !ends.contains(index))
-                && (is_sum || words.any(|word| SUMMARY_WORDS.contains(&word)))
+                && (is_sum || is_note || words.any(|word| SUMMARY_WORDS.contains(&word)))
         };
         self.members.iter().enumerate().find(is_summary).map(|(_, member)| member)
     }
