@@ -21,27 +21,31 @@ OUTAGE_S = 10
 BALANCE_CENTS = 100_000
 WINDOW_S = 10
 
+Row = dict[str, str]
+# The role and the time of each payment, by index.
+Payments = dict[int, tuple[str, float]]
 
-def read_rows(path):
+
+def read_rows(path: pathlib.Path) -> list[Row]:
     """Reads the table at `path`, or its compressed form."""
     file = open(path, newline="") if path.exists() else gzip.open(f"{path}.gz", "rt", newline="")
     with file:
         return list(csv.DictReader(file))
 
 
-def append_rows(path, rows):
+def append_rows(path: pathlib.Path, rows: list[list[object]]) -> None:
     with open(path, "a", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows(rows)
 
 
-def list_peers(rows, node):
+def list_peers(rows: list[Row], node: str) -> list[tuple[str, Row]]:
     """Returns the other end and the row, for each row that names `node`."""
     ends = (("node_a", "node_b"), ("node_b", "node_a"))
     return [(row[other], row) for row in rows for own, other in ends if row[own] == node]
 
 
-def extend_town(town, channel_count, seed):
-    """Adds channels and payments. Returns the kiosk, and each new payment's role and time by index."""
+def extend_town(town: pathlib.Path, channel_count: int, seed: int) -> tuple[str, Payments]:
+    """Adds channels and payments. Returns the kiosk and the new payments."""
     generator = random.Random(seed)
     kinds = {row["id"]: row["kind"] for row in read_rows(town / "nodes.csv")}
     payments = read_rows(town / "payments.csv")
@@ -49,12 +53,15 @@ def extend_town(town, channel_count, seed):
     kiosk = collections.Counter(n for n in payees if kinds[n] == "kiosk").most_common(1)[0][0]
     contacts = list_peers(read_rows(town / "contacts.csv"), kiosk)
 
-    def select_customer(time_s):
-        return generator.choice([
-            peer
-            for peer, row in contacts
-            if kinds[peer] == "phone" and float(row["start_s"]) + 2 <= time_s <= float(row["end_s"]) - 5
-        ])
+    def select_customer(time_s: float) -> str:
+        return generator.choice(
+            [
+                peer
+                for peer, row in contacts
+                if kinds[peer] == "phone"
+                and float(row["start_s"]) + 2 <= time_s <= float(row["end_s"]) - 5
+            ]
+        )
 
     times_s = [step / 2 for step in range(2 * (FAULT_TIME_S - 20), 2 * DURATION_S)]
     customers = [select_customer(time_s) for time_s in times_s]
@@ -63,11 +70,13 @@ def extend_town(town, channel_count, seed):
     generator.shuffle(phones)
     phones.sort(key=lambda phone: phone not in customers)
     new_peers = phones[: max(channel_count - len(peers), 1)]
-    append_rows(town / "channels.csv", [[p, kiosk, BALANCE_CENTS, BALANCE_CENTS] for p in new_peers])
+    append_rows(
+        town / "channels.csv", [[p, kiosk, BALANCE_CENTS, BALANCE_CENTS] for p in new_peers]
+    )
     print(f"kiosk {kiosk}: {len(peers) + len(new_peers)} channels")
 
     added_payments = []
-    for time_s, customer in zip(times_s, customers):
+    for time_s, customer in zip(times_s, customers, strict=True):
         payee = generator.choice([peer for peer in new_peers if peer != customer])
         added_payments.append(("received", time_s, customer, kiosk))
         added_payments.append(("relayed", time_s, customer, payee))
@@ -75,7 +84,8 @@ def extend_town(town, channel_count, seed):
     return kiosk, {index: row[:2] for index, row in enumerate(added_payments, len(payments))}
 
 
-def print_shares(results_path, added_payments):
+def print_shares(results_path: pathlib.Path, added_payments: Payments) -> None:
+    flags_by_role: dict[str, dict[int, list[bool]]]
     flags_by_role = collections.defaultdict(lambda: collections.defaultdict(list))
     for row in read_rows(results_path):
         if payment := added_payments.get(int(row["index"])):
@@ -87,7 +97,7 @@ def print_shares(results_path, added_payments):
         print(f"{results_path.parent.name}, {role}: {', '.join(cells)}", flush=True)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--meshpay", default="target/release/meshpay")
     parser.add_argument("--channel-count", type=int, default=4000)
@@ -95,10 +105,10 @@ def main():
     parser.add_argument("--out", dest="output_directory", type=pathlib.Path, required=True)
     args = parser.parse_args()
 
-    def run_meshpay(*arguments):
+    def run_meshpay(*arguments: object) -> None:
         subprocess.run([args.meshpay, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
-    def simulate_town(name):
+    def simulate_town(name: str) -> None:
         directory = args.output_directory / name
         run_meshpay("sim", town, "--skip-drain", "--history", "none", "--out", directory)
         print_shares(directory / "results.csv", added_payments)

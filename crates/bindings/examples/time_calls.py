@@ -15,21 +15,26 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Generator, Iterator
+from typing import Any
 
 import meshpay as m
 
 ROUND_COUNT = 3
 CALL_COUNT = 50
 
+Arguments = tuple[object, ...]
+Fields = dict[str, Any]
 
-def list_calls(payee):
+
+def list_calls(payee: str) -> Generator[tuple[str, Arguments, str, str, Fields | None], Any, None]:
     """Yields (method of the bindings, its arguments, HTTP method, path, body), in a valid order.
 
     The caller sends each result back, since later calls name what earlier ones created.
     """
     payment_id = m.create_payment_id()
     yield "get_info", (), "GET", "/v1/info", None
-    body = {"amount_cents": 1}
+    body: Fields = {"amount_cents": 1}
     id = yield "create_invoice", (m.InvoiceRequest(**body),), "POST", "/v1/invoices", body
     yield "get_invoice", (id, m.WaitQuery()), "GET", f"/v1/invoices/{id}", None
     yield "cancel_invoice", (id,), "POST", f"/v1/invoices/{id}/cancel", None
@@ -52,10 +57,10 @@ def list_calls(payee):
 
 
 @contextlib.contextmanager
-def start_bindings(home):
+def start_bindings(home: pathlib.Path) -> Iterator[Callable[..., Fields]]:
     wallet = m.Wallet.start(str(home), (home / "config.toml").read_text())
 
-    def call(name, arguments, *_):
+    def call(name: str, arguments: Arguments, *_: object) -> Fields:
         return getattr(getattr(wallet, name)(*arguments), "__dict__", {})
 
     try:
@@ -65,7 +70,7 @@ def start_bindings(home):
 
 
 @contextlib.contextmanager
-def start_http(home):
+def start_http(home: pathlib.Path) -> Iterator[Callable[..., Fields]]:
     node = subprocess.Popen(["meshpay", "node", "--home", home], stderr=subprocess.DEVNULL)
     try:
         while not (home / "api.address").exists():
@@ -75,7 +80,9 @@ def start_http(home):
         token = (home / "api.token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
-        def call(_name, _arguments, method, path, body):
+        def call(
+            _name: str, _arguments: Arguments, method: str, path: str, body: Fields | None
+        ) -> Fields:
             connection.request(method, path, json.dumps(body).encode() if body else None, headers)
             response = connection.getresponse()
             result = json.loads(response.read())
@@ -88,8 +95,8 @@ def start_http(home):
         node.wait()
 
 
-def main(home, payee):
-    times_us = collections.defaultdict(lambda: ([], []))
+def main(home: str, payee: str) -> None:
+    times_us: dict[str, tuple[list[float], list[float]]] = collections.defaultdict(lambda: ([], []))
     for index, start in list(enumerate((start_bindings, start_http))) * ROUND_COUNT:
         with start(pathlib.Path(home)) as call:
             # The channels resume meanwhile.

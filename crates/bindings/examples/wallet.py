@@ -11,6 +11,7 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Callable
 
 import meshpay
 
@@ -19,51 +20,53 @@ LINK = 0
 
 
 class TcpRadio(meshpay.Radio):
-    def __init__(self, gateway):
+    def __init__(self, gateway: str) -> None:
         host, port = gateway.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.frames = queue.SimpleQueue()
+        self.frames: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
 
     # The node calls these two methods from its own thread, so they must not block.
-    def send_frame(self, link, bytes):
+    def send_frame(self, link: int, bytes: bytes) -> None:
         self.frames.put(bytes)
 
-    def reset_links(self):
+    def reset_links(self) -> None:
         self.frames.put(None)
 
-    def attach_wallet(self, wallet):
+    def attach_wallet(self, wallet: meshpay.Wallet) -> None:
         wallet.report_link_up(LINK, MTU_BYTES)
         for loop in (self.write_frames, self.read_frames):
             threading.Thread(target=loop, args=(wallet,), daemon=True).start()
 
-    def write_frames(self, wallet):
+    def write_frames(self, wallet: meshpay.Wallet) -> None:
         with self.socket:
             for frame in iter(self.frames.get, None):
                 self.socket.sendall(len(frame).to_bytes(2, "big") + frame)
                 wallet.report_frame_sent(LINK)
             self.socket.shutdown(socket.SHUT_RDWR)
 
-    def read_frames(self, wallet):
+    def read_frames(self, wallet: meshpay.Wallet) -> None:
         with self.socket.makefile("rb") as stream:
             while header := stream.read(2):
                 wallet.report_frame_received(LINK, stream.read(int.from_bytes(header, "big")))
         wallet.report_link_down(LINK)
 
 
-def start_wallet(directory, key, ledger, gateway):
+def start_wallet(
+    directory: str, key: bytes, ledger: str, gateway: str
+) -> tuple[meshpay.Wallet, TcpRadio]:
     radio = TcpRadio(gateway)
     wallet = meshpay.Wallet.start(directory, f'ledger = "{ledger}"', key, radio)
     radio.attach_wallet(wallet)
     return wallet, radio
 
 
-def wait_until(is_met):
+def wait_until(is_met: Callable[[], bool]) -> None:
     while not is_met():
         time.sleep(0.2)
 
 
-def main(directory, ledger, gateway, peer, payee):
+def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> None:
     # An app keeps the key in the platform's key store.
     key = meshpay.create_wallet(directory)
     wallet, radio = start_wallet(directory, key, ledger, gateway)
@@ -79,8 +82,11 @@ def main(directory, ledger, gateway, peer, payee):
     print("payment", wallet.create_payment(request).status.name, flush=True)
 
     events = wallet.subscribe_events()
-    print("invoice", wallet.create_invoice(meshpay.InvoiceRequest(amount_cents=100)).text, flush=True)
-    event = next(it for it in iter(events.wait_for_event, None) if it.is_received())
+    print(
+        "invoice", wallet.create_invoice(meshpay.InvoiceRequest(amount_cents=100)).text, flush=True
+    )
+    stream = iter(events.wait_for_event, None)
+    event = next(it for it in stream if isinstance(it, meshpay.Event.RECEIVED))
     print("received", event.receipt.amount_cents, flush=True)
 
     # An app stores the request before it sends it, and repeats it after a restart.

@@ -99,8 +99,12 @@ def edit_config(node, old, new):
 
 
 def propose_channel(node, peer):
-    spawn("ledger", "fund", "--data-dir=ledger", f"--ledger={LEDGER}", addresses[node], "100.00").wait()
-    return run_wallet(node, "channel", "open", addresses[peer], "100.00", "--peer-deposit=100.00")["id"]
+    spawn(
+        "ledger", "fund", "--data-dir=ledger", f"--ledger={LEDGER}", addresses[node], "100.00"
+    ).wait()
+    return run_wallet(node, "channel", "open", addresses[peer], "100.00", "--peer-deposit=100.00")[
+        "id"
+    ]
 
 
 def open_channel(node, peer):
@@ -131,7 +135,9 @@ def read_addresses():
 
 
 def record_histories():
-    manifest["histories"] = [run_wallet(node, "history", "--limit=100")["entries"] for node in range(5)]
+    manifest["histories"] = [
+        run_wallet(node, "history", "--limit=100")["entries"] for node in range(5)
+    ]
 
 
 def start_town():
@@ -205,14 +211,18 @@ def run_version_2():
     for index, name in enumerate(manifest["batches"]):
         with open(f"{root}/list.csv", "w") as file:
             file.write(f"address,amount\n{addresses[2]},{index + 1}\n")
-        assert spawn("pay-all", "list.csv", f"--batch={name}", "--out=result.csv", "--home=1").wait() == 0
+        assert (
+            spawn("pay-all", "list.csv", f"--batch={name}", "--out=result.csv", "--home=1").wait()
+            == 0
+        )
     for name in ("list.csv", "result.csv"):
         os.remove(f"{root}/{name}")
     finish_payment("saved", 0, 3, "12.00")
     assert run_wallet(3, "refund", manifest["payments"]["saved"]["id"])["status"] == "saved"
     reservations = [(0, "20.00"), (4, "10.00")]
     manifest["reservations"] = [
-        run_wallet(node, "reservation", "open", addresses[3], amount)["id"] for node, amount in reservations
+        run_wallet(node, "reservation", "open", addresses[3], amount)["id"]
+        for node, amount in reservations
     ]
     finish_payment("redeemed", 0, 3, "5.00")
     wait_until(lambda: run_wallet(0, "reservation", "list")[0]["unredeemed_cents"] == 0)
@@ -248,7 +258,9 @@ for node in range(5):
         edit_config(node, f":{get_proxy_port(node, neighbor)}", f":{7500 + neighbor}")
 with open(f"{root}/manifest.json", "w") as file:
     json.dump(manifest, file, indent=1)
-with tarfile.open(f"{os.path.dirname(os.path.abspath(__file__))}/version-{VERSION}.tar.gz", "w:gz") as archive:
+with tarfile.open(
+    f"{os.path.dirname(os.path.abspath(__file__))}/version-{VERSION}.tar.gz", "w:gz"
+) as archive:
     archive.add(root, ".")
 shutil.rmtree(root)
 os._exit(0)
