@@ -79,6 +79,16 @@ async fn restart_node(network: &Network, index: usize) {
     network.expect_progress(&format!("node {index} has started"), || node.is_running()).await;
 }
 
+/// The edit lasts for one boot.
+async fn restart_with_config(network: &Network, index: usize, edit: impl FnOnce(&mut Config)) {
+    let home = &network.nodes[index].home;
+    let [original, mut config] = [(); 2].map(|()| home.read_config().unwrap());
+    edit(&mut config);
+    home.write_config(&config).unwrap();
+    restart_node(network, index).await;
+    home.write_config(&original).unwrap();
+}
+
 /// Returns whether `node` answers, and has no lock or pending state except with `peer_keys`.
 async fn is_unlocked(network: &Network, node: usize, peer_keys: &[NodeKey]) -> bool {
     network.nodes[node].client.list_channels().await.is_ok_and(|channels| {
@@ -91,10 +101,7 @@ async fn is_unlocked(network: &Network, node: usize, peer_keys: &[NodeKey]) -> b
 /// come free, and another customer must be able to pay the same invoice.
 async fn abandon_payment(network: &Arc<Network>) {
     let (payer, payee) = (&network.nodes[CUSTOMER], &network.nodes[VENDOR]);
-    let config = payer.home.read_config().unwrap();
-    payer.home.write_config(&Config { grace_period_s: Some(1), ..config.clone() }).unwrap();
-    restart_node(network, CUSTOMER).await;
-    payer.home.write_config(&config).unwrap();
+    restart_with_config(network, CUSTOMER, |config| config.grace_period_s = Some(1)).await;
     expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
     let payer_keys = [payer.client.get_info().await.unwrap().key];
     let relay = list_peers(VENDOR)[0];
@@ -136,10 +143,14 @@ async fn pay_without_relays(network: &Arc<Network>) {
     network.expect_progress("a reservation is open", is_reserved).await;
     let others = (0..NODE_COUNT).filter(|node| ![CUSTOMER, VENDOR].contains(node));
     others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
-    for node in [CUSTOMER, VENDOR] {
-        restart_node(network, node).await;
-        expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
-    }
+    restart_node(network, CUSTOMER).await;
+    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+    // By default a restarted vendor would wait for its kiosk (R1).
+    restart_with_config(network, VENDOR, |config| {
+        config.funding.get_or_insert_default().sell_before_resume = true
+    })
+    .await;
+    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
     for node in others {
         restart_node(network, node).await;
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshpay_runtime::model::{Channel, ChannelPhase};
+use meshpay_runtime::model::{Channel, ChannelPhase, PaymentStatus};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -215,6 +215,11 @@ async fn wait_for_channels(
         }
         for node in 0..NODE_COUNT {
             close_reservations(network, node, |_| true).await;
+            // A payment that still searches for a route holds no lock yet.
+            let payments = network.nodes[node].client.list_active_payments().await;
+            if payments.is_ok_and(|it| it.iter().any(|it| it.status == PaymentStatus::Pending)) {
+                return false;
+            }
         }
         let lists = list_all_channels(network).await;
         let mut nodes = lists.iter().enumerate();

@@ -14,6 +14,8 @@ pub enum Claim {
     /// The node says that it has lost the record.
     Unknown,
     Open,
+    /// The command was refused for a cause that says nothing of earlier runs, such as missing funds.
+    Refused,
 }
 
 impl Claim {
@@ -26,7 +28,8 @@ impl Claim {
             Some(_) => Self::Open,
             None if reply.exit_code == 0 => Self::Paid,
             None if reply.exit_code == 3 || has_text("\"not_found\"") => Self::NotPaidYet,
-            None if reply.exit_code == 1 || has_text("\"unrecorded\"") => Self::Unknown,
+            None if has_text("--force") || has_text("\"unrecorded\"") => Self::Unknown,
+            None if reply.exit_code == 1 => Self::Refused,
             None => Self::Open,
         }
     }
@@ -85,7 +88,7 @@ impl Transfer {
                 answer.step_index >= settled_index
                     || earlier.any(|it| it.node == answer.node && it.claim == Claim::Paid)
             }
-            Claim::Paid | Claim::Unknown | Claim::Open => false,
+            Claim::Paid | Claim::Unknown | Claim::Open | Claim::Refused => false,
         };
         self.has_claim(Claim::Paid) && self.answers.iter().enumerate().any(is_wrong)
     }
@@ -97,7 +100,7 @@ impl Transfer {
             Claim::Open => true,
             Claim::Unknown if it.source == "pay --repeat" => victims.len() < 2,
             Claim::Unknown => !victims.contains(&it.node),
-            Claim::Paid | Claim::NeverPaid | Claim::NotPaidYet => false,
+            Claim::Paid | Claim::NeverPaid | Claim::NotPaidYet | Claim::Refused => false,
         })
     }
 }
