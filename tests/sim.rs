@@ -283,3 +283,13 @@ fn past_purchases_let_the_first_payment_of_the_storm_do_without_relays() {
     std::fs::write(path, "payer,payee,amount\n0,4,100\n").unwrap();
     assert_eq!(simulate_town(&directory, &["status"]), ["saved"]);
 }
+
+#[test]
+fn results_list_every_part_of_a_split_payment() {
+    let directory = write_chain("30,0,4,1500,30,invoice\n", "");
+    edit_scenario(&directory, "channels.csv", "3,4,1000,0\n", "3,4,1000,0\n0,4,1000,0\n");
+    let paths = simulate_town(&directory, &["path"]).remove(0);
+    let mut parts = Vec::from_iter(paths.split(';'));
+    parts.sort();
+    assert_eq!(parts, ["0-1-2-3-4:500", "0-4:1000"]);
+}

@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import Any
 
 import meshpay
 
@@ -85,8 +86,7 @@ def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> No
     print(
         "invoice", wallet.create_invoice(meshpay.InvoiceRequest(amount_cents=100)).text, flush=True
     )
-    stream = iter(events.wait_for_event, None)
-    event = next(it for it in stream if isinstance(it, meshpay.Event.RECEIVED))
+    event: Any = next(it for it in iter(events.wait_for_event, None) if it.is_received())
     print("received", event.receipt.amount_cents, flush=True)
 
     # An app stores the request before it sends it, and repeats it after a restart.

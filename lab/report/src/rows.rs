@@ -20,8 +20,10 @@ pub(crate) struct Row<'a> {
     pub payment: Option<&'a Payment>,
     pub decision: Option<&'a Answer>,
     pub final_answer: Option<&'a Answer>,
-    /// The settled nodes from payer to payee.
+    /// The settled nodes from payer to payee; of a split payment, those of one part.
     pub path: Vec<NodeId>,
+    /// The path and the cents of each part, if the payment is split.
+    parts: Vec<(Vec<NodeId>, u64)>,
     /// Whether a voucher paid it. `path` is then that of the funding lock.
     pub is_virtual: bool,
     pub fee: Option<u64>,
@@ -41,6 +43,7 @@ impl<'a> Row<'a> {
             decision: payment.and_then(Payment::find_decision),
             final_answer,
             path,
+            parts: saved.and(payment).map(|it| list_parts(run, it)).unwrap_or_default(),
             is_virtual: saved.and(payment).is_some_and(|it| run.find_paid_voucher(it).is_some()),
             fee: saved.and_then(|answer| answer.fee).or(lock_fee),
             storm_end: run.header.duration,
@@ -118,6 +121,30 @@ fn find_path(run: &Run, payment: &Payment) -> (Vec<NodeId>, Option<u64>) {
     (path, part_cents.reduce(|sum, cents| sum + cents).or(chain.first().map(|lock| lock.amount)))
 }
 
+fn list_parts(run: &Run, payment: &Payment) -> Vec<(Vec<NodeId>, u64)> {
+    let build_path = |payer, route: &[NodeId]| [&[payer], route].concat();
+    if let Some(attempt) = run.find_paid_voucher(payment) {
+        let parts = attempt.vouchers.iter().filter_map(|voucher| {
+            let route = &run.reservations[voucher.reservation_index].route;
+            Some((build_path(attempt.payer, route), voucher.part?))
+        });
+        return parts.collect();
+    }
+    let parts = run.iter_committed_parts(payment);
+    parts.filter_map(|it| Some((build_path(it.payer, &it.route), it.part?))).collect()
+}
+
+/// Returns `1-2-3`, or `1-2-3:40;1-4-3:60` for a split payment.
+fn format_paths(row: &Row) -> String {
+    let format_path =
+        |path: &[NodeId]| Vec::from_iter(path.iter().map(NodeId::to_string)).join("-");
+    if row.parts.len() < 2 {
+        return format_path(&row.path);
+    }
+    Vec::from_iter(row.parts.iter().map(|(path, cents)| format!("{}:{cents}", format_path(path))))
+        .join(";")
+}
+
 fn format_cell(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
@@ -133,7 +160,6 @@ pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result
                   on_time,cause,stage,is_virtual";
     writer.write_record(header.split(','))?;
     for (index, (row, diagnosis)) in analysis.rows.iter().zip(&analysis.diagnoses).enumerate() {
-        let path: Vec<_> = row.path.iter().map(NodeId::to_string).collect();
         writer.write_record([
             index.to_string(),
             if row.get_reason().is_none() { "saved" } else { "failed" }.to_owned(),
@@ -141,9 +167,9 @@ pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result
             format_time(row.decision.map(|answer| answer.time)),
             format_time(row.final_answer.map(|answer| answer.time)),
             format_time(row.payment.and_then(|payment| payment.paid).map(|(time, _)| time)),
-            format_cell(path.len().checked_sub(1)),
+            format_cell(row.path.len().checked_sub(1)),
             format_cell(row.fee),
-            path.join("-"),
+            format_paths(row),
             row.is_on_time().to_string(),
             format_cell(diagnosis.map(|diagnosis| diagnosis.cause)),
             format_cell(diagnosis.and_then(|diagnosis| diagnosis.stage)),
