@@ -344,7 +344,8 @@ impl ReservationPolicy {
         }))
     }
 
-    /// Takes from `budget` the capacity of one more reservation at `payee`, if that needs one.
+    /// Takes from `budget` the capacity of one more reservation at `payee`, if that needs one. A
+    /// channel peer is paid without relays anyway.
     fn allocate(
         &self,
         funds: &Funds,
@@ -360,6 +361,7 @@ impl ReservationPolicy {
         let payee_room = payee_budget.saturating_sub(remainder);
         let capacity = target.min(budget.get_room(has_paid)).min(payee_room);
         if self.record.is_blocked(address, funds.time)
+            || funds.channel_balances.iter().any(|it| it.0 == payee && it.1 >= target)
             || funds.iter_at(payee).any(|view| view.phase == ReservationPhase::Opening)
             || remainder >= take_percent(target, REFILL_PERCENT)
             || capacity < take_percent(target, MIN_CAPACITY_PERCENT)

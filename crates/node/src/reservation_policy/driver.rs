@@ -99,6 +99,7 @@ fn measure_funds(engine: &Engine, reservations: &Reservations, time: Timestamp) 
     Funds {
         time,
         balance: channels.iter().map(|channel| channel.own_balance).sum(),
+        channel_balances: channels.iter().map(|it| (it.peer, it.own_balance)).collect(),
         offered: channels.iter().map(|channel| channel.funding.outgoing_amount).sum(),
         reservations: reservations.list_outgoing(engine),
     }

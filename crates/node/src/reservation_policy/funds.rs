@@ -41,6 +41,8 @@ pub(crate) struct Funds {
     pub time: Timestamp,
     /// What the wallet's channels can send.
     pub balance: Amount,
+    /// The part of `balance` in the channel with each peer.
+    pub channel_balances: Vec<(NodeKey, Amount)>,
     /// What the funding locks on its channels hold, those that it relays too.
     pub offered: Amount,
     /// The reservations that this node funds, from the search for a route to the lock's end.

@@ -11,6 +11,8 @@ const START: Timestamp = Timestamp(1_800_000_000);
 const HOUR: Duration = Duration::from_secs(3600);
 /// The amount that a new wallet takes as typical, so that targets are round.
 const PRICE: Amount = Amount(400);
+/// The other end of the wallet's channel.
+const PEER_INDEX: u8 = 200;
 
 /// How a purchase ends that no reservation covers.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,7 +64,13 @@ impl Wallet {
     fn get_funds(&self) -> Funds {
         let (balance, reservations) = (self.balance, self.reservations.clone());
         let offered = reservations.iter().map(get_unspent).sum();
-        Funds { time: self.get_times().1, balance, offered, reservations }
+        Funds {
+            time: self.get_times().1,
+            balance,
+            channel_balances: vec![(create_contact(PEER_INDEX).key, balance)],
+            offered,
+            reservations,
+        }
     }
 
     fn add_reservation(&mut self, payee: &Contact, capacity: Amount, origin: Option<Origin>) {
@@ -185,6 +193,7 @@ fn only_a_slow_purchase_brings_a_reservation() {
 
     wallet.buy(5, PRICE, Route::Slow);
     wallet.buy(6, PRICE, Route::Fast);
+    wallet.buy(PEER_INDEX, PRICE, Route::Slow);
     assert_eq!(wallet.list_remainders(), [(3, 1200), (5, 1200), (6, 1200)]);
 }
 

@@ -19,7 +19,7 @@ use crate::state::{Operation, OperationList, Side};
 const MAX_LOCK_PRIORITY_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(4 * 60 * 60);
 
 /// When the oldest unsigned funding lock of `channel` was queued.
 pub(super) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
