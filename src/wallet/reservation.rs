@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::ReservationId;
+use meshpay_protocol::text::{Invoice, Target};
+use meshpay_protocol::{FailureReason, ReservationId};
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Reservation, ReservationPhase, ReservationRequest, format_amount,
-    get_variant_name,
+    ErrorBody, ErrorCode, QuoteRequest, Reservation, ReservationPhase, ReservationRequest,
+    format_amount, get_variant_name,
 };
 
 use super::output::{format_local_date, format_table};
@@ -67,7 +68,14 @@ pub(super) async fn manage_reservations(
             };
             let reservation = client.open_reservation(&request).await?;
             let timeout = Duration::from_secs(limits.timeout) + RESULT_DELAY;
-            let listed = wait_for_openings(&client, &[reservation.id], timeout).await?.pop();
+            let mut listed = wait_for_openings(&client, &[reservation.id], timeout).await?.pop();
+            if let Some(failure) = listed.as_mut().and_then(|it| it.failure.as_mut())
+                && failure.reason == FailureReason::NoLiquidity.as_str()
+                && let Some(cents) = find_reservable_cents(&client, request.target).await
+                && (1..amount).contains(&cents)
+            {
+                failure.remedy = format!("Up to {} fits.", format_amount(cents));
+            }
             (listed.unwrap_or(Reservation { phase: ReservationPhase::Closed, ..reservation }), true)
         }
         ReservationCommand::Close { id } => (client.close_reservation(id).await?, false),
@@ -102,6 +110,13 @@ pub(super) async fn manage_reservations(
         phase if is_opening && phase != ReservationPhase::Open => Outcome::Negative,
         _ => Outcome::Success,
     })
+}
+
+async fn find_reservable_cents(client: &Client, target: String) -> Option<u64> {
+    let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) = target.parse().ok()?;
+    let request =
+        QuoteRequest { target: payee.to_string(), amount_cents: None, max_fee_cents: None };
+    client.create_quote(&request).await.ok()?.reservable_cents
 }
 
 /// Returns those of the reservations `ids` that the node lists, once none is opening or after

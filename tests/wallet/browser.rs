@@ -55,7 +55,7 @@ impl Browser {
             .unwrap();
         let browser = Self { client, driver, _profile: profile };
         browser.client.goto(&get_text(&node.run_json(&["wallet"])["url"])).await.unwrap();
-        browser.wait_for_text("You can send up to").await;
+        browser.wait_for_text("You own").await;
         browser
     }
 
@@ -67,6 +67,10 @@ impl Browser {
 
     pub async fn wait_for_text(&self, text: &str) {
         self.find_element(&format!("//main//*[text()[starts-with(., '{text}')]]")).await;
+    }
+
+    pub async fn wait_for_row(&self, label: &str, value: &str) {
+        self.find_element(&format!("//main//div[span='{label}'][strong='{value}']")).await;
     }
 
     pub async fn read_view(&self) -> String {

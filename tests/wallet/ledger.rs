@@ -191,7 +191,7 @@ async fn page_shows_a_proposal_and_a_close() {
     let id = propose_channel(&network, &addresses[1], "20.00");
     network.nodes[1].run_json(&["channel", "sync"]);
     let proposer = Browser::open_wallet(&network.nodes[0]).await;
-    proposer.wait_for_text("Of that, proposed for channels").await;
+    proposer.wait_for_text("Of that, 30.00 waits for peers").await;
     let recipient = Browser::open_wallet(&network.nodes[1]).await;
     recipient.click_label("Channels").await;
     recipient.click_label("Accept").await;
@@ -201,5 +201,5 @@ async fn page_shows_a_proposal_and_a_close() {
     network.nodes[1].run_json(&["channel", "close", &id, "--force"]);
     recipient.wait_for_text("Dispute window ends").await;
     recipient.click_label("Balance").await;
-    recipient.wait_for_text("In closing channels").await;
+    recipient.wait_for_row("Closing", "20.00").await;
 }

@@ -22,6 +22,7 @@ mod operator;
 mod outcomes;
 mod page;
 mod page_faults;
+mod page_outage;
 mod process;
 mod recovery;
 mod reservations;

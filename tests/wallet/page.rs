@@ -94,7 +94,7 @@ async fn resident_saves_pays_and_removes_a_payee() {
     browser.click_label("Save").await;
     browser.click_label(name).await;
     browser.fill_field("amount", "500").await;
-    browser.click_label("Pay now").await;
+    browser.click_label("Try anyway").await;
     browser.click_label("Try again").await;
     browser.fill_field("amount", "5").await;
     browser.click_label("Pay now").await;

@@ -140,9 +140,7 @@ fn vendor_that_loses_its_disk_before_redeeming_gets_its_money() {
 fn reservation_that_cannot_open_says_why_and_holds_nothing() {
     let network = start_town();
     let payer = &network.nodes[0];
-    for (amount, expected) in
-        [("500.00", "you have 100.00"), ("90.00", "no room for another reservation")]
-    {
+    for (amount, expected) in [("500.00", "you have 100.00"), ("90.00", "Up to 24.94 fits")] {
         let exit =
             payer.run(&["reservation", "open", "Water", amount, "--timeout", "8"]).expect_code(3);
         assert_contains(&exit.stdout, expected);
@@ -247,6 +245,8 @@ async fn resident_reserves_pays_and_closes_on_the_page() {
     resident.fill_field("reserved_amount", "20").await;
     resident.capture_view("reserve-form").await;
     resident.click_label("Reserve").await;
+    resident.wait_for_text("20.00 is reserved").await;
+    resident.click_label("Balance").await;
     resident.wait_for_text("It can be paid with no other device").await;
     resident.capture_view("reserve-balance").await;
 
@@ -258,9 +258,12 @@ async fn resident_reserves_pays_and_closes_on_the_page() {
     resident.capture_view("reserve-confirm").await;
     resident.click_label("Pay now").await;
     vendor.wait_for_text("Paid").await;
-    for (label, name) in [("Balance", "reserve-vendor"), ("Channels", "reserve-customers")] {
+    for (label, text, name) in [
+        ("Balance", "Incoming", "reserve-vendor"),
+        ("Channels", "Not yet in your balance", "reserve-customers"),
+    ] {
         vendor.click_label(label).await;
-        vendor.wait_for_text("Not yet in your balance").await;
+        vendor.wait_for_text(text).await;
         vendor.capture_view(name).await;
     }
 

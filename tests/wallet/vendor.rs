@@ -155,19 +155,18 @@ fn reserved_funds_are_no_room_for_other_customers() {
 #[ignore = "needs chromium and chromedriver"]
 async fn vendor_refunds_a_payment_from_the_history_once() {
     let network = Network::start_line(2);
-    network.pay_invoice(0, 1, "20.00");
+    let payment = network.pay_invoice(0, 1, "20.00");
     let browser = Browser::open_wallet(&network.nodes[1]).await;
     let labels = ["History", "Receipt and refund", "Refund"];
     for label in labels {
         browser.click_label(label).await;
     }
-    browser.wait_for_text("0.00 (limit 1.00)").await;
+    browser.wait_for_row("Total", "20.00").await;
     browser.capture_view("refund-confirm").await;
     browser.click_label("Pay now").await;
     browser.wait_for_text("Paid").await;
-    for label in labels {
-        browser.click_label(label).await;
-    }
+    browser.click_label("New payment").await;
+    browser.enter_target(&get_text(&payment["receipt"])).await;
     browser.wait_for_text("You paid this refund at").await;
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
 }

@@ -13,33 +13,31 @@ import {
 } from "./dom.js";
 import { formatAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
+import { createBadge, formatNode } from "./payees.js";
 import { createPaymentCard } from "./payment.js";
-import { createReservationCard, selectOwnReservations } from "./reservations.js";
+import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
 
 const RECENT_ENTRY_COUNT = 3;
+/** The most peers, locks and payments that are shown each. A kiosk has thousands. */
+const MAX_LISTED_COUNT = 12;
 
-/** @param {Info["balance"]} balance */
-function createBalanceCard(balance) {
+/**
+ * @param {Balance} balance
+ * @param {Peer[]} payees The peers with a reservation.
+ */
+function createBalanceCard(balance, payees) {
+  const reachable = payees.filter((peer) => peer.is_in_reach);
   return createCard(
     "balance",
-    createText(formatAmount(balance.balance_cents), "amount"),
-    createRow("You can send up to", formatAmount(balance.max_sendable_cents)),
-    createRow("You can receive up to", formatAmount(balance.max_receivable_cents)),
-    balance.unconfirmed_cents > 0 &&
-      createRow("Not yet confirmed by peers", formatAmount(balance.unconfirmed_cents)),
-    balance.closing_cents > 0 &&
-      createRow("In closing channels", formatAmount(balance.closing_cents)),
-    balance.locked_cents > 0 && createRow("Locked in payments", formatAmount(balance.locked_cents)),
-    balance.reserved_cents > 0 &&
-      createRow("Reserved at payees", formatAmount(balance.reserved_cents)),
-    balance.relayed_cents > 0 &&
-      createRow("Held for others' reservations", formatAmount(balance.relayed_cents)),
-    balance.unredeemed_cents > 0 &&
-      createRow("Not yet in your balance", `+${formatAmount(balance.unredeemed_cents)}`),
-    balance.account_cents > 0 &&
-      createRow("In your ledger account", formatAmount(balance.account_cents)),
-    balance.proposed_cents > 0 &&
-      createRow("Of that, proposed for channels", formatAmount(balance.proposed_cents)),
+    createText("You own"),
+    createText(formatAmount(balance.owned_cents), "amount"),
+    createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
+    ...reachable.map(({ key, short_address, reserved_cents }) =>
+      createRow(`Reserved at ${formatNode(key, short_address)}`, formatAmount(reserved_cents)),
+    ),
+    createRow("Anyone can pay you now", formatAmount(balance.max_receivable_cents)),
+    balance.reserved_by_payers_cents > 0 &&
+      createRow("Reserved by your customers", formatAmount(balance.reserved_by_payers_cents)),
     createElement(
       "div",
       { className: "actions" },
@@ -49,44 +47,98 @@ function createBalanceCard(balance) {
   );
 }
 
+/** @param {FundsPart[]} parts */
+function createPartCards(parts) {
+  const rows = parts.flatMap(({ label, amount_cents, explanation }) => [
+    createRow(label, formatAmount(amount_cents)),
+    createText(explanation, "muted"),
+  ]);
+  return parts.every(({ state }) => state === "available") ? [] : [createCard("list", ...rows)];
+}
+
+/** @param {Peer[]} peers */
+function createPeerCards(peers) {
+  const rows = peers.flatMap((peer) => [
+    createRow(
+      createBadge(peer.key, peer.short_address),
+      formatAmount(peer.balance_cents + peer.reserved_cents),
+    ),
+    createText(
+      `${peer.kind ? `Your channel's ${peer.kind}` : "Payee"}: ${peer.contact}`,
+      peer.is_in_reach ? "muted" : "muted warning",
+    ),
+  ]);
+  return rows.length > 0 ? [createCard("list", ...rows)] : [];
+}
+
 /** @param {AbortSignal} signal */
 async function loadBalance(signal) {
-  /** @type {[Info, Channel[], Payment[], Reservation[], HistoryPage]} */
-  const [{ balance, warnings }, channels, payments, all, { entries }] = await Promise.all([
-    callApi("/v1/info", signal),
-    callApi("/v1/channels", signal),
+  /** @type {[Funds, Payment[], Reservation[], HistoryPage]} */
+  const [{ peers, ...funds }, payments, reservations, { entries }] = await Promise.all([
+    callApi("/v1/funds", signal),
     callApi("/v1/payments", signal),
     callApi("/v1/reservations", signal),
     callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
   ]);
+  /** @type {Channel[]} */
+  const channels = funds.locked_cents > 0 ? await callApi("/v1/channels", signal) : [];
+  // Times change at every poll, which would draw their sections again.
+  const timeless = peers.map((peer) => ({ ...peer, last_heard_at: null }));
   return {
-    balance,
-    warnings,
-    channels,
-    payments,
-    reservations: selectOwnReservations(all),
+    funds: { ...funds, time: 0 },
+    peers: timeless.slice(0, MAX_LISTED_COUNT),
+    payees: timeless.filter((peer) => peer.reserved_cents > 0).slice(0, MAX_LISTED_COUNT),
+    channels: channels.filter(({ locks }) => locks.length > 0).slice(0, MAX_LISTED_COUNT),
+    payments: payments.slice(0, MAX_LISTED_COUNT),
+    reservations: reservations
+      .filter(({ is_outgoing, failure }) => is_outgoing && !failure)
+      .map((it) => ({ ...it, unredeemed_cents: 0 })),
     entries,
   };
 }
 
-/** @type {View} */
+/**
+ * Each section is drawn again only when its own data changes, so that an open form stays open.
+ * @type {View}
+ */
 export function showBalance(root, signal) {
+  /** @type {Map<string, { element: HTMLElement, shown: string }>} */
+  const sections = new Map();
+  /**
+   * @template T
+   * @param {string} name
+   * @param {T} data
+   * @param {(data: T) => Child[]} createCards
+   */
+  const update = (name, data, createCards, hasTitle = true) => {
+    const section = sections.get(name) ?? {
+      element: root.appendChild(createElement("div", {})),
+      shown: "",
+    };
+    sections.set(name, { ...section, shown: JSON.stringify(data) });
+    if (section.shown !== JSON.stringify(data)) {
+      const cards = createCards(data);
+      setChildren(section.element, ...(hasTitle ? [createSection(name, cards)] : cards));
+    }
+  };
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
-  const show = ({ balance, warnings, channels, payments, reservations, entries }) =>
-    setChildren(
-      root,
-      ...createWarningCards(warnings),
-      createBalanceCard(balance),
-      createSection("Reserved", reservations.map(createReservationCard)),
-      createSection("Locked funds", channels.flatMap(createLockCards)),
-      createSection(
-        "Payments in progress",
-        payments.map((payment) => createPaymentCard(payment, signal)),
-      ),
-      createSection(
-        "Recent",
-        entries.map((entry) => createEntryCard(entry, signal)),
-      ),
+  const show = ({ funds, peers, payees, channels, payments, reservations, entries }) => {
+    update("warnings", funds.warnings, createWarningCards, false);
+    update("balance", [funds, payees], () => [createBalanceCard(funds, payees)], false);
+    update("Payments in progress", payments, (all) =>
+      all.map((it) => createPaymentCard(it, signal)),
     );
+    update("Where your money is", funds.parts, createPartCards);
+    update("Locked funds", channels, (all) =>
+      all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
+    );
+    update("Contact", peers, createPeerCards);
+    update("Recent", entries, (all) => all.map((entry) => createEntryCard(entry, signal)));
+    update("Reservations", reservations, (all) => all.map(createReservationCard));
+    update("Outages", funds.has_automatic_reservations, (isEnabled) => [
+      createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
+      createAutomaticSwitch(isEnabled),
+    ]);
+  };
   return watchData(() => loadBalance(signal), show, signal);
 }

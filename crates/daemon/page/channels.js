@@ -7,7 +7,8 @@ import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
-const MAX_RESERVATION_COUNT = 50;
+/** The most channels and reservations that are shown each. */
+const MAX_LISTED_COUNT = 50;
 
 /** @param {Channel} channel */
 export function createLockCards(channel) {
@@ -72,18 +73,22 @@ export function showChannels(root, signal) {
     ]);
     const incoming = all.filter((reservation) => !reservation.is_outgoing);
     incoming.sort((first, second) => second.unredeemed_cents - first.unredeemed_cents);
+    channels.sort((first, second) => Number(!first.proposal) - Number(!second.proposal));
     return {
-      channels,
+      channels: channels.slice(0, MAX_LISTED_COUNT),
+      channelCount: channels.length,
       count: incoming.length,
-      reservations: incoming.slice(0, MAX_RESERVATION_COUNT),
+      reservations: incoming.slice(0, MAX_LISTED_COUNT),
     };
   };
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ channels, count, reservations }) =>
+  const show = ({ channels, channelCount, count, reservations }) =>
     setChildren(
       root,
       channels.length === 0 && createText(hint),
       ...channels.map(createChannelCard),
+      channelCount > channels.length &&
+        createText(`\`meshpay channel list\` shows all ${channelCount}.`, "muted"),
       createSection("Reserved for you by your payers", reservations.map(createReservationCard)),
       count > reservations.length &&
         createText(`\`meshpay reservation list\` shows all ${count}.`, "muted"),

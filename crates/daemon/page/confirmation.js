@@ -32,12 +32,11 @@ export async function loadOrder(source, amountCents, signal) {
     ? await callApi("/v1/refunds", signal, { text: source })
     : null;
   const text = refund?.target ?? source;
-  /** @type {[Target, Info, Payment[], Reservation[]]} */
-  const [target, info, activePayments, reservations] = await Promise.all([
+  /** @type {[Target, Funds, Payment[]]} */
+  const [target, funds, activePayments] = await Promise.all([
     callApi("/v1/decode", signal, { text }),
-    callApi("/v1/info", signal),
+    callApi("/v1/funds", signal),
     callApi("/v1/payments", signal),
-    callApi("/v1/reservations", signal),
   ]);
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
   /** @type {HistoryPage} */
@@ -46,31 +45,29 @@ export async function loadOrder(source, amountCents, signal) {
     const { amount_cents, memo, payment } = refund;
     Object.assign(target, { amount_cents, memo, payment });
   }
-  const own = reservations.filter((it) => it.is_outgoing && it.peer_key === target.payee_key);
-  const reservedCents = Math.max(0, ...own.map((reservation) => reservation.available_cents));
+  const peer = funds.peers.find(({ key }) => key === target.payee_key);
+  const reservedCents = peer?.reserved_cents ?? 0;
+  const payableCents = Math.max(funds.payable_cents, peer?.is_in_reach ? reservedCents : 0);
   return {
     reservedCents,
+    payableCents,
     source,
     text,
     refund,
     amountCents,
     target,
-    info,
+    funds,
     activePayments,
     entries,
   };
 }
 
 /**
- * Returns the known reasons why paying may fail, or may pay for the same thing twice.
+ * Returns the known reasons why this may pay for the same thing twice.
  * @param {Order} order
  */
-function listWarnings({ reservedCents, refund, target, info, activePayments, entries }) {
-  const warnings = [...info.warnings, ...(refund?.warnings ?? [])];
-  const sendableCents = info.balance.max_sendable_cents + info.balance.releasable_cents;
-  if ((target.amount_cents ?? 0) > Math.max(sendableCents, reservedCents)) {
-    warnings.push("This is more than you can send now.");
-  }
+function listWarnings({ refund, target, funds, activePayments, entries }) {
+  const warnings = [...(refund?.warnings ?? [])];
   /** @param {number} cents */
   const isLikeAmount = (cents) => (target.amount_cents ?? cents) === cents;
   const active = activePayments.find(
@@ -81,7 +78,7 @@ function listWarnings({ reservedCents, refund, target, info, activePayments, ent
       entry.kind === "sent" &&
       entry.counterparty_key === target.payee_key &&
       isLikeAmount(entry.amount_cents) &&
-      info.time - entry.time < RECENT_PAYMENT_S,
+      funds.time - entry.time < RECENT_PAYMENT_S,
   );
   if (active) {
     const amount = formatAmount(active.amount_cents);
@@ -95,13 +92,12 @@ function listWarnings({ reservedCents, refund, target, info, activePayments, ent
 
 /**
  * @param {Order} order
- * @param {(request: PayRequest) => void} pay
- * @param {() => void} leave
+ * @param {OrderActions} actions
  * @param {AbortSignal} signal
  * @returns {Child[]}
  */
-export function createConfirmation(order, pay, leave, signal) {
-  const { text, target, info } = order;
+export function createConfirmation(order, { pay, reserve, leave }, signal) {
+  const { text, target, funds } = order;
   if (target.payment) {
     const time = formatTime(target.payment.created_at);
     const verb = target.payment.status === "saved" ? "paid" : "began to pay";
@@ -119,15 +115,30 @@ export function createConfirmation(order, pay, leave, signal) {
     createRow("To", createBadge(target.payee_key, target.payee)),
     order.reservedCents > 0 &&
       createRow("Reserved at this payee", formatAmount(order.reservedCents)),
-    createRow("You can send up to", formatAmount(info.balance.max_sendable_cents)),
+    createRow("Can be paid now", formatAmount(order.payableCents)),
   );
+  const form = createPaymentForm(order, pay, signal);
+  if (target.expires_at !== null && target.expires_at < funds.time) {
+    const time = formatTime(target.expires_at);
+    return [
+      createCard("failure", `This invoice expired at ${time}. Ask the payee for a new one.`),
+      summary,
+      createButton("New payment", leave),
+      createElement(
+        "details",
+        {},
+        createElement("summary", {}, "One of the clocks is wrong"),
+        form,
+      ),
+    ];
+  }
   return [
     summary,
     ...createWarningCards(listWarnings(order)),
-    createPaymentForm(order, pay, signal),
+    form,
     createButton("Cancel", leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
-    !order.refund && createReservationForm(text),
+    !order.refund && createReservationForm(reserve),
   ];
 }
 
@@ -141,46 +152,53 @@ function createPaymentId() {
  * @param {(request: PayRequest) => void} pay
  * @param {AbortSignal} signal
  */
-function createPaymentForm({ text, refund, target, amountCents, reservedCents }, pay, signal) {
+function createPaymentForm({ text, refund, target, amountCents, payableCents }, pay, signal) {
   const amount = createAmountInput("amount", true);
   amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
-  maxFee.placeholder = "5% of the amount, at least 0.50";
+  maxFee.placeholder = "The fee above";
   const range = { type: "number", min: "1", max: "86400", required: true };
   const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
-  const readAmounts = () => {
-    const amount_cents = target.amount_cents ?? parseAmount(amount.value);
-    const defaultFeeCents = Math.max(Math.floor(amount_cents / 20), 50);
-    return {
-      amount_cents,
-      max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : defaultFeeCents,
-    };
-  };
+  const readAmounts = () => ({
+    amount_cents: target.amount_cents ?? parseAmount(amount.value),
+    max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
+  });
   const totalSlot = createElement("div", {});
+  /** @param {string} fee @param {string} total */
+  const showFee = (fee, total) => {
+    setChildren(totalSlot, createRow("Relay fee", fee), createRow("Total", total));
+    Object.assign(button, { className: "", textContent: "Pay now" });
+  };
+  /** @param {string} cause */
+  const showRefusal = (cause) => {
+    setChildren(totalSlot, createCard("failure", `This payment would fail. ${cause}`));
+    Object.assign(button, { className: "secondary", textContent: "Try anyway" });
+  };
   let updateCount = 0;
-  // The limit is shown at once, and the quote when the node has one. Neither moves the button.
+  // What the balance says is shown at once, and the node's quote when it has one.
   const showTotal = async () => {
     const updateIndex = ++updateCount;
-    /** @param {string} fee @param {string} total */
-    const show = (fee, total) =>
-      setChildren(totalSlot, createRow("Relay fee", fee), createRow("Total", total));
-    show("–", "–");
-    const { amount_cents, max_fee_cents } = readAmounts();
-    show(
-      `at most ${formatAmount(max_fee_cents)}`,
-      `at most ${formatAmount(amount_cents + max_fee_cents)}`,
-    );
-    // A quote searches for a route, which a reservation makes needless.
-    if (amount_cents > reservedCents) {
-      await sleep(signal, QUOTE_DELAY_MS);
-      /** @type {{ fee_cents: number, failure: Failure | null } | false} */
-      const quote =
-        updateIndex === updateCount &&
-        (await callApi(QUOTE_PATH, signal, { target: text, amount_cents }));
-      if (quote && !quote.failure && updateIndex === updateCount) {
-        const fee = `${formatAmount(quote.fee_cents)} (limit ${formatAmount(max_fee_cents)})`;
-        show(fee, formatAmount(amount_cents + quote.fee_cents));
-      }
+    showFee("–", "–");
+    const amounts = readAmounts();
+    const cents = amounts.amount_cents;
+    const limitCents = amounts.max_fee_cents ?? Math.max(Math.floor(cents / 20), 50);
+    if (cents > payableCents) {
+      showRefusal(`${formatAmount(payableCents)} can be paid now.`);
+    } else {
+      showFee(`at most ${formatAmount(limitCents)}`, `at most ${formatAmount(cents + limitCents)}`);
+    }
+    await sleep(signal, updateIndex > 1 ? QUOTE_DELAY_MS : 0);
+    /** @type {Quote | false} */
+    const quote =
+      updateIndex === updateCount &&
+      (await callApi(QUOTE_PATH, signal, { target: text, ...amounts }));
+    if (!quote || updateIndex !== updateCount) {
+      return;
+    }
+    if (quote.failure) {
+      showRefusal(quote.failure.message);
+    } else {
+      showFee(formatAmount(quote.fee_cents), formatAmount(cents + quote.fee_cents));
     }
   };
   // An invalid amount is reported when the form is submitted, and a quote is optional.
@@ -194,8 +212,8 @@ function createPaymentForm({ text, refund, target, amountCents, reservedCents },
       timeout_ms: timeout.valueAsNumber * 1000,
       sent_at_ms: Date.now(),
       is_repeat: false,
-      // A refund's id is derived, so only a payer that confirms despite a warning vouches for it.
-      is_first: !refund || refund.warnings.length > 0,
+      // A refund's id is derived, so it may have been used.
+      is_first: !refund,
       wait: "none",
     });
   const options = createElement(
@@ -207,6 +225,7 @@ function createPaymentForm({ text, refund, target, amountCents, reservedCents },
   );
   const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
   const form = createForm("Pay now", submit, amountField, totalSlot, options);
+  const button = /** @type {HTMLButtonElement} */ (form.lastElementChild);
   form.addEventListener("input", updateTotal);
   updateTotal();
   return form;

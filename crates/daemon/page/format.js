@@ -40,3 +40,11 @@ export function formatTime(timeS) {
 export function formatClockTime(timeS) {
   return new Date(timeS * 1000).toLocaleTimeString();
 }
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}

@@ -38,7 +38,9 @@ function createReceipt(receipt, isRefundable, signal) {
 export function createEntryCard(entry, signal) {
   const change = `${entry.change_cents > 0 ? "+" : ""}${formatAmount(entry.change_cents)}`;
   const fee = entry.fee_cents ? `fee ${formatAmount(entry.fee_cents)}` : null;
-  const kind = KIND_TEXTS[entry.kind];
+  const refundKind = entry.kind === "sent" ? "Refund paid" : "Refund received";
+  const kind = entry.refund_of ? refundKind : KIND_TEXTS[entry.kind];
+  const isRefundable = entry.kind === "received" && !entry.refund_of && !entry.refunded_by;
   const title =
     entry.counterparty_key && entry.counterparty
       ? createBadge(entry.counterparty_key, entry.counterparty)
@@ -48,9 +50,10 @@ export function createEntryCard(entry, signal) {
     `entry ${entry.kind}`,
     createRow(title, entry.failure ? formatAmount(entry.amount_cents) : change),
     createText(entry.memo),
+    entry.refunded_by && createText("Refunded", "warning"),
     createText(details, "muted"),
     entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),
-    entry.receipt && createReceipt(entry.receipt, entry.kind === "received", signal),
+    entry.receipt && createReceipt(entry.receipt, isRefundable, signal),
   );
 }
 
@@ -80,8 +83,10 @@ export function showHistory(root, signal) {
   const show = (page) => {
     const index = page.entries.findIndex((entry) => JSON.stringify(entry) === newestShown);
     newestShown = JSON.stringify(page.entries[0]);
-    if (index >= 0) {
-      root.prepend(...page.entries.slice(0, index).map((entry) => createEntryCard(entry, signal)));
+    const added = page.entries.slice(0, index);
+    // A refund also changes the entry that it returns.
+    if (index >= 0 && !added.some((entry) => entry.refund_of)) {
+      root.prepend(...added.map((entry) => createEntryCard(entry, signal)));
     } else {
       const hint = page.entries.length === 0 && createText("Nothing has happened yet.");
       setChildren(root, hint, ...createHistoryCards(page, signal));

@@ -17,6 +17,8 @@ import { createBadge } from "./payees.js";
 import { showScreen } from "./screen.js";
 
 const INVOICE_KEY = "invoice";
+/** The invoice whose final status was shown last. */
+const SHOWN_KEY = "shown-invoice";
 export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
@@ -34,22 +36,15 @@ const STATUS_TEXTS = {
 };
 
 /**
- * Returns the invoice that this tab must show again. A final one is shown again only by a reload.
+ * Returns the invoice that this tab must show again. Once its result has been shown, only a reload
+ * shows it again.
  * @param {boolean} isReload
- * @param {AbortSignal} signal
  */
-export async function findStoredInvoiceId(isReload, signal) {
+export function findStoredInvoiceId(isReload) {
   const id = sessionStorage.getItem(INVOICE_KEY);
-  if (id && !isReload) {
-    /** @type {Invoice | null} */
-    const invoice = await retryCall(() => callApi(`/v1/invoices/${id}`, signal), signal).catch(
-      () => null,
-    );
-    signal.throwIfAborted();
-    if (invoice && FINAL_STATUSES.includes(invoice.status)) {
-      sessionStorage.removeItem(INVOICE_KEY);
-      return null;
-    }
+  if (!isReload && id === sessionStorage.getItem(SHOWN_KEY)) {
+    sessionStorage.removeItem(INVOICE_KEY);
+    return null;
   }
   return id;
 }
@@ -143,6 +138,7 @@ export async function followInvoice(root, signal, id, showForm) {
       const card = createInvoiceCard(invoice, [...createWarningCards(warnings), code, badge]);
       const isFinal = FINAL_STATUSES.includes(invoice.status);
       if (!isAbandoned) {
+        sessionStorage.setItem(SHOWN_KEY, isFinal ? id : "");
         setChildren(
           slot,
           card,

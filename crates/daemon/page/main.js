@@ -6,6 +6,7 @@ import { showChannels } from "./channels.js";
 import { showHistory } from "./history.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
+import { showPreparation } from "./prepare.js";
 import { showScreen } from "./screen.js";
 import { showTill } from "./till.js";
 
@@ -16,18 +17,21 @@ const TABS = new Map([
   ["#receive", showTill],
   ["#history", showHistory],
   ["#channels", showChannels],
+  ["#prepare", showPreparation],
 ]);
 
 /** @param {boolean} isReload */
 function showCurrentTab(isReload) {
   adoptToken();
   const fragment = TABS.has(location.hash) ? location.hash : "#balance";
+  let title = "Prepare for an outage";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
     if (link.ariaCurrent) {
-      document.querySelector("h1")?.replaceChildren(link.textContent.trim());
+      title = link.textContent.trim();
     }
   }
+  document.querySelector("h1")?.replaceChildren(title);
   showScreen(async (root, signal) => {
     // Without the address book, views show addresses instead of names.
     await loadPayees(signal).catch(() => signal.throwIfAborted());

@@ -15,21 +15,19 @@ import {
 import { formatAmount } from "./format.js";
 import { createPayeeButtons } from "./payees.js";
 import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
+import { openReservation } from "./reservations.js";
 import { showScreen } from "./screen.js";
 
 const REQUEST_KEY = "payment";
 /** The invoice, address or receipt from which the stored request was made. */
 const SOURCE_KEY = "payment-source";
+/** The invoice, address or receipt whose confirmation is shown. */
+const CONFIRMATION_KEY = "confirmation";
 /** Set once the stored request's final result has been shown. */
 const SHOWN_KEY = "payment-is-shown";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
-const INVOICE_FAILURES = [
-  "invalid_invoice",
-  "invoice_taken",
-
-  "refused",
-];
+const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
 
 /** The receipt whose refund the Pay tab confirms when it is next shown. */
 let receiptToRefund = "";
@@ -46,10 +44,11 @@ export function beginRefund(receipt) {
  * @type {Tab}
  */
 export async function showPay(root, signal, isReload) {
-  const receipt = receiptToRefund;
+  const source = receiptToRefund || (isReload && sessionStorage.getItem(CONFIRMATION_KEY));
   receiptToRefund = "";
-  if (receipt) {
-    return retryCall(() => confirmOrder(receipt, null, signal), signal);
+  sessionStorage.setItem(CONFIRMATION_KEY, source || "");
+  if (source) {
+    return retryCall(() => confirmOrder(source, null, signal), signal);
   }
   const stored = sessionStorage.getItem(REQUEST_KEY);
   if (!stored || (!isReload && sessionStorage.getItem(SHOWN_KEY))) {
@@ -71,6 +70,7 @@ export async function showPay(root, signal, isReload) {
 /** @type {View} */
 function showTargetForm(root, signal) {
   sessionStorage.removeItem(REQUEST_KEY);
+  sessionStorage.removeItem(CONFIRMATION_KEY);
   const properties = { name: "target", required: true, rows: 4, spellcheck: false };
   const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
   const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
@@ -100,15 +100,25 @@ async function confirmOrder(text, amountCents, signal) {
 
 /**
  * @param {Order} order
- * @param {Error | null} refusal Why the node refused the last request.
+ * @param {Child} notice The result of the last request.
  */
-function showConfirmation(order, refusal) {
+function showConfirmation(order, notice) {
+  sessionStorage.setItem(CONFIRMATION_KEY, order.source);
   /** @param {PayRequest} request */
   const pay = (request) => showScreen((root, signal) => sendPayment(root, signal, order, request));
   const leave = () => showScreen(showTargetForm);
+  /** @param {number} amount_cents */
+  const reserve = (amount_cents) =>
+    showScreen(async (root, signal) => {
+      const result = await openReservation(root, signal, {
+        target: order.target.address,
+        amount_cents,
+      });
+      const reload = () => loadOrder(order.source, order.amountCents, signal);
+      showConfirmation(await retryCall(reload, signal), result);
+    });
   showScreen(async (root, signal) => {
-    const content = createConfirmation(order, pay, leave, signal);
-    setChildren(root, refusal && createErrorCard(refusal), ...content);
+    setChildren(root, notice, ...createConfirmation(order, { pay, reserve, leave }, signal));
   });
 }
 
@@ -136,6 +146,7 @@ async function sendPayment(root, signal, order, request) {
   sessionStorage.setItem(REQUEST_KEY, JSON.stringify(repeat));
   sessionStorage.setItem(SOURCE_KEY, order.source);
   sessionStorage.removeItem(SHOWN_KEY);
+  sessionStorage.removeItem(CONFIRMATION_KEY);
   setChildren(root, createRequestCard(request));
   /** @type {Payment | null} */
   let payment = null;
@@ -145,7 +156,10 @@ async function sendPayment(root, signal, order, request) {
   } catch (error) {
     if (error instanceof ApiError && !error.isAmbiguous && !signal.aborted) {
       sessionStorage.removeItem(REQUEST_KEY);
-      return showConfirmation({ ...order, amountCents: request.amount_cents }, error);
+      return showConfirmation(
+        { ...order, amountCents: request.amount_cents },
+        createErrorCard(error),
+      );
     }
   }
   signal.throwIfAborted();
@@ -165,6 +179,12 @@ async function followPayment(root, signal, repeat, answer) {
   const createRestartButton = () => createButton("New payment", () => showScreen(showTargetForm));
   const source = sessionStorage.getItem(SOURCE_KEY) ?? repeat.target;
   const retry = () => confirmOrder(source, repeat.amount_cents, signal);
+  // Only the vendor can vouch for a refund of which neither end has a record.
+  const forceRefund = async () => {
+    const order = await loadOrder(source, null, signal);
+    const request = { ...repeat, is_repeat: false, is_first: true, sent_at_ms: Date.now() };
+    showScreen((nextRoot, nextSignal) => sendPayment(nextRoot, nextSignal, order, request));
+  };
   // It claims nothing: the loop below shows whether the payment had committed first.
   const stop = () => callApi(`/v1/payments/${repeat.id}/cancel`, signal, {}).catch(() => {});
   // After an error the node may have lost its store, and only a repeat makes it ask the payee.
@@ -189,6 +209,9 @@ async function followPayment(root, signal, repeat, answer) {
           slot,
           createPaymentCard(payment, signal),
           canRetry && createForm("Try again", retry),
+          payment.status === "unknown" &&
+            source !== repeat.target &&
+            createForm("It was not refunded: refund it", forceRefund),
           // A pending payment is decided by its deadline. The other statuses can last for hours.
           payment.status === "pending"
             ? createButton("Stop this payment", stop)

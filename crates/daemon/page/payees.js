@@ -73,3 +73,13 @@ export function createPayeeButtons(selectAddress) {
     createButton(createBadge(key, short_address), () => selectAddress(address), "payee"),
   );
 }
+
+/**
+ * Returns the address of the payee named `text`, or else `text`.
+ * @param {string} text
+ */
+export function resolvePayee(text) {
+  return (
+    payees.find(({ name }) => name.toLowerCase() === text.trim().toLowerCase())?.address ?? text
+  );
+}

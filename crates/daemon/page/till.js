@@ -11,16 +11,14 @@ import {
   createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatClockTime, parseAmount } from "./format.js";
+import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
 import { FINAL_STATUSES, findStoredInvoiceId, followInvoice } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
-const RECENT_ENTRY_COUNT = 5;
-
 /** @type {Tab} */
-export async function showTill(root, signal, isReload) {
-  const id = await findStoredInvoiceId(isReload, signal);
+export function showTill(root, signal, isReload) {
+  const id = findStoredInvoiceId(isReload);
   return id ? followInvoice(root, signal, id, leaveInvoice) : showInvoiceForm(root, signal);
 }
 
@@ -57,13 +55,11 @@ async function loadTill(signal) {
   const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
   const range = `since=${Math.max(midnight, 0)}&until=${time + 1}`;
-  /** @type {[Takings, HistoryPage, { invoices: Invoice[] }]} */
-  const [takings, { entries }, { invoices }] = await Promise.all([
+  /** @type {[Takings, { invoices: Invoice[] }]} */
+  const [takings, { invoices }] = await Promise.all([
     callApi(`/v1/takings?${range}`, signal),
-    callApi("/v1/history", signal),
     callApi("/v1/invoices", signal),
   ]);
-  const received = entries.filter((entry) => entry.kind === "received" && entry.time >= midnight);
   return {
     address,
     short_address,
@@ -77,7 +73,6 @@ async function loadTill(signal) {
         amount_cents,
         created_at,
       })),
-    entries: received.slice(0, RECENT_ENTRY_COUNT),
   };
 }
 
@@ -88,7 +83,7 @@ function showInvoiceForm(root, signal) {
   const takingsSlot = createElement("div", { role: "status" });
   setChildren(root, createInvoiceForm(signal), noticeSlot, addressSlot, takingsSlot);
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
-  const showData = ({ address, short_address, warnings, takings, invoices, entries }) => {
+  const showData = ({ address, short_address, warnings, takings, invoices }) => {
     const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
       const label = `${status === "open" ? "Open" : "Checking"}, ${formatClockTime(created_at)}`;
       return createButton(
@@ -103,7 +98,7 @@ function showInvoiceForm(root, signal) {
       createSection("Requests that are not final", buttons),
     );
     // Beside the code, so that the vendor sees a payment while a customer scans it.
-    const [newest] = entries;
+    const [newest] = takings.latest_sales;
     const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";
     setChildren(
       newestSlot,
@@ -114,9 +109,14 @@ function showInvoiceForm(root, signal) {
       const disclosure = createCodeDisclosure(`Your address (${short_address})`, address, signal);
       addressSlot.append(createCard("received", newestSlot, disclosure));
     }
-    const count = `${takings.count} ${takings.count === 1 ? "payment" : "payments"}`;
-    const total = createCard("takings", createRow(count, formatAmount(takings.amount_cents)));
-    const cards = entries.map((entry) => createEntryCard(entry, signal));
+    const total = createCard(
+      "takings",
+      createRow(formatCount(takings.count, "sale"), formatAmount(takings.amount_cents)),
+      takings.refund_count > 0 &&
+        createRow(formatCount(takings.refund_count, "refund"), formatAmount(-takings.refund_cents)),
+      takings.refund_count > 0 && createRow("Net", formatAmount(takings.net_cents)),
+    );
+    const cards = takings.latest_sales.map((entry) => createEntryCard(entry, signal));
     setChildren(takingsSlot, createSection("Takings today", [total, ...cards]));
   };
   return watchData(() => loadTill(signal), showData, signal);

@@ -6,21 +6,67 @@ interface Info {
   key: string;
   time: number;
   warnings: string[];
-  balance: {
-    balance_cents: number;
-    closing_cents: number;
-    unconfirmed_cents: number;
-    proposed_cents: number;
-    locked_cents: number;
-    reserved_cents: number;
-    releasable_cents: number;
-    relayed_cents: number;
-    unredeemed_cents: number;
-    reserved_by_payers_cents: number;
-    max_sendable_cents: number;
-    max_receivable_cents: number;
-    account_cents: number;
-  };
+  balance: Balance;
+}
+
+interface Balance {
+  owned_cents: number;
+  payable_cents: number;
+  locked_cents: number;
+  reserved_by_payers_cents: number;
+  max_receivable_cents: number;
+}
+
+interface Funds extends Balance {
+  time: number;
+  has_automatic_reservations: boolean;
+  parts: FundsPart[];
+  peers: Peer[];
+  warnings: string[];
+}
+
+interface FundsPart {
+  state: string;
+  amount_cents: number;
+  label: string;
+  explanation: string;
+}
+
+interface Peer {
+  key: string;
+  short_address: string;
+  kind: string | null;
+  is_in_reach: boolean;
+  last_heard_at: number | null;
+  contact: string;
+  balance_cents: number;
+  reserved_cents: number;
+}
+
+interface Quote {
+  fee_cents: number;
+  reservable_cents: number | null;
+  failure: Failure | null;
+}
+
+interface PastPurchase {
+  payee: string;
+  amount_cents: number;
+}
+
+interface PlannedReservation {
+  id: string | null;
+  payee: string;
+  payee_key: string;
+  purchase_count: number;
+  existing_cents: number;
+  amount_cents: number;
+}
+
+interface Preparation {
+  reservations: PlannedReservation[];
+  vendor_budget_cents: number;
+  room: { is_vendor: boolean; has_room: boolean; explanation: string };
 }
 
 interface Failure {
@@ -34,7 +80,7 @@ interface PayRequest {
   target: string;
   amount_cents: number;
   memo: string | null;
-  max_fee_cents: number;
+  max_fee_cents: number | null;
   timeout_ms: number;
   sent_at_ms: number;
   is_repeat: boolean;
@@ -63,11 +109,13 @@ interface Payee {
 }
 
 interface Target {
+  address: string;
   payee: string;
   payee_key: string;
   payment: Payment | null;
   amount_cents: number | null;
   memo: string | null;
+  expires_at: number | null;
 }
 
 interface Invoice {
@@ -93,6 +141,7 @@ interface Refund {
 interface Reservation {
   id: string;
   is_outgoing: boolean;
+  is_automatic: boolean;
   peer: string;
   peer_key: string;
   phase: "opening" | "open" | "closing" | "closed" | "failed";
@@ -107,6 +156,10 @@ interface Reservation {
 interface Takings {
   count: number;
   amount_cents: number;
+  refund_count: number;
+  refund_cents: number;
+  net_cents: number;
+  latest_sales: HistoryEntry[];
   warnings: string[];
 }
 
@@ -141,6 +194,8 @@ interface HistoryEntry {
   memo: string;
   receipt: string | null;
   failure: Failure | null;
+  refund_of: string | null;
+  refunded_by: string | null;
 }
 
 interface HistoryPage {
@@ -158,11 +213,20 @@ interface Order {
   /** The amount to propose for an address. */
   amountCents: number | null;
   target: Target;
-  info: Info;
-  /** The most that one reservation at the payee can pay. */
+  funds: Funds;
+  /** The most that one payment to the payee can deliver now. */
+  payableCents: number;
+  /** The most that one payment can take from the reservations at the payee. */
   reservedCents: number;
   activePayments: Payment[];
   entries: HistoryEntry[];
+}
+
+/** What the buttons of a confirmation do. */
+interface OrderActions {
+  pay: (request: PayRequest) => void;
+  reserve: (amountCents: number) => void;
+  leave: () => void;
 }
 
 /** What `createElement` takes as a child. Strings become text nodes; the rest is skipped. */

@@ -322,7 +322,9 @@ impl Node {
             if !self.is_in_reach(now.monotonic, payee.key.to_address()) {
                 return refuse(FailureReason::Timeout);
             }
-            return Ok(Some(Response::Quote(Ok(Quote { amount, fee, part_count: 1 }))));
+            let quote =
+                Quote { amount, fee, part_count: 1, largest_part: amount, relay_balance: None };
+            return Ok(Some(Response::Quote(Ok(quote))));
         }
         let request = RouteRequest {
             payee: payee.key.to_address(),

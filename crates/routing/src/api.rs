@@ -113,6 +113,10 @@ pub struct Quote {
     pub fee: Amount,
     /// The number of routes that the payment needs.
     pub part_count: usize,
+    /// What the payee would get by the route that carries most.
+    pub largest_part: Amount,
+    /// The least that a relay of that route holds toward its next node, if the route has a relay.
+    pub relay_balance: Option<Amount>,
 }
 
 /// What a routing message serves, from the most to the least urgent.

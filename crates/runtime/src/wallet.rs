@@ -100,8 +100,7 @@ impl Wallet {
     pub async fn get_funds(&self) -> Answer<Funds> {
         let info = call_node!(self, Request::GetInfo, Response::Info);
         let funds = info.funds.clone();
-        let Info { time, warnings, .. } = self.describe_info(*info);
-        Ok(Funds::describe(&funds, time, warnings))
+        Ok(Funds::describe(&funds, self.describe_info(*info)))
     }
 
     /// Visits the ledger now: opens agreed channels, submits closes and reads the account.

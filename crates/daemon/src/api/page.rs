@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("pay.js"),
     include_script!("payees.js"),
     include_script!("payment.js"),
+    include_script!("prepare.js"),
     include_script!("reservations.js"),
     include_script!("screen.js"),
     include_script!("till.js"),

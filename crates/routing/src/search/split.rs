@@ -320,7 +320,19 @@ impl Split {
         }
         if self.purpose != Purpose::Payment {
             let amount = parts.iter().map(|part| part.amount).sum();
-            let quote = Quote { amount, fee, part_count: parts.len() };
+            let largest = parts.iter().max_by_key(|part| part.amount);
+            let route = largest.map(Part::get_route).unwrap_or_default();
+            let quote = Quote {
+                amount,
+                fee,
+                part_count: parts.len(),
+                largest_part: largest.map_or(amount, |part| part.amount),
+                relay_balance: route
+                    .windows(2)
+                    .filter_map(|hop| self.reported.get(hop))
+                    .min()
+                    .copied(),
+            };
             step.shared.outputs.push_back(Output::Quote { search, quote });
             step.shared.cache.record_quote(step.now, step.order.payee, parts);
             return Ok(None);

@@ -225,7 +225,7 @@ fn explain_failed_hop(
         ),
         (ReleaseCause::FundingLimit, _) => (
             sender,
-            format!("The channel from {from} to {to} has no room for another reservation."),
+            format!("The channel from {from} to {to} has no room for a reservation of {amount}."),
             "Reserve a smaller amount, or pay without a reservation.",
         ),
         (ReleaseCause::TooManyLocks, _) => (

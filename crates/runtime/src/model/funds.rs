@@ -8,7 +8,7 @@ use meshpay_protocol::NodeKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{format_amount, format_duration, get_variant_name};
+use super::{Info, format_amount, format_duration, get_variant_name};
 
 /// A node's money in figures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -76,6 +76,10 @@ impl From<&api::Funds> for Balance {
 pub struct Funds {
     #[serde(flatten)]
     pub balance: Balance,
+    /// The node's wall clock.
+    pub time: u64,
+    /// Whether the wallet opens reservations by itself.
+    pub has_automatic_reservations: bool,
     /// Where the money is. The amounts add up to `owned_cents`, and none is 0.
     pub parts: Vec<FundsPart>,
     /// The channel peers and the payees of reservations, those with the most money first.
@@ -175,6 +179,12 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     use FundsState::*;
     let available = funds.balance.saturating_sub(funds.closing).saturating_sub(funds.out_of_reach);
     let api::ReservedFunds { own, unredeemed, relayed, .. } = funds.reserved;
+    let account_text = match funds.proposed.0 {
+        0 => "It can be paid once you put it into a channel.".to_owned(),
+        cents => {
+            format!("Of that, {} waits for peers to accept your channels.", format_amount(cents))
+        }
+    };
     let parts = [
         (Available, available, "Ready to pay", "It pays anyone whom your channel peers can reach."),
         (
@@ -213,7 +223,7 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
             "Closing",
             "The ledger pays it into your account when its channel has closed.",
         ),
-        (Account, funds.account, "At the ledger", "It can be paid once you put it into a channel."),
+        (Account, funds.account, "At the ledger", &account_text),
     ];
     let parts = parts.into_iter().filter(|(_, amount, ..)| amount.0 > 0);
     Vec::from_iter(parts.map(|(state, amount, label, explanation)| FundsPart {
@@ -241,11 +251,14 @@ pub(super) fn describe_lost_contact(peers: &[api::PeerFunds]) -> Option<String> 
 }
 
 impl Funds {
-    pub(crate) fn describe(funds: &api::Funds, time: u64, warnings: Vec<String>) -> Self {
+    pub(crate) fn describe(funds: &api::Funds, info: Info) -> Self {
+        let Info { balance, time, has_automatic_reservations, warnings, .. } = info;
         let mut peers = Vec::from_iter(funds.peers.iter().map(|peer| Peer::describe(peer, time)));
         peers.sort_by_key(|peer| Reverse(peer.balance_cents + peer.reserved_cents));
         Self {
-            balance: funds.into(),
+            balance,
+            time,
+            has_automatic_reservations,
             parts: list_parts(funds),
             peers,
             voucher_waits: funds.voucher_waits.clone(),

@@ -292,6 +292,8 @@ pub struct Target {
     /// The payee's public key.
     #[schema(value_type = String)]
     pub payee_key: NodeKey,
+    /// The payee's address (`mpa1...`).
+    pub address: String,
     /// Null for an address.
     pub amount_cents: Option<u64>,
     /// Null for an address.
@@ -304,13 +306,14 @@ pub struct Target {
 
 impl From<text::Target> for Target {
     fn from(target: text::Target) -> Self {
-        let (key, invoice) = match target {
-            text::Target::Invoice(invoice) => (invoice.payee.key, Some(invoice)),
-            text::Target::Address(contact) => (contact.key, None),
+        let (contact, invoice) = match target {
+            text::Target::Invoice(invoice) => (invoice.payee.clone(), Some(invoice)),
+            text::Target::Address(contact) => (contact, None),
         };
         Self {
-            payee: key.to_address(),
-            payee_key: key,
+            payee: contact.key.to_address(),
+            payee_key: contact.key,
+            address: contact.to_string(),
             amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
             expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),
             memo: invoice.map(|invoice| invoice.memo),

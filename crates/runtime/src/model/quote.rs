@@ -30,6 +30,9 @@ pub struct Quote {
     pub fee_cents: u64,
     /// The number of routes that the payment needs.
     pub part_count: u8,
+    /// In a quote for the most that can be sent: the largest new reservation at that payee that
+    /// relays with the default limits would take.
+    pub reservable_cents: Option<u64>,
     /// Why the payment would fail. The other fields are then zero.
     pub failure: Option<Failure>,
 }

@@ -1,29 +1,45 @@
 //! The verdict on a payment, before it is made.
 
-use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_protocol::Amount;
+use meshpay_node::api::{self, ApiError, Request, Response};
 use meshpay_protocol::text::Target;
+use meshpay_protocol::{Amount, FundingLimits, NodeKey};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{Failure, Quote, QuoteRequest};
 
 impl Wallet {
+    /// The largest new reservation at `payee`, by the `quote` for the most that can be sent there.
+    async fn estimate_reservable(&self, payee: NodeKey, quote: &api::Quote) -> Answer<Amount> {
+        let Some(relay_balance) = quote.relay_balance else { return Ok(quote.largest_part) };
+        let views = call_node!(self, Request::ListReservations, Response::Reservations);
+        let own = views.iter().filter(|view| view.is_outgoing && view.peer == payee);
+        let held: Amount = own.map(|view| view.locked).sum();
+        let percent = u64::from(FundingLimits::default().max_funder_percent);
+        let share = Amount(relay_balance.saturating_add(held).0.saturating_mul(percent) / 100);
+        Ok(share.saturating_sub(held).saturating_sub(quote.fee).min(quote.largest_part))
+    }
+
     /// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
         let QuoteRequest { target, amount_cents, max_fee_cents } = request;
         let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
         let (payee, asked_amount) = match target.parse().map_err(ApiError::from)? {
-            Target::Invoice(invoice) => (invoice.payee.key, invoice.amount),
-            Target::Address(contact) => (contact.key, amount.unwrap_or(Amount(1))),
+            Target::Invoice(invoice) => (invoice.payee.key, Some(invoice.amount)),
+            Target::Address(contact) => (contact.key, amount),
         };
         Ok(match call_node!(self, Request::Quote { target, amount, max_fee }, Response::Quote) {
             Ok(quote) => Quote {
                 amount_cents: quote.amount.0,
                 fee_cents: quote.fee.0,
                 part_count: quote.part_count as u8,
+                reservable_cents: match asked_amount {
+                    None => Some(self.estimate_reservable(payee, &quote).await?.0),
+                    Some(_) => None,
+                },
                 failure: None,
             },
             Err(reason) => {
+                let asked_amount = asked_amount.unwrap_or(Amount(1));
                 let mut failure = Failure::new(reason, asked_amount);
                 self.explain_shortage(&mut failure, payee, asked_amount).await;
                 Quote { failure: Some(failure), ..Quote::default() }

@@ -1,0 +1,105 @@
+// Preparing for an outage: the plan, the purchases that add to it, and the reservations that it opens.
+
+import { callApi, watchData } from "./api.js";
+import { createAmountInput, createForm } from "./controls.js";
+import {
+  createCard,
+  createElement,
+  createRow,
+  createSection,
+  createText,
+  setChildren,
+} from "./dom.js";
+import { formatAmount, formatCount, parseAmount } from "./format.js";
+import { createBadge, resolvePayee } from "./payees.js";
+import { createReservationCard } from "./reservations.js";
+
+const PATH = "/v1/prepare";
+
+/** @param {PlannedReservation} planned */
+function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amount_cents }) {
+  const reason =
+    purchase_count > 0 ? formatCount(purchase_count, "purchase") : "Known to your channel peers";
+  return createCard(
+    "plan",
+    createRow(createBadge(payee_key, payee), amount_cents > 0 && `+${formatAmount(amount_cents)}`),
+    createText(`${reason} · ${formatAmount(existing_cents)} reserved`, "muted"),
+  );
+}
+
+/** @param {(purchase: PastPurchase) => Promise<void>} addPurchase */
+function createPurchaseForm(addPurchase) {
+  const payee = createElement("input", { name: "payee", required: true, autocomplete: "off" });
+  const amount = Object.assign(createAmountInput("amount", false), { required: true });
+  const submit = async () => {
+    await addPurchase({
+      payee: resolvePayee(payee.value),
+      amount_cents: parseAmount(amount.value),
+    });
+    form.reset();
+  };
+  const form = createForm(
+    "Add to the plan",
+    submit,
+    createElement("label", {}, "The vendor's address or saved name", payee),
+    createElement("label", {}, "What you usually pay there", amount),
+  );
+  return createElement("details", {}, createElement("summary", {}, "Add a vendor"), form);
+}
+
+/** @type {View} */
+export function showPreparation(root, signal) {
+  /** @type {PastPurchase[]} */
+  const purchases = [];
+  /** @type {(string | null)[]} */
+  let openedIds = [];
+  /** @param {PastPurchase} purchase */
+  const addPurchase = async (purchase) => {
+    await callApi(PATH, signal, { purchases: [purchase], is_dry_run: true });
+    purchases.push(purchase);
+  };
+  const reserve = async () => {
+    /** @type {Preparation} */
+    const { reservations } = await callApi(PATH, null, { purchases });
+    openedIds = reservations.map(({ id }) => id);
+  };
+  const load = async () => {
+    /** @type {[Preparation, Reservation[]]} */
+    const [plan, all] = await Promise.all([
+      callApi(PATH, signal, { purchases, is_dry_run: true }),
+      callApi("/v1/reservations", signal),
+    ]);
+    return { plan, opened: all.filter(({ id }) => openedIds.includes(id)) };
+  };
+  const [planSlot, roomSlot] = [createElement("div", {}), createElement("div", {})];
+  /** @param {Awaited<ReturnType<typeof load>>} data */
+  const show = ({ plan: { reservations, vendor_budget_cents, room }, opened }) => {
+    const totalCents = reservations.reduce((sum, { amount_cents }) => sum + amount_cents, 0);
+    const label = totalCents > 0 ? `Reserve ${formatAmount(totalCents)}` : "Ask for vendors";
+    const canReserve = totalCents > 0 || (vendor_budget_cents > 0 && opened.length === 0);
+    setChildren(
+      planSlot,
+      ...reservations.map(createPlanCard),
+      reservations.length === 0 && createCard("advice", "No vendor is known yet. Add yours below."),
+      vendor_budget_cents > 0 &&
+        createText(
+          `Up to ${formatAmount(vendor_budget_cents)} more goes to vendors that your channel peers name within 15 minutes.`,
+          "muted",
+        ),
+      canReserve && createForm(label, reserve),
+      createSection("Result", opened.map(createReservationCard)),
+    );
+    const className = room.is_vendor && !room.has_room ? "warning" : "";
+    setChildren(roomSlot, createSection("If you sell", [createCard(className, room.explanation)]));
+  };
+  setChildren(
+    root,
+    createText(
+      "Money reserved at a vendor pays there with no other device in reach. It stays yours.",
+    ),
+    planSlot,
+    createPurchaseForm(addPurchase),
+    roomSlot,
+  );
+  return watchData(load, show, signal);
+}
