@@ -4,6 +4,7 @@ mod accounts;
 mod close;
 mod credentials;
 mod dispute;
+mod forward;
 mod funding;
 mod open;
 mod records;
@@ -215,6 +216,7 @@ impl Ledger {
             credential: self.issue_credential(visit.signer),
             channels,
             submitted_ranks: ranks.collect(),
+            close_results: self.list_close_results(&visit.signer, &visit.body.actions),
             proposals: self.list_proposals(&visit.signer),
             filed,
             funding_filings: self.answer_filing_queries(&visit.body.actions),
@@ -274,6 +276,10 @@ impl Ledger {
                 self.file_proof(*condition, proof);
                 Ok(())
             }
+            Action::Settle { channel, index, proof } => {
+                self.settle_lock(visitor, *channel, *index, proof)
+            }
+            Action::Forward(signed) => self.apply_forwarded(visitor, signed),
             Action::Release { channel, index } => self.release_lock(visitor, *channel, *index),
         }
     }

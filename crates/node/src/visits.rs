@@ -123,6 +123,9 @@ impl Node {
             Ok(signed) => self.apply_view(now, store, nonce, *signed)?,
             Err(cause) => Err(ApiError::LedgerUnreachable(cause)),
         };
+        if view.is_err() {
+            self.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
+        }
         self.schedule_visit(now.monotonic, view.as_ref().ok());
         for (id, request, action_index) in requests {
             let view = view.as_ref().map_err(ApiError::clone);

@@ -15,7 +15,7 @@ use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::VoucherCommit;
 use crate::migration::{self, Upgrade};
-use crate::state::{Opening, OperationList, Side, SignedState};
+use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
 const CHANNEL_LIST_VERSION: u8 = 3;
@@ -159,6 +159,40 @@ pub enum Action {
     FileCommit { condition: FundingCondition, commit: Box<VoucherCommit> },
     /// Asks for the [`FundingFilings`] of a condition (V14).
     QueryFilings { condition: FundingCondition },
+    /// Files the proof of a lock that the account holder received on a closed channel, unless that lock
+    /// is refunded. An earlier boot's release then cannot leave the hops before it paid (L3).
+    Settle { channel: ChannelId, index: u64, proof: Proof },
+    /// Applies the actions of a channel peer that does not reach the ledger (L9).
+    Forward(Box<Signed<CloseActions>>),
+}
+
+/// What one party does at the ledger for the close of `channel` (L9).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CloseActions {
+    pub channel: ChannelId,
+    pub boot_nonce: BootNonce,
+    /// A list of [`Action`]s, encoded so that no message can nest them without bound.
+    pub encoded_actions: Vec<u8>,
+}
+
+impl Signable for CloseActions {
+    const DOMAIN: &'static str = "close-actions";
+}
+
+/// The ledger's answer to [`CloseActions`], once the channel is closed. It tells nothing of the
+/// parties' other channels.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CloseResult {
+    pub channel: ChannelId,
+    pub outcome: Outcome,
+    pub submitted_ranks: Option<SubmittedRanks>,
+    /// Whether the parties have no later channel, as of a time within the boot `boot_nonce`.
+    pub is_newest: bool,
+    pub boot_nonce: BootNonce,
+}
+
+impl Signable for CloseResult {
+    const DOMAIN: &'static str = "close-result";
 }
 
 /// What the ledger holds for one virtual channel: of each kind, the one with the highest total.
@@ -214,6 +248,8 @@ pub struct AccountView {
     pub channels: Vec<ListedChannel>,
     /// What the parties submitted for each closed channel (S10).
     pub submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
+    /// The answers to the visit's [`Action::Forward`]s.
+    pub close_results: Vec<Signed<CloseResult>>,
     /// The proposals by and to the account holder.
     pub proposals: Vec<Proposal>,
     /// The [`Action::to_filing_digest`] of the visit's valid filings.

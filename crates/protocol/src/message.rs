@@ -12,7 +12,7 @@ pub use voucher::{
 use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
 use crate::keys::{NodeKey, Signature};
-use crate::ledger::Certificate;
+use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
 use crate::lock::{ChannelId, Lock};
 use crate::records::HistoryState;
 use crate::state::{Operation, OperationList, SignedState};
@@ -70,6 +70,10 @@ pub enum Message {
     /// Payer to payee: the receipt of a payment that the payee may have lost (V15). Unless
     /// `is_voucher`, the payment may have parts that are still open.
     ReturnedReceipt { receipt: CompactReceipt, is_voucher: bool },
+    /// Asks the channel peer to take these actions to the ledger (L9).
+    CloseActions(Box<Signed<CloseActions>>),
+    /// Answers [`Message::CloseActions`].
+    CloseResult(Box<Signed<CloseResult>>),
 }
 
 /// The committed parts of a split payment.

@@ -84,6 +84,7 @@ pub(crate) enum Input {
         force: bool,
     },
     QueryChannel(Address),
+    VisitFailure,
     View(Shared<Signed<AccountView>>),
 }
 
@@ -172,6 +173,7 @@ impl Node {
             Input::Voucher(id) => _ = engine.request_voucher(context, id, Amount::MAX),
             // A node with an old channel list does not know the channel.
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
+            Input::VisitFailure => engine.handle_visit_failure(context),
             Input::QueryChannel(peer) => engine.query_channel(peer),
             Input::View(view) => {
                 engine.handle_account_view(context, view.body.nonce, &view).unwrap()

@@ -55,7 +55,9 @@ impl Packet {
             Message::Refusal { .. } => Kind::Refusal,
             Message::Funder(_) => Kind::Funder,
             Message::Beneficiary(_) => Kind::Beneficiary,
-            Message::CloseNotice(_) => Kind::CloseNotice,
+            Message::CloseNotice(_) | Message::CloseActions(_) | Message::CloseResult(_) => {
+                Kind::CloseNotice
+            }
             Message::ReturnedReceipt { .. } => Kind::ReturnedReceipt,
         }
     }

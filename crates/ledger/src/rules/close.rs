@@ -83,19 +83,45 @@ impl Ledger {
         id: ChannelId,
         index: u64,
     ) -> Result<(), ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
-        let Stage::Closed(outcome) = &channel.stage else {
-            return Err(ActionError::ChannelNotClosed(id));
-        };
-        let is_named = |entry: &LockOutcome| entry.offerer != side && entry.index == index;
-        let position =
-            outcome.locks.iter().position(is_named).ok_or(ActionError::UnknownLock(index))?;
-        match outcome.locks[position].claim {
+        let (position, entry) = self.find_received_lock(visitor, id, index)?;
+        match entry.claim {
             Claim::Pending => self.set_claim(id, position, Claim::Refunded),
             Claim::Refunded => {}
             Claim::Paid(_) => return Err(ActionError::LockPaid(index)),
         }
         Ok(())
+    }
+
+    /// Files the `proof` of a lock that its receiver has not released.
+    pub(super) fn settle_lock(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        index: u64,
+        proof: &Proof,
+    ) -> Result<(), ActionError> {
+        let (_, entry) = self.find_received_lock(visitor, id, index)?;
+        self.check_proof(&entry.lock.condition, proof)?;
+        if entry.claim == Claim::Pending {
+            self.file_proof(entry.lock.condition, proof);
+        }
+        Ok(())
+    }
+
+    /// The lock `index` that `visitor` received on the closed channel `id`, and its position in the outcome.
+    fn find_received_lock(
+        &self,
+        visitor: NodeKey,
+        id: ChannelId,
+        index: u64,
+    ) -> Result<(usize, &LockOutcome), ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let Stage::Closed(outcome) = &channel.stage else {
+            return Err(ActionError::ChannelNotClosed(id));
+        };
+        let mut locks = outcome.locks.iter().enumerate();
+        let found = locks.find(|(_, entry)| entry.offerer != side && entry.index == index);
+        found.ok_or(ActionError::UnknownLock(index))
     }
 
     pub(super) fn handle_timer(&mut self, id: ChannelId) {

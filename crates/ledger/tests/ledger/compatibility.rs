@@ -30,7 +30,7 @@ fn every_kind_of_record_of_version_1_is_readable() {
     fixture.set_time(START + DISPUTE_WINDOW);
     fixture.apply(A, Action::FileProof { condition: lock.condition, proof });
     records.extend(fixture.ledger.take_changes());
-    // Version 1 kept no statements.
-    records.retain(|(_, record)| !matches!(record, Record::Entry(..)));
+    // Version 1 kept no statements and no ranks.
+    records.retain(|(_, record)| !matches!(record, Record::Entry(..) | Record::SubmittedRanks(..)));
     assert_eq!(decoded, Vec::from_iter(records.into_iter().map(|(_, record)| record)));
 }

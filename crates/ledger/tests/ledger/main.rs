@@ -3,6 +3,7 @@
 mod close;
 mod compatibility;
 mod fixture;
+mod forward;
 mod funding;
 mod open;
 mod properties;

@@ -39,6 +39,16 @@ impl Channel {
         }
     }
 
+    /// Whether an ordinary lock waits for the ledger, and with it the locks on the hops before it.
+    pub fn holds_up_lock(&self) -> bool {
+        let mut incoming = self.iter_locks(self.peer_side());
+        let countersigned = &self.replica.record.evidence.state.sides[self.peer_side()];
+        self.is_frozen()
+            && (self.iter_unresolved_locks().next().is_some()
+                || incoming.any(|known| !self.is_resolution_countersigned(known.index))
+                || !self.is_closed() && countersigned.iter_open_locks().next().is_some())
+    }
+
     /// Whether this end takes a new incoming lock only to release it.
     pub fn is_refund_only(&self) -> bool {
         matches!(self.consent, Some(Consent::Withheld | Consent::IfIdle)) && !self.is_closed()

@@ -43,6 +43,8 @@ pub(super) struct ChannelSet {
     touched: BTreeSet<ChannelId>,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing.
     is_complete: bool,
+    /// The peers for which the ledger has said the same in this boot (L9).
+    complete_peers: BTreeSet<Address>,
     /// Whether something was queued since the last flush that only the ledger can execute.
     has_ledger_work: bool,
     funding_index: FundingIndex,
@@ -150,6 +152,15 @@ impl ChannelSet {
         !std::mem::replace(&mut self.is_complete, true)
     }
 
+    /// Notes that the ledger has no later channel with `peer`.
+    pub fn mark_peer_complete(&mut self, peer: Address) {
+        self.complete_peers.insert(peer);
+    }
+
+    fn knows_channels_with(&self, peer: Address) -> bool {
+        self.is_complete || self.complete_peers.contains(&peer)
+    }
+
     /// Replaces what the ledger says of the known channel `id`.
     pub fn set_listing(&mut self, services: &mut Services, id: ChannelId, listing: ListedChannel) {
         let channel = self.touch(id);
@@ -158,8 +169,12 @@ impl ChannelSet {
         self.funding_index.update(&self.channels[&id]);
     }
 
-    /// Sends this end's update or resume again. Returns `false` if the peer has answered.
-    pub fn retransmit(&mut self, id: ChannelId) -> bool {
+    /// Sends this end's update, resume or close notice again. Returns `false` if the peer has answered.
+    pub fn retransmit(&mut self, services: &mut Services, id: ChannelId) -> bool {
+        if self.repeats_close_notice(id) {
+            self.send_close_notice(services, id);
+            return true;
+        }
         let expects_reply = self.get(id).is_some_and(Channel::expects_reply);
         if expects_reply {
             let channel = self.touch(id);

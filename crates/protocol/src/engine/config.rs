@@ -89,6 +89,14 @@ pub enum Defect {
     SaveWithoutReceipt,
     /// A payee shows "paid" and sends the receipt without waiting for the last hop.
     ConfirmBeforeCountersignature,
+    /// A payer takes an unmarked request for the first with its id.
+    TrustUnmarkedId,
+    /// A node takes a channel that closed before it resumed for proof that its store is current.
+    TrustClosedChannel,
+    /// A payer drops the receipt of an earlier payment with its id and other terms.
+    DropEarlierReceipt,
+    /// A payee files its proof although an earlier boot may have released the lock at the ledger.
+    FileAfterRelease,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::channel_set::ChannelSet;
-use super::{Effect, Services};
+use super::{Defect, Effect, Services};
 use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
@@ -106,9 +106,7 @@ impl VisitProgress {
 fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
     let mut groups = Vec::new();
     for channel in channels.iter() {
-        groups.extend(prepare_close(channel));
-        groups.extend(list_resolutions(services, channel));
-        groups.extend(list_funding_ends(channel));
+        groups.extend(iter_channel_groups(services, channel));
         // The incoming lock of such a proof may be missing from an old copy of its channel.
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
             ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
@@ -119,6 +117,19 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
         ActionGroup::new(stake, make_claim_filing(lock, claim), false)
     }));
     groups
+}
+
+fn iter_channel_groups(
+    services: &Services,
+    channel: &Channel,
+) -> impl Iterator<Item = ActionGroup> {
+    let resolutions = list_resolutions(services, channel).chain(list_funding_ends(channel));
+    prepare_close(channel).into_iter().chain(resolutions)
+}
+
+/// What this end has to do at the ledger for `channel` and its incoming locks.
+pub(super) fn list_channel_actions(services: &Services, channel: &Channel) -> Vec<Action> {
+    iter_channel_groups(services, channel).flat_map(|group| group.actions).collect()
 }
 
 /// The submission of `channel`. That of a frozen end may cause the payout, so it follows the proofs and claims in this
@@ -149,6 +160,11 @@ fn list_resolutions(services: &Services, channel: &Channel) -> impl Iterator<Ite
         let action = match committed.or_else(|| channel.get_resolution(known.index))? {
             Resolution::Settle(_) if is_filing_premature(services, channel, known.lock) => {
                 return None;
+            }
+            Resolution::Settle(proof)
+                if channel.is_closed() && !services.config.has_defect(Defect::FileAfterRelease) =>
+            {
+                Action::Settle { channel: channel.id, index: known.index, proof }
             }
             Resolution::Settle(proof) => make_proof_filing(known.lock, &proof),
             Resolution::Release(_) if channel.is_closed() => {

@@ -1,6 +1,7 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
 mod proposals;
+mod proxy;
 
 pub(super) use proposals::{make_opening, sign_opening};
 
@@ -46,6 +47,7 @@ pub(super) struct LedgerClient {
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     visits: VisitProgress,
+    pub proxy: proxy::CloseProxy,
 }
 
 impl LedgerClient {
@@ -68,10 +70,11 @@ impl LedgerClient {
             list.consents
                 .get(&id)
                 .inspect(|consent| scope.channels.set_consent(id, **consent, list.ledger_time));
+            scope.channels.announce_close(scope.services, id);
             ids.push(id);
         }
-        let visits = VisitProgress::default();
-        Ok((Self { key, credential, account_balance, proposals, is_restored, visits }, ids))
+        let (visits, proxy) = Default::default();
+        Ok((Self { key, credential, account_balance, proposals, is_restored, visits, proxy }, ids))
     }
 
     pub fn is_restored(&self) -> bool {
@@ -90,8 +93,9 @@ impl LedgerClient {
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        actions: Vec<Action>,
+        mut actions: Vec<Action>,
     ) -> Signed<Visit> {
+        actions.extend(self.proxy.iter_forwards());
         self.visits.prepare_visit(services, channels, actions)
     }
 
@@ -134,6 +138,7 @@ impl LedgerClient {
             roles.reconcile_channels(scope, &changed)?;
         }
         roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
+        self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);
         Ok(())
@@ -228,6 +233,7 @@ fn update_listing(
         Some(channel) if *channel.listing == listing => Ok(None),
         Some(_) => {
             scope.channels.set_listing(scope.services, id, listing);
+            scope.channels.announce_close(scope.services, id);
             record_payout(scope, id).map(|()| Some(id))
         }
         None => load_channel(scope, listing).map(Some),

@@ -116,6 +116,12 @@ impl Engine {
             Message::CloseNotice(id) => {
                 scope.channels.handle_close_notice(scope.services, sender, id)
             }
+            Message::CloseActions(signed) => {
+                ledger_client.proxy.handle_actions(scope, sender, *signed)
+            }
+            Message::CloseResult(signed) => {
+                ledger_client.handle_close_result(scope, roles, *signed)?
+            }
             Message::Certificate(certificate) => {
                 ledger_client.handle_certificate(scope, roles, *certificate)?;
             }
@@ -194,7 +200,7 @@ impl Engine {
     pub fn retransmit(&mut self, topic: Topic) -> bool {
         let Self { services, channels, roles, .. } = self;
         match topic {
-            Topic::Channel(id) => channels.retransmit(id),
+            Topic::Channel(id) => channels.retransmit(services, id),
             Topic::Payment(id) => roles.payer.send_message(services, id),
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
             Topic::ChannelQuery(peer) => roles.relay.send_channel_query(services, peer),
@@ -209,13 +215,15 @@ impl Engine {
         if self.services.outbox.is_committing() {
             return None;
         }
-        let (scope, roles) = &mut self.enter_scope(context);
+        let Self { services, channels, roles, ledger_client } = self;
+        let scope = &mut Scope::new(context, services, channels);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
         roles.payer.expire_without_channel(scope);
         roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
         roles.funder.offer_vouchers(scope, &roles.payer);
+        ledger_client.proxy.send_actions(scope);
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {

@@ -160,7 +160,10 @@ impl Payer {
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
         let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
         self.insert_payment(scope, payment, scope.now.monotonic + timeout);
-        if id_use != IdUse::First {
+        if id_use == IdUse::Repeat
+            || id_use == IdUse::Unspecified
+                && !scope.services.config.has_defect(Defect::TrustUnmarkedId)
+        {
             let since = scope.load_first_boot(scope.services.identity.key(), id)?;
             self.set_provenance(scope, id, Provenance { since, failure: None });
         }

@@ -118,9 +118,14 @@ impl Relay {
         matches!(absence, Absence::Proven)
     }
 
+    /// Whether a lock waits to learn if this node has a further channel with `peer` (S9).
+    pub fn is_queried(&self, peer: Address) -> bool {
+        self.queried_peers.contains(&peer)
+    }
+
     /// Asks `peer` for its channels with this node, until it or the ledger has told them.
     pub fn send_channel_query(&self, services: &mut Services, peer: Address) -> bool {
-        let is_needed = self.queried_peers.contains(&peer);
+        let is_needed = self.is_queried(peer);
         if is_needed {
             services.send_channel_query(peer, Some(Topic::ChannelQuery(peer)));
         }

@@ -338,6 +338,12 @@ impl Engine {
         self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
     }
 
+    /// Reports that a visit did not reach the ledger, so that closes go on through the peers (L9).
+    pub fn handle_visit_failure(&mut self, context: Context<'_>) {
+        let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
+        self.ledger_client.handle_visit_failure(scope, &self.roles.relay);
+    }
+
     /// Applies the ledger's answer to the visit with `nonce`.
     pub fn handle_account_view(
         &mut self,

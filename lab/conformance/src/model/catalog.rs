@@ -7,8 +7,8 @@ use super::steps::Fault::{
     self, Clock, DiskLoss, ForgedPayment, Forgery, KeyRestore, LostAnswer, Network, Reboot, Stall,
 };
 use super::steps::Request::{
-    self, Attempt, BackUp, CancelInvoice, Close, PassDeadline, PassGracePeriod, PassVisitInterval,
-    Pay, Visit, VisitOnce,
+    self, Attempt, BackUp, CancelInvoice, Close, FailVisit, PassDeadline, PassGracePeriod,
+    PassVisitInterval, Pay, Visit, VisitOnce,
 };
 use crate::{Kind, Setup, World};
 
@@ -214,6 +214,32 @@ fn list_ledger_models() -> Vec<Model> {
                 VisitOnce(1),
             ])
             .with_script(&[VisitOnce(2), VisitOnce(2)]),
+        // The payee has frozen the channel, and the relay no longer reaches the ledger.
+        Model::new("close-by-proxy", 3, 1, &[Reboot, DiskLoss(&[1, 2])])
+            .with_preparation(|world| {
+                world.pay(TWO_HOPS, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+                world.close_channel(1, 2, false);
+                world.take_packets(|packet| packet.is_channel_message());
+                world.visit_ledger(1);
+                world.visit_ledger(2);
+            })
+            .with_script(&[FailVisit(1), Visit(2), Visit(2)]),
+        // Both channels are closed. The payee releases by proxy, and may get the secret after a boot.
+        Model::new("release-by-proxy", 3, 1, &[Reboot, DiskLoss(&[2])])
+            .with_preparation(|world| {
+                world.pay(TWO_HOPS, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+                world.close_channel(1, 0, true);
+                world.close_channel(1, 2, true);
+                for node in [1, 0, 2, 1, 0, 2] {
+                    world.visit_ledger(node);
+                }
+                world.take_packets(|packet| packet.is_channel_message());
+                world.advance_time(crate::HOLD_DURATION);
+            })
+            .with_script(&[FailVisit(2), Visit(2)])
+            .with_script(&[VisitOnce(1)]),
         // The restored relay has forgotten its lock, its close and its consent.
         Model::new("forgotten-consent", 3, 1, &[DiskLoss(&[1])])
             .without_payment()

@@ -41,6 +41,8 @@ pub(super) enum Request {
     Visit(NodeIndex),
     /// One request and its answer, where [`Request::Visit`] repeats them until nothing changes.
     VisitOnce(NodeIndex),
+    /// A visit that does not reach the ledger.
+    FailVisit(NodeIndex),
     /// Lets 29 days pass. Every honest node then has to visit the ledger.
     PassVisitInterval,
 }
@@ -310,6 +312,7 @@ impl Request {
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::Visit(node) => world.visit_ledger(node),
+            Self::FailVisit(node) => world.fail_visit(node),
             Self::VisitOnce(node) => world.send_one_visit(node, true),
             Self::PassVisitInterval => {
                 world.advance_time(VISIT_INTERVAL);

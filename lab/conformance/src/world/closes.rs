@@ -12,8 +12,8 @@ use super::{NodeIndex, TIMEOUT, Violation, World};
 const ROUND_COUNT: usize = 6;
 
 impl World {
-    /// Checks that every lock resolves within two payment timeouts, once with the ledger and no exchange
-    /// on a closing channel, and once with every exchange and no ledger.
+    /// Checks that every lock resolves within two payment timeouts: with the ledger and no exchange on a
+    /// closing channel, with every exchange and one end at the ledger, and with no ledger.
     pub fn check_prompt_closes(&self) -> Result<(), Violation> {
         let is_closing = |(_, channel): (_, ChannelView)| {
             !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
@@ -25,6 +25,12 @@ impl World {
             return Ok(());
         }
         self.clone().resolve_with_ledger()?;
+        let frozen = self.iter_honest_ends().filter(|(_, channel)| channel.is_frozen);
+        if self.check_no_locks().is_err() {
+            for node in std::collections::BTreeSet::from_iter(frozen.flat_map(|(ends, _)| ends)) {
+                self.clone().resolve_through_peers(node)?;
+            }
+        }
         let has_lost_disk = self.hosts.iter().any(|host| host.has_lost_disk);
         // An end that has met its peer at the ledger finishes there.
         let has_met = self.iter_honest_ends().any(|([node, _], channel)| {
@@ -77,6 +83,22 @@ impl World {
             require(is_closed || may_withhold, Violation::NotPaidOut(ends))?;
         }
         self.check_no_locks()
+    }
+
+    /// Every node but `offline_node` reaches the ledger (L9).
+    fn resolve_through_peers(&mut self, offline_node: NodeIndex) -> Result<(), Violation> {
+        self.pass_deadlines();
+        for _ in 0..ROUND_COUNT {
+            for node in self.iter_nodes() {
+                if node == offline_node { self.fail_visit(node) } else { self.visit_ledger(node) }
+            }
+            self.run_until_stable(|_| true)?;
+            if self.check_no_locks().is_ok() {
+                break;
+            }
+        }
+        self.check_no_locks()?;
+        self.heal()
     }
 
     fn resolve_without_ledger(&mut self) -> Result<(), Violation> {

@@ -110,6 +110,11 @@ impl World {
         }
     }
 
+    /// Makes a visit of `node` fail to reach the ledger.
+    pub fn fail_visit(&mut self, node: NodeIndex) {
+        self.apply_input(node, Input::VisitFailure);
+    }
+
     /// Makes every honest node visit the ledger.
     pub fn visit_with_honest_nodes(&mut self) {
         for node in self.iter_nodes() {

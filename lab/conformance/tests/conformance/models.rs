@@ -87,6 +87,10 @@ mod defects {
         replayed_answer_is_found: IgnoreFunderEcho, "replayed-answer", Violation::WrongInvoiceStatus(2),
         missing_filing_is_found: NoFunderFiling, "filed-by-funder", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         failing_on_the_first_draw_is_found: FailOnFirstDraw, "top-up-dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
+        trusting_an_unmarked_id_is_found: TrustUnmarkedId, "resent-id", Violation::FailedButPaid(_),
+        trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),
+        dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
+        filing_after_a_release_is_found: FileAfterRelease, "release-by-proxy", Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -4,7 +4,7 @@ use meshpay_base::Timestamp;
 
 use super::ChannelSet;
 use crate::channel::{Channel, CloseIntent, adds_funding_lock};
-use crate::engine::{Effect, Services};
+use crate::engine::{Effect, Services, Topic};
 use crate::keys::NodeKey;
 use crate::ledger::Consent;
 use crate::limits::OFF_LEDGER_MARGIN;
@@ -49,6 +49,7 @@ impl ChannelSet {
             }
             if let Some(consent) = consent.filter(|_| consent != self[id].consent) {
                 self.set_consent(id, consent, ledger_time);
+                self.announce_close(services, id);
                 services.outbox.push(Effect::ChannelChanged(self[id].peer_address));
             }
         }
@@ -81,7 +82,21 @@ impl ChannelSet {
     }
 
     pub(super) fn send_close_notice(&self, services: &mut Services, id: ChannelId) {
-        services.send_to(self[id].peer().key, &[], Message::CloseNotice(id), None);
+        let channel = &self[id];
+        let topic = self.repeats_close_notice(id).then_some(Topic::Channel(id));
+        services.send_to(channel.peer().key, &[], Message::CloseNotice(id), topic);
+    }
+
+    /// Whether a lock on channel `id` waits for a peer that may not know of the close (L9).
+    pub(super) fn repeats_close_notice(&self, id: ChannelId) -> bool {
+        self.get(id).is_some_and(Channel::holds_up_lock)
+    }
+
+    /// Starts to repeat the notice of channel `id`, if a lock waits for its peer.
+    pub fn announce_close(&self, services: &mut Services, id: ChannelId) {
+        if self.repeats_close_notice(id) {
+            self.send_close_notice(services, id);
+        }
     }
 
     /// Whether channel `id` may merge `update`, which is part of `snapshot` in a resume. An end that only

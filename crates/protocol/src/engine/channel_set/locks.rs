@@ -83,13 +83,17 @@ impl ChannelSet {
     pub fn classify_absence(&self, peer: Address) -> Absence {
         let mut channels = self.iter_with(peer);
         let Some(newest) = channels.next_back() else {
-            return if self.is_complete { Absence::Proven } else { Absence::NeedsChannel };
+            return if self.knows_channels_with(peer) {
+                Absence::Proven
+            } else {
+                Absence::NeedsChannel
+            };
         };
         let closed_count = channels.filter(|channel| channel.is_closed()).count();
         if closed_count != newest.replica.opening.generation as usize {
             Absence::Undecided
         } else if newest.is_closed() {
-            if self.is_complete { Absence::Proven } else { Absence::NeedsChannel }
+            if self.knows_channels_with(peer) { Absence::Proven } else { Absence::NeedsChannel }
         } else if newest.is_resumed && !newest.needs_fence {
             Absence::Proven
         } else {
@@ -111,7 +115,7 @@ impl ChannelSet {
     pub fn check_up_to_date(&self, services: &mut Services, peer: Address) -> bool {
         match self.get_newest(peer).filter(|channel| !channel.is_closed()) {
             Some(channel) => channel.is_resumed,
-            None if self.is_complete => true,
+            None if self.knows_channels_with(peer) => true,
             None => {
                 services.send_channel_query(peer, None);
                 false

@@ -2,8 +2,8 @@
 
 use super::Source;
 use crate::channel::Channel;
-use crate::engine::Scope;
 use crate::engine::outbox::Key;
+use crate::engine::{Defect, Scope};
 use crate::ledger::{AccountView, LedgerStatus, SubmittedRanks};
 use crate::lock::ChannelId;
 use crate::store::StoreError;
@@ -37,22 +37,32 @@ impl Scope<'_> {
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
         self.services.completeness.presumed_state = None;
-        for channel in self.channels.iter().filter(|it| it.is_closed() && !it.is_resumed) {
-            let (key, source) = (Key::EndedChannel(channel.id), Source::Channel(channel.id));
-            if self.services.outbox.get::<()>(self.store, key)?.is_some() {
-                continue;
-            }
-            let is_complete = match view.submitted_ranks.get(&channel.id) {
-                Some(ranks) => !has_newer_signature(channel, *ranks) && !has_unknown_offer(channel),
-                // A ledger of format 2 kept no ranks. A void channel has no history.
-                None => is_void(channel),
-            };
-            if !is_complete {
-                self.services.record_history_loss(source);
-            }
-            self.services.outbox.put(key, &());
-            self.services.completeness.verify_source(source);
+        for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
+            self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }
+        Ok(())
+    }
+
+    /// Compares the closed channel `id` with the `ranks` of its submissions, unless it has resumed.
+    pub fn verify_store_by_close(
+        &mut self,
+        id: ChannelId,
+        ranks: Option<SubmittedRanks>,
+    ) -> Result<(), StoreError> {
+        let channel = &self.channels[id];
+        if channel.is_resumed || self.load::<()>(Key::EndedChannel(id))?.is_some() {
+            return Ok(());
+        }
+        let is_complete = match ranks {
+            Some(ranks) => !has_newer_signature(channel, ranks) && !has_unknown_offer(channel),
+            // A ledger of format 2 kept no ranks. A void channel has no history.
+            None => is_void(channel),
+        };
+        if !is_complete && !self.services.config.has_defect(Defect::TrustClosedChannel) {
+            self.services.record_history_loss(Source::Channel(id));
+        }
+        self.services.outbox.put(Key::EndedChannel(id), &());
+        self.services.completeness.verify_source(Source::Channel(id));
         Ok(())
     }
 }

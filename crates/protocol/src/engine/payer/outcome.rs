@@ -1,7 +1,7 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
 use super::{CommittedLock, Payer, index_by_invoice};
-use crate::engine::Scope;
+use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::hash_refusal;
@@ -18,7 +18,8 @@ impl Payer {
         let is_possible = !active.attempts.contains(&terms.hash);
         // The request that used the id in lost history may have had other terms (S8).
         let may_differ = self.get_history_state(scope, terms.payment_id) != HistoryState::Complete
-            && !matches!(payment.status, PaymentStatus::Committed { .. });
+            && !matches!(payment.status, PaymentStatus::Committed { .. })
+            && !scope.services.config.has_defect(Defect::DropEarlierReceipt);
         let is_expected = is_possible
             && (may_differ || payment.order.is_for(terms.payee, terms.invoice_id, terms.amount));
         if is_expected && receipt.verify() {

@@ -1,0 +1,64 @@
+//! The part in a close of a party whose channel peer visits for it (L9).
+
+use std::collections::BTreeMap;
+
+use meshpay_protocol::NodeKey;
+use meshpay_protocol::codec::decode;
+use meshpay_protocol::ledger::{Action, CloseActions, CloseResult, Signed};
+
+use super::Ledger;
+use super::records::Stage;
+use crate::error::ActionError;
+use crate::limits::MAX_ACTION_COUNT;
+
+impl Ledger {
+    /// Applies the actions in `signed` as their signer's, up to the first that fails.
+    pub(super) fn apply_forwarded(
+        &mut self,
+        visitor: NodeKey,
+        signed: &Signed<CloseActions>,
+    ) -> Result<(), ActionError> {
+        let id = signed.body.channel;
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let is_part_of_close = |action: &Action| match action {
+            Action::Submit { channel, .. }
+            | Action::Settle { channel, .. }
+            | Action::Release { channel, .. }
+            | Action::End { channel, .. } => *channel == id,
+            _ => action.to_filing_digest().is_some(),
+        };
+        let actions = decode::<Vec<Action>>(&signed.body.encoded_actions).ok().filter(|actions| {
+            channel.get_opening().parties[side.opposite()].key == signed.signer
+                && actions.len() <= MAX_ACTION_COUNT
+                && actions.iter().all(is_part_of_close)
+                && signed.verify()
+        });
+        let actions = actions.ok_or(ActionError::InvalidForward(id))?;
+        actions.iter().try_for_each(|action| self.apply_action(signed.signer, action))
+    }
+
+    /// The result of each closed channel of `visitor` for which `actions` hold its peer's.
+    pub(super) fn list_close_results(
+        &self,
+        visitor: &NodeKey,
+        actions: &[Action],
+    ) -> Vec<Signed<CloseResult>> {
+        let nonces = BTreeMap::from_iter(actions.iter().filter_map(|action| match action {
+            Action::Forward(signed) => Some((signed.body.channel, signed.body.boot_nonce)),
+            _ => None,
+        }));
+        let results = nonces.into_iter().filter_map(|(id, boot_nonce)| {
+            let (channel, side) = self.find_own_channel(visitor, id).ok()?;
+            let Stage::Closed(outcome) = &channel.stage else { return None };
+            let submitted_ranks = self.submitted_ranks.get(&id).copied();
+            let opening = channel.get_opening();
+            let peer = opening.parties[side.opposite()].key;
+            let is_newest = self.iter_channels(visitor).map(|it| it.get_opening()).all(|other| {
+                other.generation <= opening.generation || other.find_side(&peer).is_none()
+            });
+            let outcome = outcome.clone();
+            Some(CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce })
+        });
+        results.map(|result| Signed::sign(&self.identity, result)).collect()
+    }
+}

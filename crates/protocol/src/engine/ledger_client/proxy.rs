@@ -1,0 +1,176 @@
+//! Finishes a close when only one end of the channel reaches the ledger (L9).
+//!
+//! ```text
+//! A, frozen ------------- close notice --------------> B, whose visit fails
+//! A         <--- B's signed submission and consent --- B freezes too
+//! A visits the ledger with them
+//! A         ----- the ledger's signed outcome -------> B resolves its locks by it
+//! A         <------ B's settlements and releases ----- B
+//! ```
+//!
+//! A can only withhold these messages, and B goes on trying to reach the ledger itself.
+
+use std::collections::BTreeMap;
+
+use super::{LedgerClient, update_listing};
+use crate::amount::Amount;
+use crate::channel::Channel;
+use crate::codec::{Digest, encode, hash};
+use crate::engine::ledger_actions::list_channel_actions;
+use crate::engine::relay::Relay;
+use crate::engine::roles::Roles;
+use crate::engine::{Effect, Scope};
+use crate::keys::{NodeKey, Signature};
+use crate::ledger::{
+    AccountView, Action, CloseActions, CloseResult, Consent, LedgerStatus, ListedChannel, Outcome,
+    Signed,
+};
+use crate::limits::MAX_VISIT_BYTES;
+use crate::lock::ChannelId;
+use crate::message::Message;
+use crate::store::StoreError;
+
+/// The closes in which this node visits for its peer, or its peer for this node. A boot loses them, and
+/// the next failed visit starts them again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(in crate::engine) struct CloseProxy {
+    /// The channels whose peer acts for this node, with the hash of the actions last sent to it.
+    sent: BTreeMap<ChannelId, Option<Digest>>,
+    received: BTreeMap<ChannelId, ReceivedActions>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct ReceivedActions {
+    signed: Signed<CloseActions>,
+    /// Of the result last sent to the peer.
+    answer: Option<Signature>,
+}
+
+impl CloseProxy {
+    /// Turns to the peer of each channel whose locks wait for the ledger. A peer that has sent a notice
+    /// signs nothing more, so this end freezes the channel too. Returns whether a consent changed.
+    fn handle_visit_failure(&mut self, scope: &mut Scope<'_>, relay: &Relay) -> bool {
+        let is_waiting = |it: &&Channel| {
+            (it.has_close_notice || it.is_frozen()) && !it.is_closed()
+                || it.holds_up_lock()
+                || it.is_closed() && relay.is_queried(it.peer_address)
+        };
+        self.sent = scope.channels.iter().filter(is_waiting).map(|it| (it.id, None)).collect();
+        let unfrozen = self.sent.keys().filter(|id| {
+            !scope.channels[**id].is_closed() && scope.channels[**id].consent != Some(Consent::Full)
+        });
+        let (ids, time) = (Vec::from_iter(unfrozen), scope.services.clock.get_signed_time());
+        ids.iter().for_each(|id| scope.channels.set_consent(**id, Consent::Full, time));
+        !ids.is_empty()
+    }
+
+    /// Sends each peer that acts for this node the actions that it does not have yet.
+    pub fn send_actions(&mut self, scope: &mut Scope<'_>) {
+        for (id, last_digest) in &mut self.sent {
+            let channel = &scope.channels[*id];
+            let encoded_actions = encode(&list_channel_actions(scope.services, channel));
+            let digest = hash("close-actions", &encoded_actions);
+            if last_digest.replace(digest) != Some(digest) {
+                let actions = CloseActions {
+                    channel: *id,
+                    boot_nonce: scope.services.boot_nonce,
+                    encoded_actions,
+                };
+                let signed = Box::new(Signed::sign(&scope.services.identity, actions));
+                scope.services.send_to(
+                    channel.peer().key,
+                    &[],
+                    Message::CloseActions(signed),
+                    None,
+                );
+            }
+        }
+    }
+
+    /// Takes the actions of `sender` to the ledger. Together, all peers get the room of one visit.
+    pub fn handle_actions(
+        &mut self,
+        scope: &mut Scope<'_>,
+        sender: NodeKey,
+        signed: Signed<CloseActions>,
+    ) {
+        let id = signed.body.channel;
+        let is_peer = scope.channels.get(id).is_some_and(|channel| channel.peer().key == sender);
+        if !is_peer || signed.signer != sender || !signed.verify() {
+            return scope.services.reject_message();
+        }
+        scope.channels.handle_close_notice(scope.services, sender, id);
+        self.received.remove(&id);
+        let all = self.received.values().map(|it| &it.signed).chain([&signed]);
+        if all.map(|it| it.body.encoded_actions.len()).sum::<usize>() <= MAX_VISIT_BYTES {
+            self.received.insert(id, ReceivedActions { signed, answer: None });
+            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        }
+    }
+
+    pub fn iter_forwards(&self) -> impl Iterator<Item = Action> {
+        self.received.values().map(|it| Action::Forward(Box::new(it.signed.clone())))
+    }
+
+    /// Passes the new results in `view` on, and acts for this node itself again.
+    pub fn handle_view(&mut self, scope: &mut Scope<'_>, view: &AccountView) {
+        self.sent.clear();
+        for result in &view.close_results {
+            let id = result.body.channel;
+            let Some(received) = self.received.get_mut(&id) else { continue };
+            if received.answer.replace(result.signature) != Some(result.signature) {
+                let message = Message::CloseResult(Box::new(result.clone()));
+                scope.services.send_to(received.signed.signer, &[], message, None);
+            }
+            if !scope.channels[id].holds_up_lock() {
+                self.received.remove(&id);
+            }
+        }
+    }
+}
+
+impl LedgerClient {
+    pub fn handle_visit_failure(&mut self, scope: &mut Scope<'_>, relay: &Relay) {
+        if self.proxy.handle_visit_failure(scope, relay) {
+            self.store_channel_list(scope);
+        }
+    }
+
+    /// Takes over an outcome that the ledger signed and the channel peer passed on.
+    pub fn handle_close_result(
+        &mut self,
+        scope: &mut Scope<'_>,
+        roles: &mut Roles,
+        signed: Signed<CloseResult>,
+    ) -> Result<(), StoreError> {
+        if Some(signed.signer) != self.key || !signed.verify() {
+            scope.services.reject_message();
+            return Ok(());
+        }
+        let CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce } =
+            signed.body;
+        let Some(channel) = scope.channels.get(id) else { return Ok(()) };
+        let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
+        if is_newer(channel, &outcome) {
+            update_listing(
+                scope,
+                ListedChannel { certificate, status: LedgerStatus::Closed(outcome) },
+            )?;
+            self.store_channel_list(scope);
+        }
+        if is_newest && boot_nonce == scope.services.boot_nonce {
+            scope.channels.mark_peer_complete(peer);
+        }
+        scope.verify_store_by_close(id, submitted_ranks)?;
+        roles.reconcile_channels(scope, &[id])
+    }
+}
+
+/// Whether `outcome` is later than what this node knows of `channel`. Every decision pays something.
+fn is_newer(channel: &Channel, outcome: &Outcome) -> bool {
+    let sum_payouts = |outcome: &Outcome| outcome.payouts.into_iter().sum::<Amount>();
+    match &channel.listing.status {
+        LedgerStatus::Closed(known) => sum_payouts(known) < sum_payouts(outcome),
+        LedgerStatus::Open | LedgerStatus::Disputed(_) => true,
+    }
+}
