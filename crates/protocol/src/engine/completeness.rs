@@ -93,9 +93,10 @@ pub(super) struct Completeness {
     record: CompletenessRecord,
     /// The sources that have not answered in this boot.
     unverified: BTreeSet<Source>,
-    /// The state until a channel peer or the ledger has answered. A store with no open channel may
-    /// predate all of them, and an empty one beside a list of channels is probably lost.
-    presumed_state: Option<HistoryState>,
+    /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
+    has_answer: bool,
+    /// Whether the store held no channel at the boot although the channel list did: it is new or lost.
+    was_empty: bool,
     /// The order in which this boot learned of its channels.
     positions: BTreeMap<ChannelId, usize>,
 }
@@ -121,12 +122,11 @@ impl Completeness {
         let start = encode(&Key::Channel(ChannelId([0; 8])));
         let stored = store.scan_backward(&start, &[start[0] + 1], usize::MAX)?;
         let ids = stored.iter().filter_map(|(key, _)| decode::<(u8, ChannelId)>(key).ok());
-        let is_empty = stored.is_empty() && !list.channels.is_empty();
-        let presumed_state = if is_empty { HistoryState::Lost } else { HistoryState::Unverified };
         Ok(Self {
             record,
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
-            presumed_state: Some(presumed_state),
+            has_answer: false,
+            was_empty: stored.is_empty() && !list.channels.is_empty(),
             positions: BTreeMap::new(),
         })
     }
@@ -159,13 +159,23 @@ impl Completeness {
             HistoryState::Complete
         } else if losses.any(|(lost, boot)| since < *boot && lost.overlaps(scope)) {
             HistoryState::Lost
-        } else if let Some(state) = self.presumed_state {
-            state
-        } else if self.has_unverified_source(scope) {
+        } else if !self.has_answer || self.has_unverified_source(scope) {
             HistoryState::Unverified
         } else {
             HistoryState::Complete
         }
+    }
+
+    /// What this node tells `payer` of its history. An empty store vouches for nothing.
+    pub fn get_state_for_payer(&self, payer: Address) -> HistoryState {
+        if self.is_unconfirmed_and_empty() {
+            return HistoryState::Lost;
+        }
+        self.get_state(HistoryScope::Received(Some(payer)), BootIndex::MIN)
+    }
+
+    fn is_unconfirmed_and_empty(&self) -> bool {
+        self.was_empty && !self.has_answer
     }
 
     fn has_unverified_source(&self, scope: HistoryScope) -> bool {
@@ -211,6 +221,7 @@ impl Completeness {
         match (self.get_state(scope, since), payee_state) {
             (Lost, Lost) => Err(Lost),
             (Complete, _) | (_, Complete) => Ok(UnpaidWitness(())),
+            _ if self.is_unconfirmed_and_empty() => Err(Unverified),
             // Both stores would have to be old, and this one copied during the payment.
             (Unverified, Unverified) if since > BootIndex::MIN => Ok(UnpaidWitness(())),
             _ if has_waited => Ok(UnpaidWitness(())),

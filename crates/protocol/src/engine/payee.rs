@@ -16,7 +16,6 @@ use meshpay_base::{Address, Instant, TokenBucket};
 use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
-use super::completeness::{BootIndex, HistoryScope};
 use super::outbox::Key;
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
@@ -294,6 +293,5 @@ fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingReco
 
 /// Whether the store shows every payment that `payer` ever made to this node (S10).
 pub(super) fn get_history_state(services: &Services, payer: NodeKey) -> HistoryState {
-    let scope = HistoryScope::Received(Some(payer.to_address()));
-    services.completeness.get_state(scope, BootIndex::MIN)
+    services.completeness.get_state_for_payer(payer.to_address())
 }

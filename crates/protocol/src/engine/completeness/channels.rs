@@ -21,7 +21,7 @@ impl Scope<'_> {
         let position = completeness.positions.len();
         completeness.positions.entry(id).or_insert(position);
         if channel.is_resumed {
-            completeness.presumed_state = None;
+            completeness.has_answer = true;
             if channel.is_closed() && !has_ended {
                 self.services.outbox.put(Key::EndedChannel(id), &());
             }
@@ -36,7 +36,7 @@ impl Scope<'_> {
 
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
-        self.services.completeness.presumed_state = None;
+        self.services.completeness.has_answer = true;
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }

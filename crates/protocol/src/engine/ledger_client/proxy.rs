@@ -22,8 +22,7 @@ use crate::engine::roles::Roles;
 use crate::engine::{Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{
-    AccountView, Action, CloseActions, CloseResult, Consent, LedgerStatus, ListedChannel, Outcome,
-    Signed,
+    AccountView, Action, CloseActions, CloseResult, Consent, LedgerStatus, ListedChannel, Signed,
 };
 use crate::limits::MAX_VISIT_BYTES;
 use crate::lock::ChannelId;
@@ -151,7 +150,16 @@ impl LedgerClient {
             signed.body;
         let Some(channel) = scope.channels.get(id) else { return Ok(()) };
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
-        if is_newer(channel, &outcome) {
+        let known = match &channel.listing.status {
+            LedgerStatus::Closed(known) => Some(known.payouts),
+            LedgerStatus::Open | LedgerStatus::Disputed(_) => None,
+        };
+        // Every decision of the ledger pays something, so the sum orders the outcomes.
+        let sum_payouts = |payouts: [Amount; 2]| payouts.into_iter().sum::<Amount>();
+        if known.map(sum_payouts) < Some(sum_payouts(outcome.payouts)) {
+            let side = channel.replica.side;
+            let credit = outcome.payouts[side].saturating_sub(known.unwrap_or_default()[side]);
+            self.account_balance = [self.account_balance, credit].into_iter().sum();
             update_listing(
                 scope,
                 ListedChannel { certificate, status: LedgerStatus::Closed(outcome) },
@@ -163,14 +171,5 @@ impl LedgerClient {
         }
         scope.verify_store_by_close(id, submitted_ranks)?;
         roles.reconcile_channels(scope, &[id])
-    }
-}
-
-/// Whether `outcome` is later than what this node knows of `channel`. Every decision pays something.
-fn is_newer(channel: &Channel, outcome: &Outcome) -> bool {
-    let sum_payouts = |outcome: &Outcome| outcome.payouts.into_iter().sum::<Amount>();
-    match &channel.listing.status {
-        LedgerStatus::Closed(known) => sum_payouts(known) < sum_payouts(outcome),
-        LedgerStatus::Open | LedgerStatus::Disputed(_) => true,
     }
 }
