@@ -155,7 +155,7 @@ pub fn drive_cluster(
 }
 
 fn run_scenario(args: RunArgs) -> Result<ExitCode> {
-    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let scenario = Arc::new(load_scenario(&args.scenario)?);
     let placement = args.host.map_or(Placement::Local, |host| Placement::Remote {
         share_addresses: args.share_addresses,
         host,
@@ -304,7 +304,7 @@ pub fn print_process_figures(outcome: &Outcome) -> Result<ExitCode> {
 }
 
 fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
-    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let scenario = Arc::new(load_scenario(&args.scenario)?);
     let options = Options {
         scenario_directory: args.scenario,
         output_directory: args.output_directory,
@@ -349,7 +349,7 @@ fn describe_town(cluster: &Cluster, scenario: &Scenario, first_home: &Path) -> S
 
 async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
     let interrupt = listen_for_interrupt()?;
-    let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let scenario = Arc::new(load_scenario(&args.scenario)?);
     let logs = args.log_directory.unwrap_or_else(|| args.data_directory.clone());
     let listener = TcpListener::bind(args.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -357,4 +357,14 @@ async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
     print_line(format!("Listening on {}", listener.local_addr()?))?;
     share.serve_requests(listener, interrupt).await;
     Ok(ExitCode::SUCCESS)
+}
+
+fn load_scenario(directory: &std::path::Path) -> anyhow::Result<Scenario> {
+    let scenario = Scenario::load(directory)?;
+    let nodes = scenario.list_dishonest_nodes();
+    anyhow::ensure!(
+        nodes.is_empty(),
+        "faults.csv makes the nodes {nodes:?} dishonest; only `meshpay sim` runs such faults"
+    );
+    Ok(scenario)
 }

@@ -225,4 +225,12 @@ pub enum FaultKind {
     ClockSkew,
     /// The node runs, but its machine cannot reach the emulator, so its contacts do not count.
     Partition,
+    /// The node acknowledges and drops other nodes' packets.
+    Blackhole,
+    /// The node sends false routing messages.
+    ForgeRoutes,
+    /// The node claims another node's address.
+    Impersonate,
+    /// The node fills lock slots, funds and stores.
+    Jam,
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::WireError;
 use crate::id::KioskId;
+use crate::wire::packet::Progress;
 
 /// The largest payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
@@ -57,7 +58,7 @@ pub struct PurgeToken(pub [u8; 8]);
 
 impl PurgeToken {
     /// The token of a message whose sender names none. Any node can compute it.
-    pub(crate) fn from_payload(payload: &[u8]) -> Self {
+    pub fn from_payload(payload: &[u8]) -> Self {
         Self(crate::wire::replication::hash_parts(&[b"public purge token", payload]))
     }
 }
@@ -117,6 +118,17 @@ pub struct Frame {
     pub payment_byte_count: usize,
 }
 
+/// What the header of a delivered message claims. It counts only once the node has authenticated the payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// Where the sender was.
+    pub locator: Option<Locator>,
+    pub(crate) progress: Progress,
+    pub(crate) spread: Spread,
+    /// Present if replicas exist.
+    pub(crate) replica_age_s: Option<u16>,
+}
+
 /// What the mesh reports to its node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -131,6 +143,8 @@ pub enum Event {
         is_detoured: bool,
         /// Whether replicas of the message exist, which [`Mesh::purge`](crate::Mesh::purge) ends.
         is_replicated: bool,
+        /// For [`Mesh::confirm_delivery`](crate::Mesh::confirm_delivery).
+        arrival: Arrival,
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
@@ -190,6 +204,10 @@ pub struct MeshStatistics {
     pub max_resolve_wait_frame_count: u32,
     /// Link messages refused because the neighbor exceeded its rate.
     pub rate_limited_count: u64,
+    /// Neighbors whose proof of their address was wrong or late.
+    pub unproven_neighbor_count: u64,
+    /// Packets that arrived only because this node sent a copy around its next hop.
+    pub recovered_count: u64,
     /// Frames and messages that did not decode.
     pub invalid_count: u64,
     /// The frame version of the latest neighbor that speaks another than [`FRAME_VERSION`](crate::FRAME_VERSION).

@@ -1,23 +1,47 @@
 //! The settings of one node's mesh.
 
-use meshpay_base::{Address, NodeKind};
+use meshpay_base::{Address, NodeKind, Timestamp};
+use meshpay_protocol::{Credential, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
+
+use crate::signature::PublicIdentity;
 
 /// The identity of a node, and its options.
 #[derive(Clone, Debug)]
 pub struct MeshConfig {
-    /// This node's address.
+    /// This node's key pair.
+    pub identity: Identity,
+    /// The address of `identity`.
     pub address: Address,
     /// This node's role.
     pub kind: NodeKind,
+    /// The ledger whose credentials this node accepts.
+    pub ledger_key: Option<NodeKey>,
+    /// Without one, other nodes route through this one only where they have no other path.
+    pub credential: Option<Credential>,
+    /// The wall clock at the boot, which numbers a phone's bindings. A wrong one costs a round trip.
+    pub boot_time: Timestamp,
     /// The design alternatives in use.
     pub options: MeshOptions,
 }
 
 impl MeshConfig {
-    /// The default options for the node `address`.
-    pub fn new(address: Address, kind: NodeKind) -> Self {
-        Self { address, kind, options: MeshOptions::default() }
+    /// The default options for an uncertified node.
+    pub fn new(identity: Identity, kind: NodeKind) -> Self {
+        let (ledger_key, credential, boot_time, options) = Default::default();
+        Self {
+            address: identity.address(),
+            identity,
+            kind,
+            ledger_key,
+            credential,
+            boot_time,
+            options,
+        }
+    }
+
+    pub(crate) fn get_public_identity(&self) -> PublicIdentity {
+        PublicIdentity { key: self.identity.key(), credential: self.credential }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::backbone::RESOLVER_COUNT;
 use crate::expiring_map::ExpiringMap;
 use crate::id::{Boot, KioskId};
 use crate::registrant::REFRESH_INTERVAL;
-use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT, Version};
+use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT};
 use crate::wire::packet::Endpoint;
 
 const MAX_BINDING_COUNT: usize = 16_384;
@@ -25,16 +25,10 @@ pub(crate) const POINTER_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// The resolvers that are believed to hold a binding, each with its boot number.
 pub(crate) type Resolvers = [Option<(KioskId, Boot)>; RESOLVER_COUNT];
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Location {
-    pub kiosk: KioskId,
-    pub version: Version,
-}
-
 /// A phone whose home is this kiosk.
 #[derive(Debug)]
 pub(crate) struct Visitor {
-    pub version: Version,
+    pub binding: Binding,
     pub resolvers: Resolvers,
     /// The earliest time of the next publication.
     pub publish_at: Instant,
@@ -50,20 +44,20 @@ pub(crate) struct Visitor {
 pub(crate) struct Directory {
     pub visitors: ExpiringMap<Address, Visitor, MAX_BINDING_COUNT>,
     /// Phones that are registered elsewhere, and until when a resolver must keep each.
-    remote: ExpiringMap<Address, (Location, Instant), MAX_BINDING_COUNT>,
+    remote: ExpiringMap<Address, (Binding, Instant), MAX_BINDING_COUNT>,
     /// Nodes that were told that a phone is unreachable.
     waiters: ExpiringMap<Address, Vec<Endpoint>, MAX_AWAITED_PHONE_COUNT>,
 }
 
 impl Directory {
     pub fn find_remote(&self, now: Instant, phone: Address) -> Option<KioskId> {
-        self.remote.get(now, &phone).map(|(location, _)| location.kiosk)
+        self.remote.get(now, &phone).map(|(binding, _)| binding.kiosk)
     }
 
-    /// The version of the binding of `phone`, here or elsewhere.
-    pub fn get_version(&self, now: Instant, phone: Address) -> Option<Version> {
-        let visitor = self.visitors.get(now, &phone).map(|visitor| visitor.version);
-        visitor.or_else(|| Some(self.remote.get(now, &phone)?.0.version))
+    /// The latest binding of `phone`, here or elsewhere.
+    pub fn get_binding(&self, now: Instant, phone: Address) -> Option<Binding> {
+        let visitor = self.visitors.get(now, &phone).map(|visitor| visitor.binding);
+        visitor.or_else(|| Some(self.remote.get(now, &phone)?.0))
     }
 
     pub fn insert_visitor(
@@ -74,7 +68,7 @@ impl Directory {
         peers: &[Endpoint],
     ) {
         let visitor = Visitor {
-            version: binding.version,
+            binding,
             resolvers,
             publish_at: now,
             unconfirmed_count: 0,
@@ -86,19 +80,22 @@ impl Directory {
                 .take(MAX_REGISTERED_PEER_COUNT)
                 .collect(),
         };
-        self.visitors.insert(now, binding.phone, visitor, now + BINDING_LIFETIME);
+        self.visitors.insert(now, binding.get_phone(), visitor, now + BINDING_LIFETIME);
     }
 
     /// Stores a binding to another kiosk for at least `lifetime`. Returns false if a binding that is
-    /// at least as new is known.
+    /// at least as new is known. A full table takes no new phone, since keys cost nothing.
     pub fn insert_remote(&mut self, now: Instant, binding: Binding, lifetime: Duration) -> bool {
-        let Binding { phone, kiosk, version } = binding;
-        let is_new = self.get_version(now, phone).is_none_or(|known| version.replaces(known));
+        let phone = binding.get_phone();
+        let latest = self.get_binding(now, phone);
+        if latest.is_none() && self.remote.is_full(now) {
+            return false;
+        }
+        let is_new = latest.is_none_or(|latest| binding.sequence > latest.sequence);
         let known = self.remote.get(now, &phone).copied();
         let expires_at = known.map_or(now, |(_, at)| at).max(now + lifetime);
-        let location =
-            known.filter(|_| !is_new).map_or(Location { kiosk, version }, |known| known.0);
-        self.remote.insert(now, phone, (location, expires_at), expires_at);
+        let binding = known.filter(|_| !is_new).map_or(binding, |known| known.0);
+        self.remote.insert(now, phone, (binding, expires_at), expires_at);
         if is_new {
             self.visitors.remove(now, &phone);
         }

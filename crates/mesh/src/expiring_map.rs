@@ -1,8 +1,11 @@
 //! A bounded map whose entries expire.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meshpay_base::Instant;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A map of at most `CAPACITY` entries, each with an expiry time. It needs no timer: insertions
 /// remove expired entries, in amortized constant time.
@@ -11,11 +14,13 @@ pub(crate) struct ExpiringMap<K, V, const CAPACITY: usize> {
     entries: BTreeMap<K, (V, Instant)>,
     /// The length at which the next insertion sweeps the map.
     sweep_length: usize,
+    /// The earliest time at which [`Self::is_full`] looks for expired entries again.
+    scan_at: Instant,
 }
 
 impl<K, V, const CAPACITY: usize> Default for ExpiringMap<K, V, CAPACITY> {
     fn default() -> Self {
-        Self { entries: BTreeMap::new(), sweep_length: 0 }
+        Self { entries: BTreeMap::new(), sweep_length: 0, scan_at: Instant(0) }
     }
 }
 
@@ -37,6 +42,15 @@ impl<K: Ord, V, const CAPACITY: usize> ExpiringMap<K, V, CAPACITY> {
         self.entries.insert(key, (value, expires_at));
     }
 
+    /// Whether a new entry may evict one that has not expired.
+    pub fn is_full(&mut self, now: Instant) -> bool {
+        if self.entries.len() >= CAPACITY * 7 / 8 && self.scan_at <= now {
+            self.entries.retain(|_, (_, expires_at)| *expires_at > now);
+            self.scan_at = now + SCAN_INTERVAL;
+        }
+        self.entries.len() >= CAPACITY * 7 / 8
+    }
+
     pub fn remove(&mut self, now: Instant, key: &K) -> Option<V> {
         self.entries.remove(key).filter(|(_, expires_at)| *expires_at > now).map(|(value, _)| value)
     }
@@ -47,7 +61,7 @@ impl<K: Ord, V, const CAPACITY: usize> ExpiringMap<K, V, CAPACITY> {
     }
 
     /// The values that take memory, expired or not.
-    pub fn iter_values(&self) -> impl Iterator<Item = &V> {
+    pub fn iter_values(&self) -> impl ExactSizeIterator<Item = &V> {
         self.entries.values().map(|entry| &entry.0)
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
 
+use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::link::LinkTable;
 use crate::wire::control::{Advertisement, MAX_OFFER_COUNT, Offer};
@@ -20,11 +21,21 @@ const MAX_HOLD_DOWN_COUNT: usize = 16;
 const HOLD_DOWN_RTT_COUNT: u32 = 10;
 const DEFAULT_HOLD_DOWN: Duration = Duration::from_millis(250);
 
+/// Why a route is taken only if no other exists. A later variant is worse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Distrust {
+    None,
+    Uncertified,
+    /// The neighbor or the kiosk has lost packets.
+    Avoided,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Route {
     /// What this phone advertises: `hop_count` includes `link`.
     pub offer: Offer,
     pub link: LinkId,
+    pub distrust: Distrust,
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +75,14 @@ impl Gradient {
     }
 
     /// Selects the routes from the neighbors' advertisements.
-    pub fn select_routes(&mut self, now: Instant, links: &LinkTable) {
+    pub fn select_routes(
+        &mut self,
+        now: Instant,
+        links: &LinkTable,
+        is_avoided: impl Fn(KioskId) -> bool,
+    ) {
+        let avoided = links.iter_radio_neighbors().filter(|it| is_avoided(it.address.into()));
+        let avoided_links = Vec::from_iter(avoided.map(|neighbor| neighbor.link));
         self.hold_downs.retain(|(_, until)| *until > now);
         let mut selected = [None::<Route>; MAX_OFFER_COUNT];
         for index in 0..MAX_OFFER_COUNT {
@@ -76,6 +94,12 @@ impl Gradient {
                         other.offer.component != route.offer.component
                             && other.offer.kiosk != route.offer.kiosk
                     })
+                })
+                .map(|route| {
+                    match avoided_links.contains(&route.link) || is_avoided(route.offer.kiosk) {
+                        true => Route { distrust: Distrust::Avoided, ..route },
+                        false => route,
+                    }
                 })
                 .min_by_key(|route| self.rank_route(route, index == 0));
             selected[index] = best;
@@ -112,21 +136,35 @@ impl Gradient {
             .all(|own| own.kiosk != route.offer.kiosk || route.offer.hop_count <= own.hop_count + 1)
     }
 
-    /// The shortest route wins. Ties keep the kiosk, then the link, so that routes change rarely.
-    fn rank_route(&self, route: &Route, is_home: bool) -> (u8, bool, bool, KioskId) {
+    /// The shortest trusted route wins. Ties keep the kiosk, then the link, so that routes change rarely.
+    fn rank_route(&self, route: &Route, is_home: bool) -> (Distrust, u8, bool, bool, KioskId) {
         let mut current = self.iter_routes().take(if is_home { 1 } else { MAX_OFFER_COUNT });
         let same_kiosk = current.find(|current| current.offer.kiosk == route.offer.kiosk);
         let is_same_link = same_kiosk.is_some_and(|current| current.link == route.link);
-        (route.offer.hop_count, same_kiosk.is_none(), !is_same_link, route.offer.kiosk)
+        (
+            route.distrust,
+            route.offer.hop_count,
+            same_kiosk.is_none(),
+            !is_same_link,
+            route.offer.kiosk,
+        )
     }
 }
 
-/// Every route that the neighbors offer.
+/// Every route that the neighbors offer. A kiosk can offer only itself, and a phone only others.
 pub(crate) fn iter_candidates(links: &LinkTable) -> impl Iterator<Item = Route> {
     links.iter_radio_neighbors().flat_map(|neighbor| {
-        neighbor.advertisement.iter_offers().map(|offer| Route {
+        let is_possible = |offer: &Offer| match neighbor.kiosk {
+            Some(kiosk) => offer.kiosk == kiosk,
+            None => offer.hop_count > 0,
+        };
+        neighbor.advertisement.iter_offers().filter(is_possible).map(|offer| Route {
             offer: Offer { hop_count: offer.hop_count.saturating_add(1), ..offer },
             link: neighbor.link,
+            distrust: match neighbor.authentication {
+                Authentication::Uncertified => Distrust::Uncertified,
+                _ => Distrust::None,
+            },
         })
     })
 }

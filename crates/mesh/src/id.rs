@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// A 32-bit hash of a kiosk's address. Also a position on the ring of resolvers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct KioskId(#[serde(with = "postcard::fixint::le")] pub u32);
+pub struct KioskId(#[serde(with = "postcard::fixint::le")] pub u32);
 
 impl From<Address> for KioskId {
     fn from(address: Address) -> Self {
@@ -15,7 +15,7 @@ impl From<Address> for KioskId {
 
 /// The low half of a [`KioskId`]. It only has to tell the neighbors of one kiosk apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ShortId(#[serde(with = "postcard::fixint::le")] pub u16);
+pub struct ShortId(#[serde(with = "postcard::fixint::le")] pub u16);
 
 impl From<KioskId> for ShortId {
     fn from(kiosk: KioskId) -> Self {
@@ -25,11 +25,11 @@ impl From<KioskId> for ShortId {
 
 /// Random per boot, because the mesh stores no counter. A repeated one hides a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Boot(#[serde(with = "postcard::fixint::le")] pub u16);
+pub struct Boot(#[serde(with = "postcard::fixint::le")] pub u16);
 
 /// A link or a bridge between two kiosks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Edge {
+pub struct Edge {
     pub from: ShortId,
     pub to: ShortId,
 }
@@ -37,6 +37,12 @@ pub(crate) struct Edge {
 impl Edge {
     pub fn new(from: impl Into<ShortId>, to: impl Into<ShortId>) -> Self {
         Self { from: from.into(), to: to.into() }
+    }
+
+    /// Whether a route that avoids `self` cannot use `other`. A loop stands for all edges of its kiosk.
+    pub fn excludes(self, other: Edge) -> bool {
+        self.has_same_ends(other)
+            || (self.from == self.to && [other.from, other.to].contains(&self.to))
     }
 
     /// Whether `self` and `other` join the same kiosks, in either direction.

@@ -5,9 +5,11 @@ mod api;
 mod backbone;
 mod config;
 mod congestion;
+mod delivery;
 mod directory;
 mod expiring_map;
 mod gradient;
+mod handshake;
 mod hold;
 mod id;
 mod link;
@@ -16,16 +18,19 @@ mod peers;
 mod registrant;
 mod replication;
 mod role;
+mod signature;
 mod timer;
 mod wire;
 
 pub use api::{
-    Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message, PathEstimate,
-    Priority, PurgeToken, Spread,
+    Arrival, Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message,
+    PathEstimate, Priority, PurgeToken, Spread,
 };
 pub use config::{MeshConfig, MeshOptions};
 pub use congestion::CONGESTED_QUEUE_DELAY;
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
+#[cfg(feature = "interception")]
+pub use mesh::interception;
 pub use wire::WireError;
 pub use wire::frame::{FRAME_VERSION, clear_acknowledgement};

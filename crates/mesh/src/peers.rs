@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_protocol::NodeKey;
 
 use crate::Spread;
 use crate::congestion::QueueDelay;
@@ -22,6 +23,8 @@ const UNREACHABLE_TIME: Duration = Duration::from_secs(15);
 pub(crate) struct PeerLocation {
     kiosk: Option<KioskId>,
     heard_at: Option<Instant>,
+    /// The highest sequence number in the node's bindings and announcements.
+    sequence: u32,
     /// The radio links that the node's last relayed packet crossed.
     pub hop_count: Option<u8>,
     /// When a packet to the node was last reported unreachable, unless it was heard since.
@@ -59,16 +62,43 @@ impl PeerLocation {
 #[derive(Debug, Default)]
 pub(crate) struct Peers {
     channel_peers: BTreeMap<Address, (NodeKind, PeerLocation)>,
+    keys: BTreeMap<Address, NodeKey>,
     correspondents: ExpiringMap<Address, PeerLocation, MAX_CORRESPONDENT_COUNT>,
 }
 
 impl Peers {
-    pub fn add(&mut self, address: Address, kind: NodeKind) {
+    pub fn add(&mut self, key: NodeKey, kind: NodeKind) {
+        let address = key.to_address();
+        self.keys.insert(address, key);
         self.channel_peers.entry(address).or_insert((kind, PeerLocation::default())).0 = kind;
     }
 
     pub fn remove(&mut self, address: Address) {
         self.channel_peers.remove(&address);
+        self.keys.remove(&address);
+    }
+
+    /// The key of the channel peer `address`.
+    pub fn get_key(&self, address: Address) -> Option<NodeKey> {
+        self.keys.get(&address).copied()
+    }
+
+    /// Records a location of `address` with `sequence`. Returns false if a later one is known.
+    pub fn advance_sequence(&mut self, now: Instant, address: Address, sequence: u32) -> bool {
+        let old = self.get(now, address);
+        self.set(now, address, PeerLocation { sequence: sequence.max(old.sequence), ..old });
+        sequence >= old.sequence
+    }
+
+    /// Records an unauthenticated claim that `address` is at `kiosk`, unless that node is a channel
+    /// peer or has recently said where it is.
+    pub fn record_claim(&mut self, now: Instant, address: Address, kiosk: Option<KioskId>) {
+        let old = self.get(now, address);
+        if !self.keys.contains_key(&address)
+            && old.get_age(now).is_none_or(|age| age > FRESH_LOCATION_AGE)
+        {
+            self.set(now, address, PeerLocation { kiosk: kiosk.or(old.kiosk), ..old });
+        }
     }
 
     /// The channel peers that were not yet told that this node is at `kiosk`. They now count as told.

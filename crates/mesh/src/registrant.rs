@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::Instant;
+use meshpay_protocol::Identity;
 
+use crate::MeshConfig;
 use crate::id::{Boot, KioskId};
-use crate::wire::control::{Binding, Registration, Version};
+use crate::wire::control::{Binding, Registration};
 
 /// Kiosks other than the anchor that a phone visits before it publishes a new anchor.
 const MAX_UNPUBLISHED_KIOSK_COUNT: usize = 4;
@@ -17,11 +19,14 @@ const MAX_UNPUBLISHED_KIOSK_COUNT: usize = 4;
 const DWELL_TIME: Duration = Duration::from_secs(180);
 /// The shortest interval at which a stationary phone renews its registration.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(20 * 60);
+/// Leaves sequence numbers to a phone whose clock is far ahead.
+const MAX_FIRST_SEQUENCE: u64 = 3 << 30;
 
 #[derive(Debug)]
 pub(crate) struct Registrant {
-    address: Address,
-    version: Version,
+    identity: Identity,
+    /// That of the latest binding.
+    pub sequence: u32,
     /// Differs between phones, so that those which boot together do not refresh together.
     refresh_interval: Duration,
     current: Option<Registration>,
@@ -35,10 +40,10 @@ pub(crate) struct Registrant {
 }
 
 impl Registrant {
-    pub fn new(address: Address, boot: Boot) -> Self {
+    pub fn new(config: &MeshConfig, boot: Boot) -> Self {
         Self {
-            address,
-            version: Version { boot, sequence: 0 },
+            identity: config.identity.clone(),
+            sequence: (config.boot_time.0 / 2).min(MAX_FIRST_SEQUENCE) as u32,
             refresh_interval: REFRESH_INTERVAL + REFRESH_INTERVAL * u32::from(boot.0 % 256) / 256,
             current: None,
             anchor: None,
@@ -56,6 +61,17 @@ impl Registrant {
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.is_attached.then_some(self.publish_at)
+    }
+
+    /// Continues the numbering after the authentic own `binding`, if that is of an earlier boot and
+    /// hides the current one. Returns whether the phone must register again.
+    pub fn supersede_binding(&mut self, now: Instant, binding: Binding) -> bool {
+        let is_hiding = binding.sequence >= self.sequence
+            && self.current.is_some_and(|current| current.binding != binding);
+        if is_hiding {
+            (self.sequence, self.publish_at) = (binding.sequence, now);
+        }
+        is_hiding
     }
 
     pub fn detach(&mut self) {
@@ -84,8 +100,8 @@ impl Registrant {
         let is_anchor = self.anchor == Some(kiosk);
         self.publish_at =
             if is_anchor { self.refresh_at } else { self.refresh_at.min(now + DWELL_TIME) };
-        self.version.sequence = self.version.sequence.wrapping_add(1);
-        let binding = Binding { phone: self.address, kiosk, version: self.version };
+        self.sequence = self.sequence.saturating_add(1);
+        let binding = Binding::sign(&self.identity, kiosk, self.sequence);
         *self.current.insert(Registration {
             binding,
             former_kiosks: [previous, anchor],

@@ -77,7 +77,13 @@ impl Node {
     ) -> Result<Self, StoreError> {
         let derive_seed = |component: &str| hash("component-seed", &(component, seed)).0;
         let (key, address, kind) = (identity.key(), identity.address(), config.kind);
-        let mesh_config = MeshConfig { address, kind, options: config.mesh.clone() };
+        let mesh_config = MeshConfig {
+            ledger_key: channel_list.ledger_key,
+            credential: channel_list.credential,
+            boot_time: now.wall,
+            options: config.mesh.clone(),
+            ..MeshConfig::new(identity.clone(), kind)
+        };
         let mesh = Mesh::new(mesh_config, derive_seed("mesh"), now.monotonic);
         let max_hop_count = config.max_hop_count.min(MAX_HOP_COUNT) as u8;
         let router_config = RouterConfig {
@@ -176,6 +182,7 @@ impl Node {
             Input::Ledger(answer) => {
                 self.needs_exchange = true;
                 self.finish_visit(now, store, answer)?;
+                self.mesh.set_certification(instant, self.engine.get_certification());
             }
         }
         Ok(())
@@ -208,6 +215,12 @@ impl Node {
     /// When to give [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.payment_deadline.into_iter().chain(self.mesh.get_next_deadline()).min()
+    }
+
+    /// The mesh, for the test doubles of dishonest devices.
+    #[cfg(feature = "interception")]
+    pub fn get_mesh_mut(&mut self) -> &mut Mesh {
+        &mut self.mesh
     }
 
     /// Gauges and counters, without waiting for a commit.

@@ -246,6 +246,11 @@ impl Checker {
         match kind {
             FaultKind::ClockSkew => append_interval(&mut node.skews, time, end),
             FaultKind::Pause | FaultKind::Suspend => append_interval(&mut node.pauses, time, end),
+            // The identity record has marked the node as dishonest.
+            FaultKind::Blackhole
+            | FaultKind::ForgeRoutes
+            | FaultKind::Impersonate
+            | FaultKind::Jam => {}
             FaultKind::Partition => append_interval(&mut node.partitions, time, end),
             FaultKind::Reboot | FaultKind::StaleDisk | FaultKind::EmptyDisk => {
                 append_interval(&mut node.outages, time, Time::MAX);

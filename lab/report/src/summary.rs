@@ -119,6 +119,7 @@ impl Report {
             ("Routing state", self.describe_routing_state()),
             ("Burst", self.describe_burst()),
             ("Outage", self.describe_outage()),
+            ("Attack", self.describe_attack()),
         ];
         lines.into_iter().filter_map(|(title, line)| Some((title, line?))).collect()
     }
@@ -206,6 +207,18 @@ impl Report {
              {before} before, {during} during, {after} after",
             format_percent(burst.within_120_s_of_ceiling),
             burst.payments.offered_count
+        ))
+    }
+
+    fn describe_attack(&self) -> Option<String> {
+        let attack = self.attack.as_ref()?;
+        let [counter, remote, own, dependent] =
+            [attack.other_counter, attack.other_remote, attack.own, attack.dependent]
+                .map(|it| format!("{} of {}", format_percent(it.on_time), it.offered_count));
+        Some(format!(
+            "{} dishonest nodes; on time: {counter} other counter payments, {remote} other remote ones, \
+             {own} of those nodes, {dependent} with no path without them",
+            attack.dishonest_nodes.len()
         ))
     }
 

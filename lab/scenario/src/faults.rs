@@ -1,7 +1,9 @@
 //! Faults, and what their overlap means for each node.
 
+use std::collections::BTreeSet;
+
 use crate::time::{find_interval, merge_intervals};
-use crate::{Contact, Interval, NodeId};
+use crate::{Contact, Interval, NodeId, Scenario};
 
 /// One row of `faults.csv`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,35 @@ pub enum FaultKind {
         /// Added to the true time.
         offset_us: i64,
     },
+    /// The node is dishonest. Only the simulator runs it.
+    Attack(Attack),
+}
+
+/// What a dishonest node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attack {
+    /// It takes part in routing, and acknowledges and drops other nodes' packets.
+    Blackhole,
+    /// It sends false routing, location, age and purge messages.
+    ForgeRoutes {
+        /// The time between two rounds of them.
+        interval_us: u64,
+    },
+    /// It claims to be another node.
+    Impersonate {
+        /// That node.
+        victim: NodeId,
+    },
+    /// It fills the relays' lock slots and funds, and the carriers' stores.
+    Jam,
+}
+
+impl Scenario {
+    /// Returns the nodes that have a [`FaultKind::Attack`], in ascending order.
+    pub fn list_dishonest_nodes(&self) -> Vec<NodeId> {
+        let attacks = self.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Attack(_)));
+        Vec::from_iter(BTreeSet::from_iter(attacks.map(|fault| fault.node)))
+    }
 }
 
 impl FaultKind {
@@ -57,6 +88,10 @@ impl FaultKind {
             Self::StaleDisk { .. } => "stale_disk",
             Self::EmptyDisk => "empty_disk",
             Self::ClockSkew { .. } => "clock_skew",
+            Self::Attack(Attack::Blackhole) => "blackhole",
+            Self::Attack(Attack::ForgeRoutes { .. }) => "forge_routes",
+            Self::Attack(Attack::Impersonate { .. }) => "impersonate",
+            Self::Attack(Attack::Jam) => "jam",
         }
     }
 
@@ -98,6 +133,7 @@ impl FaultTimeline {
             let node = &mut nodes[fault.node as usize];
             let Interval { start_us, end_us } = fault.get_interval();
             match fault.kind {
+                FaultKind::Attack(_) => {}
                 FaultKind::Pause => node.paused.push(Interval { start_us, end_us }),
                 FaultKind::Suspend => {
                     node.paused.push(Interval { start_us, end_us });

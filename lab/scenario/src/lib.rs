@@ -24,7 +24,7 @@ pub use bound::{
     compute_exact_bound, compute_partial_bound, compute_roofline, compute_voucher_roofline_us,
 };
 pub use contacts::{Contact, Contacts, merge_contacts};
-pub use faults::{Fault, FaultKind, FaultTimeline, SkewChange};
+pub use faults::{Attack, Fault, FaultKind, FaultTimeline, SkewChange};
 pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};
 pub use import::{Import, ImportOptions, Presence, TraceFormat, WorkloadOptions, import_trace};
 pub use meshpay_base::NodeKind;

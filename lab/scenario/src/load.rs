@@ -11,7 +11,7 @@ use crate::keys::check_keys;
 use crate::settings::GeneratorSection;
 use crate::time::parse_seconds;
 use crate::{
-    Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
+    Attack, Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
     MAX_TIME_US, Method, Node, NodeId, NodeKind, PastPurchase, Payment, Position, SECOND_US,
     Scenario, Settings, Waypoint, format_seconds, merge_contacts,
 };
@@ -162,7 +162,7 @@ fn parse_amount(row: &Row) -> Result<u64, String> {
     }
 }
 
-fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
+fn parse_fault_kind(loader: &Loader, row: &Row) -> Result<FaultKind, String> {
     let kinds = [
         FaultKind::Reboot,
         FaultKind::Pause,
@@ -170,6 +170,10 @@ fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
         FaultKind::StaleDisk { age_us: 0 },
         FaultKind::EmptyDisk,
         FaultKind::ClockSkew { offset_us: 0 },
+        FaultKind::Attack(Attack::Blackhole),
+        FaultKind::Attack(Attack::ForgeRoutes { interval_us: 0 }),
+        FaultKind::Attack(Attack::Impersonate { victim: 0 }),
+        FaultKind::Attack(Attack::Jam),
     ];
     let value = row.get_cell("value");
     Ok(match row.get_cell("kind").parse_choice(&kinds.map(|kind| (kind.get_name(), kind)))? {
@@ -178,6 +182,13 @@ fn parse_fault_kind(row: &Row) -> Result<FaultKind, String> {
             let seconds = value.parse_magnitude((MAX_TIME_US / SECOND_US) as f64)?;
             FaultKind::ClockSkew { offset_us: (seconds * SECOND_US as f64).round() as i64 }
         }
+        FaultKind::Attack(Attack::ForgeRoutes { .. }) => match parse_seconds(value)? {
+            interval_us @ 1000.. => FaultKind::Attack(Attack::ForgeRoutes { interval_us }),
+            _ => return Err("the value of forge_routes must be at least 0.001 seconds".to_owned()),
+        },
+        FaultKind::Attack(Attack::Impersonate { .. }) => FaultKind::Attack(Attack::Impersonate {
+            victim: loader.parse_pair(row, ["node", "value"])?.1,
+        }),
         kind => kind,
     })
 }
@@ -283,7 +294,7 @@ impl Loader {
             faults.push(Fault {
                 time_us: parse_seconds(row.get_cell("time_s"))?,
                 node: self.parse_node(row.get_cell("node"))?,
-                kind: parse_fault_kind(row)?,
+                kind: parse_fault_kind(self, row)?,
                 duration_us: parse_seconds(row.get_cell("duration_s"))?,
             });
             Ok(())

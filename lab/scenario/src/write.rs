@@ -14,8 +14,8 @@ use crate::load::{
 };
 use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
-    Channel, Contact, Contacts, Error, Fault, FaultKind, Method, Node, Payment, Position, Scenario,
-    StagedOutput, format_seconds,
+    Attack, Channel, Contact, Contacts, Error, Fault, FaultKind, Method, Node, Payment, Position,
+    Scenario, StagedOutput, format_seconds,
 };
 
 const TABLE_NAMES: [&str; 7] =
@@ -163,9 +163,13 @@ fn format_fault(fault: &Fault) -> [String; 5] {
             let sign = if offset_us < 0 { "-" } else { "" };
             format!("{sign}{}", format_seconds(offset_us.unsigned_abs()))
         }
-        FaultKind::Reboot | FaultKind::Pause | FaultKind::Suspend | FaultKind::EmptyDisk => {
-            String::new()
-        }
+        FaultKind::Attack(Attack::ForgeRoutes { interval_us }) => format_seconds(interval_us),
+        FaultKind::Attack(Attack::Impersonate { victim }) => victim.to_string(),
+        FaultKind::Attack(Attack::Blackhole | Attack::Jam)
+        | FaultKind::Reboot
+        | FaultKind::Pause
+        | FaultKind::Suspend
+        | FaultKind::EmptyDisk => String::new(),
     };
     [
         format_seconds(fault.time_us),

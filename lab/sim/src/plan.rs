@@ -7,7 +7,7 @@ use std::str::FromStr;
 use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent, PaymentName};
 use meshpay_node::{MIN_MTU_BYTES, NodeConfig};
 use meshpay_protocol::{Amount, FeePolicy, PaymentId};
-use meshpay_scenario::{Contacts, Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
+use meshpay_scenario::{Attack, Contacts, Fault, FaultKind, NodeId, Payment, SECOND_US, Scenario};
 use serde_json::Value;
 
 /// How often a runner samples the size of every node's state.
@@ -164,6 +164,12 @@ pub fn build_fault_entry(fault: &Fault) -> Entry {
         FaultKind::StaleDisk { age_us } => (Kind::StaleDisk, age_us as f64),
         FaultKind::EmptyDisk => (Kind::EmptyDisk, 0.0),
         FaultKind::ClockSkew { offset_us } => (Kind::ClockSkew, offset_us as f64),
+        FaultKind::Attack(Attack::Blackhole) => (Kind::Blackhole, 0.0),
+        FaultKind::Attack(Attack::ForgeRoutes { interval_us }) => {
+            (Kind::ForgeRoutes, interval_us as f64)
+        }
+        FaultKind::Attack(Attack::Impersonate { .. }) => (Kind::Impersonate, 0.0),
+        FaultKind::Attack(Attack::Jam) => (Kind::Jam, 0.0),
     };
     let duration_s = fault.duration_us as f64 / SECOND_US as f64;
     Entry::Fault { node: fault.node, kind, duration_s, value_s: value_us / SECOND_US as f64 }

@@ -3,6 +3,7 @@
 //! A run has four phases: before the storm, the storm, the drain and the close. It produces history
 //! records and traffic counters, and judges nothing.
 
+mod attack;
 mod clients;
 mod close;
 mod crash;
@@ -150,6 +151,7 @@ pub fn run_town(
     let mut town = Town::new(scenario, options, observer)?;
     town.schedule_reservations(&options.reservation_requests);
     town.run_pre_storm()?;
+    town.install_attackers(options.engine.seed);
     let traffic = town.run_storm()?;
     let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
     if !options.skips_drain {
@@ -277,10 +279,12 @@ impl<'a> Town<'a> {
     }
 
     fn run_pre_storm(&mut self) -> Result<(), TownError> {
+        let attackers = self.scenario.list_dishonest_nodes();
         for node in self.iter_nodes() {
             let key = self.keys[node as usize];
             let (address, public_key) = (key.to_address(), PublicKey(key.0));
-            let is_dishonest = self.disruptions.dishonest_nodes.contains_key(&node);
+            let is_dishonest =
+                self.disruptions.dishonest_nodes.contains_key(&node) || attackers.contains(&node);
             self.push_record(Entry::Identity { node, address, public_key, is_dishonest });
         }
         self.schedule_preparation();

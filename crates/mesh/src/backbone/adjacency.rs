@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId};
+use meshpay_base::{Instant, LinkId, TokenBucket};
 
 use super::map::MIN_BRIDGE_COST;
-use crate::gradient::iter_candidates;
+use crate::gradient::{Distrust, iter_candidates};
 use crate::id::{KioskId, ShortId};
 use crate::link::LinkTable;
 use crate::wire::control::MAX_EDGE_COUNT;
@@ -21,6 +21,13 @@ const ADVERTISED_CUT: Duration = Duration::from_secs(1);
 /// It keeps its flooding state for this long, so that a flapping link needs no new summary.
 const REMEMBERED_OUTAGE: Duration = Duration::from_secs(180);
 
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PendingRecord {
+    pub is_urgent: bool,
+    /// Whether the receiver may lack the kiosk's key or credential.
+    pub needs_identity: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Adjacency {
     pub kiosk: KioskId,
@@ -29,8 +36,10 @@ pub(crate) struct Adjacency {
     pub cost: u8,
     /// When the adjacency last went down.
     down_since: Instant,
-    /// The kiosks whose records the other end may lack, and whether each is urgent.
-    pub pending_records: BTreeMap<KioskId, bool>,
+    /// The kiosks whose records the other end may lack.
+    pub pending_records: BTreeMap<KioskId, PendingRecord>,
+    /// Limits the summaries from the other end, each of which may ask for the whole map.
+    pub summary_bucket: TokenBucket,
     /// When to send the other end a summary of the map.
     pub summary_at: Instant,
 }
@@ -91,28 +100,30 @@ impl Adjacencies {
             cost: u8::MAX,
             down_since: now,
             pending_records: BTreeMap::new(),
+            summary_bucket: TokenBucket::default(),
             summary_at: now,
         });
         self.entries.last_mut()
     }
 
     /// Derives the adjacencies from the neighbors and their offers. A bridge counts only if
-    /// `is_bridge_useful`. Returns whether an adjacency came, went or changed its cost.
+    /// `is_bridge_useful`. Returns whether an adjacency came, went or changed its link or cost.
     pub fn update(
         &mut self,
         now: Instant,
         links: &LinkTable,
         is_bridge_useful: impl Fn(KioskId) -> bool,
     ) -> bool {
-        let direct =
-            links.iter_radio_neighbors().filter_map(|n| Some((n.kiosk?, LINK_COST, n.link)));
+        let direct = links
+            .iter_radio_neighbors()
+            .filter_map(|n| Some((n.kiosk?, Distrust::None, LINK_COST, n.link)));
         let bridges = iter_candidates(links)
             .filter(|route| route.offer.hop_count > 1 && is_bridge_useful(route.offer.kiosk))
             .map(|route| {
                 let cost = route.offer.hop_count.saturating_mul(LINK_COST).saturating_add(1);
-                (route.offer.kiosk, cost, route.link)
+                (route.offer.kiosk, route.distrust, cost, route.link)
             });
-        let mut live: Vec<(KioskId, u8, LinkId)> = direct.chain(bridges).collect();
+        let mut live: Vec<(KioskId, Distrust, u8, LinkId)> = direct.chain(bridges).collect();
         live.sort_unstable();
         live.dedup_by_key(|candidate| candidate.0);
 
@@ -127,9 +138,9 @@ impl Adjacencies {
         }
         self.entries
             .retain(|entry| entry.link.is_some() || now < entry.down_since + REMEMBERED_OUTAGE);
-        for (kiosk, cost, link) in live {
+        for (kiosk, _, cost, link) in live {
             if let Some(adjacency) = self.get_or_insert(now, kiosk) {
-                has_changed |= adjacency.link.replace(link).is_none() || adjacency.cost != cost;
+                has_changed |= adjacency.link.replace(link) != Some(link) || adjacency.cost != cost;
                 adjacency.cost = cost;
             }
         }

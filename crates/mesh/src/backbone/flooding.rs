@@ -5,7 +5,8 @@ use std::time::Duration;
 use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
-use super::adjacency::Adjacency;
+use super::adjacency::{Adjacency, PendingRecord};
+use super::origin::Origin;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
 use crate::timer::schedule_earliest;
@@ -21,11 +22,14 @@ const URGENT_RECORD_RATE: Rate =
 const URGENT_SAVING: u16 = 30;
 const URGENT_FLUSH_DELAY: Duration = Duration::from_millis(40);
 const BATCH_FLUSH_DELAY: Duration = Duration::from_secs(3);
-const BACKLOG_FLUSH_DELAY: Duration = Duration::from_millis(200);
-const RECORDS_PER_UPDATE: usize = 12;
+const BACKLOG_FLUSH_DELAY: Duration = Duration::from_millis(250);
+const RECORDS_PER_UPDATE: usize = 4;
 const UPDATES_PER_FLUSH: usize = 5;
 /// Summaries repair lost updates. Their interval is this many record intervals.
 const SUMMARY_INTERVAL_FACTOR: u32 = 15;
+const SUMMARY_RATE: Rate = Rate { token_interval: Duration::from_secs(10), burst_token_count: 4 };
+/// The uncertified kiosks that a certified one keeps in its map.
+const MAX_UNCERTIFIED_KIOSK_COUNT: usize = 128;
 
 /// A control message for an adjacent kiosk.
 pub(crate) type Outgoing = (KioskId, Priority, Control);
@@ -39,21 +43,48 @@ impl Backbone {
                 self.handle_own_record(now, &record);
                 continue;
             }
-            if known.is_none_or(|known| is_sequence_newer(record.sequence, known)) {
-                self.store_record(now, &record, record.is_urgent || known.is_none());
-            }
             let is_outdated = known.is_some_and(|known| is_sequence_newer(known, record.sequence));
+            let (kiosk, lacks_key) = (record.kiosk, known.is_none() && record.identity.is_none());
+            self.accept_record(now, record);
             let mut entries = self.adjacencies.entries.iter_mut();
             if let Some(adjacency) = entries.find(|entry| entry.kiosk == sender && !is_outdated) {
-                adjacency.pending_records.remove(&record.kiosk);
+                adjacency.pending_records.remove(&kiosk);
+                // The answer to a summary has the keys.
+                if lacks_key {
+                    adjacency.summary_at = now;
+                    self.schedule_flush(now + BATCH_FLUSH_DELAY);
+                }
             }
         }
     }
 
-    /// A record from before this boot, or a forged one, is overridden with a higher sequence number.
+    fn accept_record(&mut self, now: Instant, record: KioskRecord) {
+        let (kiosk, ledger_key) = (record.kiosk, self.config.ledger_key);
+        if let Some((known, identity)) = self.map.get_origin_mut(kiosk).zip(record.identity)
+            && known.accept_credential(identity, ledger_key)
+        {
+            self.queue_record(now, kiosk, PendingRecord { is_urgent: true, needs_identity: true });
+        }
+        let known = self.map.get_origin(kiosk);
+        let is_urgent = record.is_urgent || known.is_none();
+        let Some(origin) = Origin::accept_record(now, known, ledger_key, record) else { return };
+        let count_uncertified = || self.map.iter_origins().filter(|it| !it.is_certified).count();
+        if known.is_some()
+            || origin.is_certified
+            || self.config.credential.is_none()
+            || count_uncertified() < MAX_UNCERTIFIED_KIOSK_COUNT
+        {
+            self.store_record(now, origin, is_urgent);
+        }
+    }
+
+    /// A record from before this boot is overridden with a higher sequence number.
     fn handle_own_record(&mut self, now: Instant, record: &KioskRecord) {
         let is_current = record.sequence == self.sequence && record.boot == self.boot;
-        if !is_current && !is_sequence_newer(self.sequence, record.sequence) {
+        if !is_current
+            && !is_sequence_newer(self.sequence, record.sequence)
+            && record.is_signed_by(self.config.identity.key())
+        {
             self.sequence = record.sequence;
             self.is_record_overridden = true;
             self.schedule_review(now + URGENT_FLUSH_DELAY);
@@ -68,19 +99,31 @@ impl Backbone {
         mut sequences: Vec<(KioskId, u16)>,
         is_reply: bool,
     ) -> Option<Outgoing> {
+        if !self.adjacencies.get_or_insert(now, sender)?.summary_bucket.try_consume(
+            now,
+            SUMMARY_RATE,
+            1,
+        ) {
+            return None;
+        }
         sequences.sort_unstable();
         self.update_tree(now, Duration::ZERO);
         let is_newer =
             |sequence, other: Option<u16>| other.is_none_or(|o| is_sequence_newer(sequence, o));
-        let missing: Vec<KioskId> = (self.iter_shared_sequences(sender))
-            .filter(|&(kiosk, sequence)| {
-                let index = sequences.binary_search_by_key(&kiosk, |entry| entry.0);
-                is_newer(sequence, index.ok().map(|index| sequences[index].1))
-            })
-            .map(|(kiosk, _)| kiosk)
-            .collect();
+        let missing =
+            Vec::from_iter(self.iter_shared_sequences(sender).filter_map(|(kiosk, sequence)| {
+                let index = sequences.binary_search_by_key(&kiosk, |entry| entry.0).ok();
+                let pending = PendingRecord {
+                    is_urgent: false,
+                    needs_identity: index.is_none() && kiosk != sender,
+                };
+                is_newer(sequence, index.map(|index| sequences[index].1))
+                    .then_some((kiosk, pending))
+            }));
         let adjacency = self.adjacencies.get_or_insert(now, sender)?;
-        adjacency.pending_records = missing.into_iter().map(|kiosk| (kiosk, false)).collect();
+        // A summary is not authenticated, so it withdraws no urgent record.
+        adjacency.pending_records.retain(|_, pending| pending.is_urgent);
+        adjacency.pending_records.extend(missing);
         let is_summary_due = adjacency.summary_at <= now;
         self.schedule_flush(now + URGENT_FLUSH_DELAY);
         let lacks_records = sequences
@@ -98,7 +141,7 @@ impl Backbone {
 
     /// The own record is left out, so that the receiver returns the copy that it holds.
     fn build_summary(&self, receiver: KioskId, is_reply: bool) -> Outgoing {
-        let sequences = self.iter_shared_sequences(receiver).filter(|entry| entry.0 != self.kiosk);
+        let sequences = self.map.iter_sequences().filter(|entry| entry.0 != self.kiosk);
         (
             receiver,
             Priority::Discovery,
@@ -106,12 +149,25 @@ impl Backbone {
         )
     }
 
-    fn store_record(&mut self, now: Instant, record: &KioskRecord, is_urgent: bool) {
-        if !self.map.insert(now, record) {
-            return;
+    fn store_record(&mut self, now: Instant, origin: Origin, is_urgent: bool) {
+        let kiosk = origin.record.kiosk;
+        let needs_identity =
+            self.map.get_origin(kiosk).is_none_or(|known| known.identity != origin.identity);
+        if self.map.insert(now, origin) {
+            self.queue_record(now, kiosk, PendingRecord { is_urgent, needs_identity });
         }
+    }
+
+    fn queue_record(
+        &mut self,
+        now: Instant,
+        kiosk: KioskId,
+        PendingRecord { is_urgent, needs_identity }: PendingRecord,
+    ) {
         for adjacency in &mut self.adjacencies.entries {
-            *adjacency.pending_records.entry(record.kiosk).or_default() |= is_urgent;
+            let pending = adjacency.pending_records.entry(kiosk).or_default();
+            pending.is_urgent |= is_urgent;
+            pending.needs_identity |= needs_identity || adjacency.summary_at <= now;
         }
         self.schedule_flush(now + if is_urgent { URGENT_FLUSH_DELAY } else { BATCH_FLUSH_DELAY });
         self.handle_map_change(now, is_urgent);
@@ -132,17 +188,18 @@ impl Backbone {
                 continue;
             }
             let receiver = adjacency.kiosk;
-            for _ in 0..UPDATES_PER_FLUSH {
-                let records: Vec<KioskRecord> =
-                    std::iter::from_fn(|| adjacency.pending_records.pop_first())
-                        .filter_map(|(kiosk, is_urgent)| {
-                            Some(KioskRecord { is_urgent, ..self.map.get_record(kiosk)? })
-                        })
-                        .take(RECORDS_PER_UPDATE)
-                        .collect();
-                if !records.is_empty() {
-                    output.push((receiver, Priority::Discovery, Control::MapUpdate(records)));
-                }
+            // A record is of use only together with those on the path to its kiosk.
+            let mut kiosks = Vec::from_iter(adjacency.pending_records.keys().copied());
+            kiosks.sort_by_cached_key(|kiosk| self.map.get_distance(&self.tree, *kiosk));
+            for chunk in kiosks.chunks(RECORDS_PER_UPDATE).take(UPDATES_PER_FLUSH) {
+                let records = chunk.iter().filter_map(|kiosk| {
+                    let PendingRecord { is_urgent, needs_identity } =
+                        adjacency.pending_records.remove(kiosk)?;
+                    let origin = self.map.get_origin(*kiosk)?;
+                    let identity = needs_identity.then_some(origin.identity);
+                    Some(KioskRecord { is_urgent, identity, ..origin.record.clone() })
+                });
+                output.push((receiver, Priority::Discovery, Control::MapUpdate(records.collect())));
             }
             let has_backlog = !adjacency.pending_records.is_empty();
             if adjacency.summary_at <= now {
@@ -156,7 +213,7 @@ impl Backbone {
     }
 
     fn get_record_interval(&self) -> Duration {
-        (RECORD_INTERVAL_PER_KIOSK * self.map.get_kiosk_count() as u32).max(MIN_RECORD_INTERVAL)
+        (RECORD_INTERVAL_PER_KIOSK * self.get_kiosk_count() as u32).max(MIN_RECORD_INTERVAL)
     }
 
     /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
@@ -188,14 +245,7 @@ impl Backbone {
         self.is_record_overridden = false;
         self.next_record_at = now + self.get_record_interval();
         self.sequence = self.sequence.wrapping_add(1);
-        let record = KioskRecord {
-            kiosk: self.kiosk,
-            sequence: self.sequence,
-            boot: self.boot,
-            is_urgent,
-            edges,
-        };
-        self.store_record(now, &record, is_urgent);
+        self.store_record(now, self.sign_record(edges), is_urgent);
     }
 
     /// Whether `edges` lacks one of `advertised` whose kiosk no other path reaches.

@@ -6,8 +6,9 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::bucket_queue::BucketQueue;
+use super::origin::Origin;
 use crate::id::{Boot, Edge, KioskId, ShortId, is_sequence_newer};
-use crate::wire::control::{KioskRecord, MAX_EDGE_COUNT, Version, VicinityRecord};
+use crate::wire::control::VicinityRecord;
 
 pub(crate) const MAX_KIOSK_COUNT: usize = 8192;
 /// Edges of this cost or more cross phones.
@@ -15,6 +16,9 @@ pub(crate) const MIN_BRIDGE_COST: u8 = 5;
 /// An unreachable kiosk remains a resolver for this long, so that a short cut moves no bindings.
 const RESOLVER_RETENTION: Duration = Duration::from_secs(40);
 const MAX_VICINITY_RECORD_COUNT: usize = 256;
+/// What a path pays for an edge that its target does not list, and for crossing an uncertified kiosk.
+/// It exceeds the cost of crossing a town, so a false edge attracts only what has no other path.
+const UNVERIFIED_EDGE_PENALTY: u8 = 100;
 const UNREACHABLE: u16 = u16::MAX;
 /// The index of the kiosk that owns the map.
 const ROOT: u16 = 0;
@@ -23,15 +27,14 @@ const ROOT: u16 = 0;
 struct Entry {
     kiosk: KioskId,
     /// Absent if the kiosk is known only from the edges of others.
-    sequence: Option<u16>,
-    boot: Boot,
+    origin: Option<Box<Origin>>,
     edges: EdgeList,
     /// When the kiosk became unreachable, or was first heard of, in seconds; absent if it was
     /// reachable at the last review.
     lost_at_s: Option<u32>,
 }
 
-/// The index and the cost of each edge's target.
+/// The index and the cost of each edge's target, sorted by the target's id.
 #[derive(Debug, Default)]
 struct EdgeList(Box<[(u16, u8)]>);
 
@@ -43,7 +46,6 @@ impl EdgeList {
 
 #[derive(Debug)]
 struct VicinityEntry {
-    version: Version,
     base_sequence: u16,
     edges: EdgeList,
     expires_at: Instant,
@@ -52,22 +54,33 @@ struct VicinityEntry {
 /// Shortest paths from the owner of the map, by index.
 #[derive(Debug, Default)]
 pub(crate) struct PathTree {
-    /// The distance and the predecessor of each kiosk.
-    nodes: Vec<(u16, u16)>,
+    nodes: Vec<TreeNode>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct TreeNode {
+    /// The path's cost with its penalties.
+    weight: u16,
+    /// The same without them.
+    distance: u16,
+    predecessor: u16,
 }
 
 impl PathTree {
     pub fn get_reachable_count(&self) -> usize {
-        self.nodes.iter().filter(|node| node.0 != UNREACHABLE).count()
+        self.nodes.iter().filter(|node| node.weight != UNREACHABLE).count()
     }
 
     fn get_distance(&self, index: u16) -> Option<u16> {
-        self.nodes.get(usize::from(index)).map(|node| node.0).filter(|d| *d != UNREACHABLE)
+        self.nodes
+            .get(usize::from(index))
+            .filter(|node| node.weight != UNREACHABLE)
+            .map(|node| node.distance)
     }
 }
 
 #[derive(Debug)]
-pub(crate) struct KioskMap {
+pub(super) struct KioskMap {
     entries: Vec<Entry>,
     /// The index of each kiosk, sorted by id. Also the ring of resolvers.
     ring: Vec<(KioskId, u16)>,
@@ -82,8 +95,17 @@ impl KioskMap {
         map
     }
 
-    pub fn get_kiosk_count(&self) -> usize {
+    /// The kiosks that have a record or are the target of an edge.
+    pub fn get_entry_count(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn iter_origins(&self) -> impl Iterator<Item = &Origin> {
+        self.entries.iter().filter_map(|entry| entry.origin.as_deref())
+    }
+
+    pub fn iter_origins_mut(&mut self) -> impl Iterator<Item = &mut Origin> {
+        self.entries.iter_mut().filter_map(|entry| entry.origin.as_deref_mut())
     }
 
     pub fn contains(&self, kiosk: KioskId) -> bool {
@@ -91,14 +113,16 @@ impl KioskMap {
     }
 
     pub fn get_sequence(&self, kiosk: KioskId) -> Option<u16> {
-        self.get_entry(self.find_index(kiosk)?).sequence
+        Some(self.get_origin(kiosk)?.record.sequence)
     }
 
-    pub fn get_record(&self, kiosk: KioskId) -> Option<KioskRecord> {
-        let entry = self.get_entry(self.find_index(kiosk)?);
-        let edges = entry.edges.iter().map(|(target, cost)| (self.get_entry(target).kiosk, cost));
-        let (sequence, boot) = (entry.sequence?, entry.boot);
-        Some(KioskRecord { kiosk, sequence, boot, is_urgent: false, edges: edges.collect() })
+    pub fn get_origin(&self, kiosk: KioskId) -> Option<&Origin> {
+        self.get_entry(self.find_index(kiosk)?).origin.as_deref()
+    }
+
+    pub fn get_origin_mut(&mut self, kiosk: KioskId) -> Option<&mut Origin> {
+        let index = self.find_index(kiosk)?;
+        self.entries[usize::from(index)].origin.as_deref_mut()
     }
 
     /// The edges of the owner's own record.
@@ -113,56 +137,42 @@ impl KioskMap {
 
     /// The kiosks that have a record, and its sequence number, sorted by id.
     pub fn iter_sequences(&self) -> impl Iterator<Item = (KioskId, u16)> {
-        self.ring
-            .iter()
-            .filter_map(|&(kiosk, index)| Some((kiosk, self.get_entry(index).sequence?)))
+        self.ring.iter().filter_map(|&(kiosk, index)| {
+            Some((kiosk, self.get_entry(index).origin.as_ref()?.record.sequence))
+        })
     }
 
-    /// Stores `record`. Returns false if the map is full.
-    pub fn insert(&mut self, now: Instant, record: &KioskRecord) -> bool {
-        let Some(index) = self.add_kiosk(now, record.kiosk) else { return false };
-        let edges = self.build_edge_list(now, &record.edges);
-        let entry = &mut self.entries[usize::from(index)];
-        (entry.sequence, entry.boot, entry.edges) = (Some(record.sequence), record.boot, edges);
-        if self
-            .vicinity
-            .get(&index)
-            .is_some_and(|known| is_sequence_newer(record.sequence, known.base_sequence))
-        {
+    /// Stores `origin` and its record. Returns false if the map is full.
+    pub fn insert(&mut self, now: Instant, origin: Origin) -> bool {
+        let Some(index) = self.add_kiosk(now, origin.record.kiosk) else { return false };
+        let is_replaced =
+            |known: &VicinityEntry| is_sequence_newer(origin.record.sequence, known.base_sequence);
+        if self.vicinity.get(&index).is_some_and(is_replaced) {
             self.vicinity.remove(&index);
         }
+        let edges = self.build_edge_list(now, &origin.record.edges);
+        let entry = &mut self.entries[usize::from(index)];
+        (entry.origin, entry.edges) = (Some(Box::new(origin)), edges);
         true
     }
 
-    /// Stores `record` until `expires_at`. Returns false if it is not new or finds no space.
+    /// Stores `record` until `expires_at`. Returns false if it finds no space.
     pub fn insert_vicinity_record(
         &mut self,
         now: Instant,
         record: &VicinityRecord,
         expires_at: Instant,
     ) -> bool {
-        let Some(index) = self.add_kiosk(now, record.kiosk) else { return false };
-        let sequence = self.get_entry(index).sequence;
-        let is_outdated =
-            sequence.is_some_and(|known| is_sequence_newer(known, record.base_sequence));
-        let is_accepted = !is_outdated
-            && match self.vicinity.get(&index) {
-                Some(known) => record.version.replaces(known.version),
-                None => index == ROOT || self.vicinity.len() < MAX_VICINITY_RECORD_COUNT,
-            };
-        if is_accepted {
-            let edges = self.build_edge_list(now, &record.edges);
-            self.vicinity.insert(
-                index,
-                VicinityEntry {
-                    version: record.version,
-                    base_sequence: record.base_sequence,
-                    edges,
-                    expires_at,
-                },
-            );
+        let Some(index) = self.find_index(record.kiosk) else { return false };
+        let has_space = index == ROOT
+            || self.vicinity.contains_key(&index)
+            || self.vicinity.len() < MAX_VICINITY_RECORD_COUNT;
+        if has_space {
+            let (edges, base_sequence) =
+                (self.build_edge_list(now, &record.edges), record.base_sequence);
+            self.vicinity.insert(index, VicinityEntry { base_sequence, edges, expires_at });
         }
-        is_accepted
+        has_space
     }
 
     /// Drops the expired vicinity records, and returns whether there were any.
@@ -180,11 +190,9 @@ impl KioskMap {
     }
 
     fn build_edge_list(&mut self, now: Instant, edges: &[(KioskId, u8)]) -> EdgeList {
-        let edges = edges.iter().take(MAX_EDGE_COUNT);
+        let edges = edges.iter();
         EdgeList(
-            edges
-                .filter_map(|&(kiosk, cost)| Some((self.add_kiosk(now, kiosk)?, cost.max(1))))
-                .collect(),
+            edges.filter_map(|&(kiosk, cost)| Some((self.add_kiosk(now, kiosk)?, cost))).collect(),
         )
     }
 
@@ -201,8 +209,7 @@ impl KioskMap {
         self.ring.insert(position, (kiosk, index));
         self.entries.push(Entry {
             kiosk,
-            sequence: None,
-            boot: Boot(0),
+            origin: None,
             edges: EdgeList::default(),
             lost_at_s: Some(get_seconds(now)),
         });
@@ -228,8 +235,8 @@ impl KioskMap {
             }
         }
         for entry in self.entries.iter().filter(is_kept) {
-            if let Some(record) = self.get_record(entry.kiosk) {
-                map.insert(now, &record);
+            if let Some(origin) = &entry.origin {
+                map.insert(now, Origin::clone(origin));
             }
         }
         *self = map;
@@ -268,28 +275,39 @@ impl KioskMap {
         last_index: Option<u16>,
         get_edges: impl Fn(u16) -> &'a EdgeList,
     ) -> PathTree {
-        let mut nodes = vec![(UNREACHABLE, ROOT); self.entries.len()];
-        nodes[usize::from(ROOT)].0 = 0;
+        let root = TreeNode { weight: 0, distance: 0, predecessor: ROOT };
+        let mut nodes = vec![TreeNode { weight: UNREACHABLE, ..root }; self.entries.len()];
+        nodes[usize::from(ROOT)] = root;
         let mut queue = BucketQueue::new(self.entries.len());
         let mut own_edges =
             own_edges.filter_map(|(kiosk, cost)| Some((self.find_index(kiosk)?, cost)));
         queue.push(0, ROOT);
-        while let Some((distance, index)) = queue.pop() {
-            if distance > nodes[usize::from(index)].0 {
+        while let Some((weight, index)) = queue.pop() {
+            let node = nodes[usize::from(index)];
+            if weight > node.weight {
                 continue;
             }
             if Some(index) == last_index {
                 break;
             }
             let entry = self.get_entry(index);
+            let is_certified = entry.origin.as_ref().is_some_and(|origin| origin.is_certified);
             let relax = |(target, cost): (u16, u8)| {
-                let candidate = distance.saturating_add(cost.into());
-                let is_failed = |failed: &Edge| {
-                    failed.has_same_ends(Edge::new(entry.kiosk, self.get_entry(target).kiosk))
-                };
-                if candidate < nodes[usize::from(target)].0 && !failed_edges.iter().any(is_failed) {
-                    nodes[usize::from(target)] = (candidate, index);
-                    queue.push(candidate, target);
+                let (known, next) = (&mut nodes[usize::from(target)], self.get_entry(target));
+                let is_failed = |failed: &Edge| failed.excludes(Edge::new(entry.kiosk, next.kiosk));
+                if weight.saturating_add(cost.into()) >= known.weight
+                    || (index != ROOT && next.origin.is_none())
+                    || failed_edges.iter().any(is_failed)
+                {
+                    return;
+                }
+                let is_verified = index == ROOT || is_certified && self.has_edge(target, index);
+                let penalty = if is_verified { 0 } else { UNVERIFIED_EDGE_PENALTY };
+                let weight = weight.saturating_add(cost.saturating_add(penalty).into());
+                if weight < known.weight {
+                    let distance = node.distance.saturating_add(cost.into());
+                    *known = TreeNode { weight, distance, predecessor: index };
+                    queue.push(weight, target);
                 }
             };
             if index == ROOT {
@@ -310,6 +328,8 @@ impl KioskMap {
         while let Some(index) = stack.pop() {
             for (target, cost) in self.get_current_edges(index).iter() {
                 if cost < MIN_BRIDGE_COST
+                    && !is_member[usize::from(target)]
+                    && self.has_edge(target, index)
                     && !std::mem::replace(&mut is_member[usize::from(target)], true)
                 {
                     stack.push(target);
@@ -323,23 +343,25 @@ impl KioskMap {
         tree.get_distance(self.find_index(kiosk)?)
     }
 
-    /// The length of the path to `kiosk`, and its kiosks from `kiosk` back to the first hop.
+    /// The weight of the path to `kiosk`, and its kiosks from `kiosk` back to the first hop.
     pub fn find_path(
         &self,
         tree: &PathTree,
         kiosk: KioskId,
     ) -> Option<(u16, impl Iterator<Item = KioskId> + Clone)> {
         let index = self.find_index(kiosk)?;
-        let distance = tree.get_distance(index)?;
-        let indexes =
-            std::iter::successors(Some(index), |index| Some(tree.nodes[usize::from(*index)].1));
+        tree.get_distance(index)?;
+        let indexes = std::iter::successors(Some(index), |index| {
+            Some(tree.nodes[usize::from(*index)].predecessor)
+        });
         let path =
             indexes.take_while(|index| *index != ROOT).map(|index| self.get_entry(index).kiosk);
-        Some((distance, path))
+        Some((tree.nodes[usize::from(index)].weight, path))
     }
 
     /// The reachable kiosks in ring order from `key`, each with its boot number. With `retained_at`,
-    /// also those that became unreachable less than [`RESOLVER_RETENTION`] before it.
+    /// also those that became unreachable less than [`RESOLVER_RETENTION`] before it. If one of them
+    /// is certified, only those are: a new key could choose its position.
     pub fn iter_successors(
         &self,
         tree: &PathTree,
@@ -353,20 +375,35 @@ impl KioskMap {
         };
         let reachable = (after.iter().chain(before))
             .filter(move |slot| tree.get_distance(slot.1).is_some() || is_retained(slot.1));
-        reachable.map(|&(kiosk, index)| (kiosk, self.get_entry(index).boot))
+        let origins = reachable.filter_map(|slot| self.get_entry(slot.1).origin.as_deref());
+        let has_certified = origins.clone().any(|origin| origin.is_certified);
+        let eligible = origins.filter(move |origin| origin.is_certified == has_certified);
+        eligible.map(|origin| (origin.record.kiosk, origin.record.boot))
     }
 
     pub fn get_size_bytes(&self) -> usize {
         let edge_bytes: usize = self.entries.iter().map(|entry| size_of_val(&*entry.edges.0)).sum();
+        let get_origin_bytes = |it: &Origin| size_of::<Origin>() + size_of_val(&*it.record.edges);
         edge_bytes
+            + self.iter_origins().map(get_origin_bytes).sum::<usize>()
             + self.entries.len()
-                * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<(u16, u16)>())
+                * (size_of::<Entry>() + size_of::<(KioskId, u16)>() + size_of::<TreeNode>())
             + self.vicinity.len() * size_of::<(u16, VicinityEntry)>()
     }
 
     fn find_index(&self, kiosk: KioskId) -> Option<u16> {
         let position = self.ring.binary_search_by_key(&kiosk, |slot| slot.0).ok()?;
         Some(self.ring[position].1)
+    }
+
+    /// Whether the record or the vicinity record of the kiosk at `index` lists the one at `target`.
+    fn has_edge(&self, index: u16, target: u16) -> bool {
+        let kiosk = self.get_entry(target).kiosk;
+        let is_listed = |edges: &EdgeList| {
+            edges.0.binary_search_by_key(&kiosk, |edge| self.get_entry(edge.0).kiosk).is_ok()
+        };
+        is_listed(&self.get_entry(index).edges)
+            || self.vicinity.get(&index).is_some_and(|entry| is_listed(&entry.edges))
     }
 
     fn get_current_edges(&self, index: u16) -> &EdgeList {

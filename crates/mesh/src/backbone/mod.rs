@@ -5,6 +5,7 @@ mod adjacency;
 mod bucket_queue;
 mod flooding;
 mod map;
+mod origin;
 mod routes;
 mod vicinity;
 
@@ -16,10 +17,13 @@ use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
 pub(crate) use self::flooding::Outgoing;
 use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
+use self::origin::Origin;
+use crate::MeshConfig;
 use crate::id::{Boot, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
 use crate::timer::schedule_earliest;
-use crate::wire::control::{Advertisement, Offer};
+use crate::wire::control::{Advertisement, KioskRecord, Offer};
+use crate::wire::signed::UNSIGNED;
 
 /// How many kiosks hold each phone's binding.
 pub(crate) const RESOLVER_COUNT: usize = 2;
@@ -38,6 +42,7 @@ const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 pub(crate) struct Backbone {
+    config: MeshConfig,
     kiosk: KioskId,
     boot: Boot,
     map: KioskMap,
@@ -57,16 +62,18 @@ pub(crate) struct Backbone {
     is_record_overridden: bool,
     next_record_at: Instant,
     urgent_bucket: TokenBucket,
-    vicinity_sequence: u16,
+    vicinity_sequence: u32,
     vicinity_bucket: TokenBucket,
     flush_at: Option<Instant>,
     review_at: Option<Instant>,
 }
 
 impl Backbone {
-    pub fn new(now: Instant, kiosk: KioskId, boot: Boot) -> Self {
+    pub fn new(now: Instant, config: &MeshConfig, boot: Boot) -> Self {
+        let kiosk = config.address.into();
         let map = KioskMap::new(now, kiosk);
-        Self {
+        let mut backbone = Self {
+            config: config.clone(),
             kiosk,
             boot,
             tree: map.compute_tree(std::iter::empty()),
@@ -85,7 +92,33 @@ impl Backbone {
             vicinity_bucket: TokenBucket::default(),
             flush_at: None,
             review_at: None,
+        };
+        backbone.map.insert(now, backbone.sign_record(Vec::new()));
+        backbone
+    }
+
+    /// Verifies the known credentials again, and floods the one in `config`.
+    pub fn set_certification(&mut self, now: Instant, config: &MeshConfig) {
+        self.config = config.clone();
+        for origin in self.map.iter_origins_mut() {
+            origin.accept_credential(origin.identity, config.ledger_key);
         }
+        self.is_record_overridden = true;
+        self.handle_map_change(now, true);
+    }
+
+    fn sign_record(&self, edges: Vec<(KioskId, u8)>) -> Origin {
+        let Self { kiosk, sequence, boot, ref config, .. } = *self;
+        let record = KioskRecord {
+            kiosk,
+            sequence,
+            boot,
+            is_urgent: false,
+            edges,
+            signature: UNSIGNED,
+            identity: None,
+        };
+        Origin::new(config.get_public_identity(), config.ledger_key, record.sign(&config.identity))
     }
 
     pub fn is_settled(&self, now: Instant) -> bool {
@@ -174,7 +207,7 @@ impl Backbone {
     }
 
     pub fn get_kiosk_count(&self) -> usize {
-        self.map.get_kiosk_count()
+        self.map.iter_origins().count()
     }
 
     /// The cost of the shortest path to `kiosk`.
@@ -225,7 +258,7 @@ impl Backbone {
     /// Recomputes what derives from the map.
     fn review_map(&mut self, now: Instant) {
         self.update_tree(now, Duration::ZERO);
-        let is_crowded = self.map.get_kiosk_count() > MAX_KIOSK_COUNT * 7 / 8;
+        let is_crowded = self.map.get_entry_count() > MAX_KIOSK_COUNT * 7 / 8;
         let retention_us = if is_crowded { 0 } else { UNREACHABLE_RETENTION.as_micros() as u64 };
         if self.map.remove_unreachable(now, &self.tree, Instant(now.0.saturating_sub(retention_us)))
         {

@@ -59,6 +59,29 @@ impl Backbone {
         adjacency.link
     }
 
+    /// Writes a route to `target` that does not start on `avoided_link` into `detour`, and returns
+    /// its first link.
+    pub fn route_around(
+        &self,
+        target: KioskId,
+        avoided_link: Option<LinkId>,
+        detour: &mut Detour,
+    ) -> Option<LinkId> {
+        let usable =
+            self.adjacencies.iter_live().filter(|adjacency| adjacency.link != avoided_link);
+        let own_edges = usable.map(|adjacency| (adjacency.kiosk, adjacency.cost));
+        let route = self.map.compute_route(own_edges, &detour.failed_edges, target);
+        detour.route = route.filter(|route| route.len() <= MAX_ROUTE_LENGTH)?;
+        let adjacency = self.adjacencies.find_live(detour.route.pop()?)?;
+        detour.bridge = adjacency.is_bridge().then_some(Edge::new(self.kiosk, adjacency.kiosk));
+        adjacency.link
+    }
+
+    pub fn has_route_without(&self, target: KioskId, avoided: KioskId) -> bool {
+        let own_edges = self.adjacencies.iter_live_edges();
+        self.map.compute_route(own_edges, &[Edge::new(avoided, avoided)], target).is_some()
+    }
+
     /// If the queue toward `next` takes longer than another path, writes that path into `packet` and
     /// returns its first kiosk.
     fn avoid_congestion(
@@ -108,7 +131,9 @@ impl Backbone {
     ) -> bool {
         let predecessors = route.clone().skip(1).chain([self.kiosk.into()]);
         !detour.failed_edges.is_empty()
-            && predecessors.zip(route).any(|(from, to)| detour.has_failed(Edge::new(from, to)))
+            && predecessors.zip(route).any(|(from, to)| {
+                detour.failed_edges.iter().any(|it| it.excludes(Edge::new(from, to)))
+            })
     }
 
     /// Writes a route that avoids the failed edges into `packet`, and returns its first kiosk.

@@ -11,7 +11,8 @@ use super::adjacency::{Adjacency, LINK_COST};
 use super::{Backbone, Outgoing};
 use crate::Priority;
 use crate::id::KioskId;
-use crate::wire::control::{Control, Version, VicinityRecord};
+use crate::wire::control::{Control, VicinityRecord};
+use crate::wire::signed::UNSIGNED;
 
 /// The adjacencies that a vicinity record crosses.
 const VICINITY_HOP_COUNT: u8 = 5;
@@ -30,14 +31,17 @@ impl Backbone {
         record: &VicinityRecord,
         output: &mut Vec<Outgoing>,
     ) -> bool {
-        if record.kiosk == self.kiosk || !self.store_vicinity_record(now, record) {
+        let origin = self.map.get_origin_mut(record.kiosk).filter(|_| record.kiosk != self.kiosk);
+        if !origin.is_some_and(|origin| origin.accept_vicinity_record(now, record))
+            || !self.store_vicinity_record(now, record)
+        {
             return false;
         }
         self.tree_stale_since.get_or_insert(now);
         self.schedule_review(now);
         if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
             // The originator and the sender have sent the record to their own neighbors.
-            let sender_edges = self.map.get_record(sender).map_or_else(Vec::new, |r| r.edges);
+            let sender_edges = self.map.get_origin(sender).map_or(&[][..], |it| &it.record.edges);
             let sender_links = sender_edges.iter().filter(|edge| edge.1 == LINK_COST);
             let covered = record.edges.iter().chain(sender_links);
             let has_record = |kiosk| kiosk == sender || covered.clone().any(|edge| edge.0 == kiosk);
@@ -69,11 +73,14 @@ impl Backbone {
         self.vicinity_sequence = self.vicinity_sequence.wrapping_add(1);
         let record = VicinityRecord {
             kiosk: self.kiosk,
-            version: Version { boot: self.boot, sequence: self.vicinity_sequence },
+            boot: self.boot,
+            sequence: self.vicinity_sequence,
             base_sequence: self.sequence,
             hop_limit: VICINITY_HOP_COUNT - 1,
             edges,
-        };
+            signature: UNSIGNED,
+        }
+        .sign(&self.config.identity);
         self.store_vicinity_record(now, &record);
         self.send_vicinity_record(&record, |_| false, output);
     }

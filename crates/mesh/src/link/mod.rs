@@ -18,7 +18,7 @@ use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
 use self::estimator::{RadioEstimator, RttEstimator};
 use self::pacer::{Pacer, Tier};
 pub(crate) use self::queue::Flow;
-pub(crate) use self::receiver::Received;
+pub use self::receiver::Received;
 use self::receiver::Receiver;
 use self::scheduler::Scheduler;
 use self::sender::{Sender, WINDOW_FRAME_COUNT};

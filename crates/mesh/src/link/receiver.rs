@@ -13,7 +13,7 @@ const MAX_REASSEMBLY_BYTES: usize = MAX_PACKET_BYTES + 32 * 1024;
 
 /// A complete message from a neighbor.
 #[derive(Debug)]
-pub(crate) enum Received {
+pub enum Received {
     Link(LinkMessage),
     Packet(Packet),
     Invalid(WireError),

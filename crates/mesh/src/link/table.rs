@@ -9,6 +9,7 @@ use super::estimator::RadioEstimator;
 use super::pacer::Tier;
 use super::{Flow, Link, Received, SessionError};
 use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
+use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
@@ -30,6 +31,7 @@ pub(crate) struct Neighbor {
     /// Present if the neighbor is a kiosk.
     pub kiosk: Option<KioskId>,
     pub is_radio: bool,
+    pub authentication: Authentication,
     /// The neighbor's latest advertisement.
     pub advertisement: Advertisement,
     /// Whether a registration came from this neighbor since this node's path last changed.
@@ -61,7 +63,7 @@ struct Slot {
 
 #[derive(Debug)]
 pub(crate) struct LinkTable {
-    hello: LinkMessage,
+    pub hello: LinkMessage,
     slots: Vec<Slot>,
     /// The id of each slot, apart from it so that a search reads one cache line.
     ids: Vec<LinkId>,
@@ -263,6 +265,7 @@ impl LinkTable {
             kiosk: (kind == NodeKind::Kiosk).then(|| address.into()),
             is_radio: slot.kind == LinkKind::Radio,
             advertisement: Advertisement::default(),
+            authentication: Authentication::Claimed,
             is_child: false,
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
@@ -274,9 +277,13 @@ impl LinkTable {
         self.find_slot(id)?.neighbor.as_mut()
     }
 
-    /// The neighbors whose links are usable.
+    /// The neighbors whose links are usable, and whose addresses are believed.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
-        self.slots.iter().filter(|slot| !slot.is_stalled).filter_map(|slot| slot.neighbor.as_ref())
+        self.slots
+            .iter()
+            .filter(|slot| !slot.is_stalled)
+            .filter_map(|slot| slot.neighbor.as_ref())
+            .filter(|neighbor| neighbor.authentication != Authentication::Distrusted)
     }
 
     pub fn iter_radio_neighbors(&self) -> impl Iterator<Item = &Neighbor> {

@@ -20,9 +20,16 @@ impl Mesh {
             Role::Phone(phone) => {
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 let old_routes = phone.gradient.get_routes();
-                phone.gradient.select_routes(now, &self.links);
+                phone
+                    .gradient
+                    .select_routes(now, &self.links, |id| self.deliveries.is_avoided(now, id));
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
-                if phone.gradient.get_routes() != old_routes {
+                let routes = phone.gradient.get_routes();
+                if routes != old_routes {
+                    routes
+                        .iter()
+                        .flatten()
+                        .for_each(|route| self.challenge_neighbor(now, route.link));
                     self.update_attachment(now);
                 }
                 self.send_advertisements(now);
@@ -40,6 +47,9 @@ impl Mesh {
             }
             Role::Kiosk(kiosk) => {
                 if kiosk.backbone.update_adjacencies(now, &mut self.links) {
+                    for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
+                        self.challenge_neighbor(now, link);
+                    }
                     self.handle_attached(now);
                     self.update_attachment(now);
                     self.handle_routes_gained(now);

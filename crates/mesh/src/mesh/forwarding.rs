@@ -10,9 +10,9 @@ use super::{Mesh, Role};
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
-use crate::wire::control::Control;
+use crate::wire::control::{Control, hash_payload};
 use crate::wire::packet::{Endpoint, Packet};
-use crate::{Event, Priority, PurgeToken};
+use crate::{Arrival, Event, Locator, Priority, PurgeToken};
 
 /// A replica that arrives within this many seconds has crossed a live path.
 const MAX_LIVE_REPLICA_AGE_S: u16 = 1;
@@ -28,7 +28,11 @@ impl Mesh {
             self.links.queue_delay.add_sample(now, packet.progress.get_queue_delay());
             if packet.is_for_store() && !self.is_destination(&packet) {
                 self.accept_replica(now, link, packet);
-            } else {
+            } else if self.is_destination(&packet)
+                && packet.source.address == Some(neighbor.address)
+                || packet.is_for_store()
+                || self.deliveries.record_arrival(now, link, &packet)
+            {
                 self.route_packet(now, Some(link), packet);
             }
         }
@@ -63,15 +67,17 @@ impl Mesh {
         if self.is_source(&packet) && packet.replica.is_none() {
             packet.source = self.get_endpoint();
         }
-        let link = self.find_direct_link(packet.destination, self.is_source(&packet)).or_else(
-            || match self.role {
-                _ if !self.config.options.relay => None,
-                Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
-                Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
-            },
-        );
+        let direct_link = self.find_direct_link(packet.destination, self.is_source(&packet));
+        let is_awaited = direct_link.is_none() && self.challenge_destination(now, &packet);
+        let link = direct_link.or_else(|| self.follow_bypass_route(now, ingress, &packet));
+        let link = link.or_else(|| match self.role {
+            _ if is_awaited || !self.config.options.relay => None,
+            Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
+            Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
+        });
         // Where routes fail often, an urgent packet cannot wait to learn whether its own does.
         if packet.is_urgent
+            && !is_awaited
             && (link.is_none()
                 || packet.is_local && link != self.find_direct_link(packet.destination, true))
             && self.replicator.is_hedging_useful(now)
@@ -84,7 +90,7 @@ impl Mesh {
                 if std::mem::take(&mut packet.is_replicated_here) && packet.held_since.is_some() {
                     self.replicator.mark_routed(&packet);
                 }
-                self.enqueue_packet(now, link, ingress, packet)
+                self.forward_packet(now, link, ingress, packet)
             }
             None => self.hold_packet(now, packet),
         }
@@ -125,21 +131,22 @@ impl Mesh {
 
     fn deliver(&mut self, now: Instant, packet: Packet) {
         let is_replicated = packet.replica.is_some();
-        if is_replicated {
-            if !self.replicator.record_delivery(&packet) {
-                return;
-            }
-            self.purge(now, PurgeToken::from_payload(&packet.payload));
+        if is_replicated && !self.replicator.record_delivery(&packet) {
+            return;
         }
         if packet.is_control {
             return self.handle_control(now, &packet);
         }
         let Some(source) = packet.source.address else { return };
-        self.record_source(now, &packet);
-        self.peers.record_queue_delay(now, source, packet.progress.get_queue_delay());
-        self.peers.record_spread(now, source, packet.spread);
-        if packet.priority.is_payment() && packet.progress.hop_count > 0 {
-            self.mark_active(now);
+        self.peers.record_claim(now, source, packet.source.kiosk);
+        let arrival = Arrival {
+            locator: packet.source.kiosk.map(|kiosk| Locator { kiosk }),
+            progress: packet.progress,
+            spread: packet.spread,
+            replica_age_s: packet.replica.map(|tag| tag.age_s),
+        };
+        if packet.commitment.is_some() {
+            self.prove_delivery(now, arrival, PurgeToken::from_payload(&packet.payload));
         }
         self.statistics.delivered_count += 1;
         self.statistics.delivered_hop_count += u64::from(packet.progress.hop_count);
@@ -150,21 +157,44 @@ impl Mesh {
             payload: packet.payload,
             is_detoured,
             is_replicated,
+            arrival,
         });
     }
 
-    /// Remembers how to answer the source of `packet`.
-    pub(super) fn record_source(&mut self, now: Instant, packet: &Packet) {
-        let Some(source) = packet.source.address else { return };
-        let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
-        self.replicator.record_source(now, packet);
-        if packet.replica.is_some_and(|tag| tag.age_s > MAX_LIVE_REPLICA_AGE_S) {
-            return;
+    /// Tells the mesh that the payload of `arrival` is authentic and from `sender`. The mesh remembers
+    /// how to answer, proves the delivery to the path with `token`, and ends the replicas.
+    pub fn confirm_delivery(
+        &mut self,
+        now: Instant,
+        arrival: Arrival,
+        sender: Address,
+        token: Option<PurgeToken>,
+    ) {
+        let Arrival { locator, progress, spread, replica_age_s } = arrival;
+        let kiosk = locator.map(|locator| locator.kiosk);
+        self.peers.record_spread(now, sender, spread);
+        self.peers.record_queue_delay(now, sender, progress.get_queue_delay());
+        self.replicator.record_source(
+            now,
+            Endpoint::new(sender, kiosk),
+            replica_age_s.unwrap_or(0),
+        );
+        if replica_age_s.is_none_or(|age_s| age_s <= MAX_LIVE_REPLICA_AGE_S) {
+            self.record_location(now, sender, kiosk, Some(progress.hop_count).filter(|it| *it > 0));
         }
-        let has_new_route = self.peers.record_success(now, source, packet.source.kiosk, hop_count)
-            | self.presence.mark_present(source);
-        if has_new_route {
-            self.events.push_back(Event::Reachable(source));
+        if let Some(token) = token {
+            self.prove_delivery(now, arrival, token);
+            if progress.hop_count > 0 {
+                self.mark_active(now);
+            }
+        }
+    }
+
+    /// The part of [`Self::confirm_delivery`] that needs no authentic payload: a wrong `token` has no effect.
+    pub fn prove_delivery(&mut self, now: Instant, arrival: Arrival, token: PurgeToken) {
+        self.deliveries.confirm_delivery(now, token);
+        if arrival.replica_age_s.is_some() {
+            self.purge(now, token);
         }
     }
 
@@ -178,7 +208,8 @@ impl Mesh {
             Some(address) => neighbor.address == address && (neighbor.is_radio || is_source),
             None => neighbor.kiosk == destination.kiosk && neighbor.is_radio,
         });
-        neighbors.min_by_key(|neighbor| neighbor.is_radio).map(|neighbor| neighbor.link)
+        let proven = neighbors.filter(|neighbor| neighbor.authentication.is_proven());
+        proven.min_by_key(|neighbor| neighbor.is_radio).map(|neighbor| neighbor.link)
     }
 
     fn route_at_phone(
@@ -288,6 +319,9 @@ impl Mesh {
 
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
+        if let (Some(commitment), None) = (packet.commitment, packet.held_since) {
+            self.report_hold(now, commitment, None);
+        }
         let held_since = *packet.held_since.get_or_insert(now);
         // A route is usually repaired or found within the delay.
         if now - held_since >= REPORT_DELAY || packet.replica.is_some() {
@@ -317,7 +351,9 @@ impl Mesh {
         };
         if let Role::Kiosk(kiosk) = &mut self.role
             && packet.destination.kiosk == Some(self.id)
-            && packet.get_control().is_none_or(|control| control == Control::Ping)
+            && packet
+                .get_control()
+                .is_none_or(|control| matches!(control, Control::Announce(it, _) if it.is_ping))
         {
             kiosk.directory.add_waiter(now, destination, packet.source);
         }
@@ -327,7 +363,8 @@ impl Mesh {
         if self.is_source(packet) {
             self.report_unreachable(now, destination);
         } else if packet.source.address.is_some() {
-            let control = Control::Unreachable { destination };
+            let control =
+                Control::Unreachable { destination, payload_hash: hash_payload(&packet.payload) };
             self.send_control(now, packet.source, Priority::Discovery, &control);
         }
     }

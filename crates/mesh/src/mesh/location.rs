@@ -8,19 +8,11 @@ use super::{Mesh, Role};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
 use crate::wire::WireError;
-use crate::wire::control::{Binding, Control, LinkMessage, Registration, Version};
+use crate::wire::control::{Binding, Control, LinkMessage, Registration};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Event, Priority};
 
 impl Mesh {
-    /// Tells a phone's home kiosk to the channel peers that were last told another.
-    pub(super) fn send_announcements(&mut self, now: Instant) {
-        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
-            let destination = self.resolve_endpoint(now, peer, None);
-            self.send_control(now, destination, Priority::Upkeep, &Control::Announce);
-        }
-    }
-
     /// Leaves a host route to the phone, and passes the registration toward its kiosk.
     pub(super) fn handle_registration(
         &mut self,
@@ -30,9 +22,16 @@ impl Mesh {
         registration: Registration,
         peers: Vec<Endpoint>,
     ) {
-        let Binding { phone, kiosk, .. } = registration.binding;
+        let (phone, kiosk) = (registration.binding.get_phone(), registration.binding.kiosk);
+        if !self.search.has_route_space(now, phone, sender) {
+            self.statistics.rate_limited_count += 1;
+            return;
+        }
+        if !registration.binding.is_authentic() {
+            return self.record_error(WireError::Unauthenticated);
+        }
         let Role::Phone(own) = &self.role else {
-            return self.accept_registration(now, sender, registration, &peers);
+            return self.accept_registration(now, (link, sender), registration, &peers);
         };
         let next_link = own.gradient.find_link(&self.links, kiosk.into());
         if let Some(neighbor) = self.links.get_neighbor_mut(link) {
@@ -51,21 +50,33 @@ impl Mesh {
     fn accept_registration(
         &mut self,
         now: Instant,
-        sender: Address,
+        (link, sender): (LinkId, Address),
         registration: Registration,
         peers: &[Endpoint],
     ) {
         let Registration { binding, former_kiosks, should_publish } = registration;
-        let Binding { phone, version, .. } = binding;
+        let phone = binding.get_phone();
         let Role::Kiosk(kiosk) = &mut self.role else { return };
-        let known = kiosk.directory.get_version(now, phone);
-        if binding.kiosk != self.id
-            || known.is_some_and(|known| known != version && !version.replaces(known))
-        {
+        if binding.kiosk != self.id {
+            return;
+        }
+        let known = kiosk.directory.get_binding(now, phone);
+        if let Some(later) = known.filter(|it| *it != binding && it.sequence >= binding.sequence) {
+            // An old binding may be a replay, so it leaves no host route here.
+            self.send_control(
+                now,
+                Endpoint::new(phone, Some(self.id)),
+                Priority::Discovery,
+                &Control::Located(later),
+            );
+            if let Some(mut packet) = self.unrouted.pop_back() {
+                packet.progress.is_descending = true;
+                self.enqueue_packet(now, link, Some(link), packet);
+            }
             return;
         }
         let visitor =
-            kiosk.directory.visitors.get(now, &phone).filter(|visitor| visitor.version == version);
+            kiosk.directory.visitors.get(now, &phone).filter(|visitor| visitor.binding == binding);
         let is_new = visitor.is_none();
         let resolvers = match visitor {
             Some(visitor) => visitor.resolvers,
@@ -79,7 +90,7 @@ impl Mesh {
                     now,
                     former.into(),
                     Priority::Discovery,
-                    &Control::Moved { phone, version },
+                    &Control::Moved(binding),
                 );
             }
             if should_publish {
@@ -87,7 +98,7 @@ impl Mesh {
             }
         }
         self.add_host_route(now, phone, sender, BINDING_LIFETIME);
-        self.notify_waiters(now, phone, self.id);
+        self.notify_waiters(now, binding);
     }
 
     /// Sends visitors' bindings to the resolvers that have not confirmed them: because the phone asked
@@ -102,24 +113,18 @@ impl Mesh {
     /// A forwarding pointer that cannot be placed would break the chain from the resolvers to the
     /// phone, so the resolvers get the binding instead.
     pub(super) fn replace_failed_pointer(&mut self, now: Instant, packet: &Packet) {
-        if let Some(Control::Moved { phone, version }) = packet.get_control() {
-            self.publish_for_home(now, phone, version, packet.source);
+        if let Some(Control::Moved(binding)) = packet.get_control() {
+            self.publish_binding(now, binding);
         }
     }
 
-    /// Sends the resolvers the binding of `phone` to the kiosk `home`, once.
-    fn publish_for_home(&mut self, now: Instant, phone: Address, version: Version, home: Endpoint) {
+    /// Sends `binding` to its phone's resolvers, once.
+    fn publish_binding(&mut self, now: Instant, binding: Binding) {
         let Role::Kiosk(kiosk) = &self.role else { return };
-        for (resolver, _) in kiosk.backbone.find_resolvers(now, phone).into_iter().flatten() {
-            self.send_control(
-                now,
-                resolver.into(),
-                Priority::Upkeep,
-                &Control::Publish { phone, version },
-            );
-            if let Some(publication) = self.unrouted.back_mut() {
-                publication.source = home;
-            }
+        for (resolver, _) in
+            kiosk.backbone.find_resolvers(now, binding.get_phone()).into_iter().flatten()
+        {
+            self.send_control(now, resolver.into(), Priority::Upkeep, &Control::Publish(binding));
         }
     }
 
@@ -142,20 +147,32 @@ impl Mesh {
             return self.record_error(WireError::Malformed);
         };
         match (control, &mut self.role, packet.source.kiosk) {
-            (Control::Unreachable { destination }, ..) => self.report_unreachable(now, destination),
-            (Control::Located { phone, kiosk }, ..) => {
-                if self.peers.record_success(now, phone, Some(kiosk), None)
-                    | self.presence.mark_present(phone)
-                {
-                    self.events.push_back(Event::Reachable(phone));
+            (
+                Control::Publish(binding) | Control::Moved(binding) | Control::Located(binding),
+                ..,
+            ) if !binding.is_authentic() => self.record_error(WireError::Unauthenticated),
+            (Control::Unreachable { destination, payload_hash }, ..) => {
+                if self.presence.take_sent_payload(now, destination, payload_hash) {
+                    self.report_unreachable(now, destination);
+                }
+            }
+            (Control::Located(binding), Role::Phone(phone), _)
+                if binding.key == self.config.identity.key() =>
+            {
+                if phone.registrant.supersede_binding(now, binding) {
+                    self.register(now);
+                }
+            }
+            (Control::Located(binding), ..) => {
+                let phone = binding.get_phone();
+                if self.peers.advance_sequence(now, phone, binding.sequence) {
+                    self.record_location(now, phone, Some(binding.kiosk), None);
                 }
             }
             (Control::Departed { phone }, ..) => self.handle_departure(now, phone),
-            (Control::Ping, ..) => {
-                self.record_source(now, packet);
-                self.send_control(now, packet.source, Priority::Upkeep, &Control::Announce);
+            (Control::Announce(announcement, commitment), ..) => {
+                self.handle_announcement(now, packet, announcement, commitment)
             }
-            (Control::Announce, ..) => self.record_source(now, packet),
             (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
                 kiosk.backbone.handle_update(now, sender, records);
             }
@@ -169,11 +186,19 @@ impl Mesh {
                     self.send_control(now, sender.into(), priority, &reply);
                 }
             }
-            (Control::Publish { phone, version }, _, Some(home)) => {
-                self.store_binding(now, phone, home, version, BINDING_LIFETIME);
+            (Control::Publish(binding), Role::Kiosk(kiosk), _) => {
+                let phone = binding.get_phone();
+                let known = kiosk.directory.get_binding(now, phone);
+                if let Some(later) =
+                    known.filter(|known| *known != binding && known.sequence >= binding.sequence)
+                {
+                    let destination = Endpoint::new(phone, Some(binding.kiosk));
+                    self.send_control(now, destination, Priority::Upkeep, &Control::Located(later));
+                }
+                self.store_binding(now, binding, BINDING_LIFETIME);
                 self.send_control(
                     now,
-                    home.into(),
+                    binding.kiosk.into(),
                     Priority::Upkeep,
                     &Control::Published { phone },
                 );
@@ -181,43 +206,46 @@ impl Mesh {
             (Control::Published { phone }, Role::Kiosk(kiosk), Some(resolver)) => {
                 kiosk.confirm_publication(now, phone, resolver)
             }
-            (Control::Moved { phone, version }, Role::Kiosk(kiosk), Some(home)) => {
+            (Control::Moved(binding), Role::Kiosk(kiosk), _) => {
                 // The new home assumes that the resolvers know this kiosk as the phone's anchor.
-                let visitor = kiosk.directory.visitors.get(now, &phone);
+                let visitor = kiosk.directory.visitors.get(now, &binding.get_phone());
                 if visitor.is_some_and(|visitor| visitor.resolvers == Resolvers::default()) {
-                    self.publish_for_home(now, phone, version, packet.source);
+                    self.publish_binding(now, binding);
                 }
-                self.store_binding(now, phone, home, version, POINTER_LIFETIME);
+                self.store_binding(now, binding, POINTER_LIFETIME);
             }
             _ => self.record_error(WireError::Malformed),
         }
     }
 
-    fn store_binding(
+    /// Records an authenticated sign that `address` is reachable, at `kiosk` if given.
+    pub(super) fn record_location(
         &mut self,
         now: Instant,
-        phone: Address,
-        home: KioskId,
-        version: Version,
-        lifetime: Duration,
+        address: Address,
+        kiosk: Option<KioskId>,
+        hop_count: Option<u8>,
     ) {
-        let Role::Kiosk(kiosk) = &mut self.role else { return };
-        if kiosk.directory.insert_remote(now, Binding { phone, kiosk: home, version }, lifetime) {
-            self.search.remove_host_route(now, phone);
-            self.retry_destination(now, phone);
-            self.notify_waiters(now, phone, home);
+        if self.peers.record_success(now, address, kiosk, hop_count)
+            | self.presence.mark_present(address)
+        {
+            self.events.push_back(Event::Reachable(address));
         }
     }
 
-    fn notify_waiters(&mut self, now: Instant, phone: Address, home: KioskId) {
+    fn store_binding(&mut self, now: Instant, binding: Binding, lifetime: Duration) {
         let Role::Kiosk(kiosk) = &mut self.role else { return };
-        for waiter in kiosk.directory.take_waiters(now, phone) {
-            self.send_control(
-                now,
-                waiter,
-                Priority::Discovery,
-                &Control::Located { phone, kiosk: home },
-            );
+        if kiosk.directory.insert_remote(now, binding, lifetime) {
+            self.search.remove_host_route(now, binding.get_phone());
+            self.retry_destination(now, binding.get_phone());
+            self.notify_waiters(now, binding);
+        }
+    }
+
+    fn notify_waiters(&mut self, now: Instant, binding: Binding) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        for waiter in kiosk.directory.take_waiters(now, binding.get_phone()) {
+            self.send_control(now, waiter, Priority::Discovery, &Control::Located(binding));
         }
     }
 }

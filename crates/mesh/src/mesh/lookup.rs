@@ -34,7 +34,7 @@ impl Mesh {
         if let Some(link) = self.find_host_link(now, phone) {
             packet.progress.is_descending = true;
             packet.destination.kiosk = Some(self.id);
-            packet.detour = Default::default();
+            packet.detour.clear();
             return Step::Send(link);
         }
         let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };

@@ -1,10 +1,14 @@
 //! The mesh of one node: its inputs and outputs. The submodules hold the behaviour.
 
 mod attachment;
+mod authentication;
+mod bypass;
 mod carrying;
 mod congestion;
 mod estimate;
 mod forwarding;
+#[cfg(feature = "interception")]
+pub mod interception;
 mod location;
 mod lookup;
 mod presence;
@@ -14,11 +18,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, TokenBucket};
+use meshpay_protocol::NodeKey;
+use meshpay_protocol::codec::hash;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use self::authentication::Authenticator;
+use self::bypass::BypassState;
 use self::presence::Presence;
 use self::search::Search;
+use crate::delivery::DeliveryTracker;
+use crate::handshake::FRAME_TAG_BYTES;
 use crate::hold::HoldBuffer;
 use crate::id::{Boot, KioskId};
 use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
@@ -49,6 +59,9 @@ pub struct Mesh {
     id: KioskId,
     rng: Xoshiro256PlusPlus,
     links: LinkTable,
+    authenticator: Authenticator,
+    deliveries: DeliveryTracker,
+    bypass: BypassState,
     role: Role,
     search: Search,
     held: HoldBuffer,
@@ -64,6 +77,8 @@ pub struct Mesh {
     received: Vec<Received>,
     events: VecDeque<Event>,
     statistics: MeshStatistics,
+    #[cfg(feature = "interception")]
+    intercepted: Option<Vec<(LinkId, Received)>>,
 }
 
 impl Mesh {
@@ -71,13 +86,16 @@ impl Mesh {
     pub fn new(config: MeshConfig, seed: [u8; 32], now: Instant) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(crate::id::hash_bytes(0, &seed));
         let id = KioskId::from(config.address);
-        let role = Role::new(now, config.address, config.kind, Boot(rng.random()));
+        let role = Role::new(now, &config, Boot(rng.random()));
         let mut mesh = Self {
             replicator: Replicator::new(now, &config, rng.random()),
             links: LinkTable::new(config.address, config.kind),
             config,
             id,
             rng,
+            authenticator: Authenticator::new(hash("link-nonces", &seed).0),
+            deliveries: DeliveryTracker::default(),
+            bypass: BypassState::default(),
             role,
             search: Search::default(),
             held: HoldBuffer::default(),
@@ -89,6 +107,8 @@ impl Mesh {
             received: Vec::new(),
             events: VecDeque::new(),
             statistics: MeshStatistics::default(),
+            #[cfg(feature = "interception")]
+            intercepted: None,
         };
         mesh.update_attachment(now);
         mesh
@@ -97,13 +117,15 @@ impl Mesh {
     /// Starts using `link`. A link whose `mtu_bytes` is below [`MIN_MTU_BYTES`] is ignored.
     pub fn handle_link_up(&mut self, now: Instant, link: LinkId, kind: LinkKind, mtu_bytes: usize) {
         if mtu_bytes >= MIN_MTU_BYTES {
-            self.links.open(link, kind, mtu_bytes, self.rng.random());
+            self.authenticator.remove_link(link);
+            self.links.open(link, kind, mtu_bytes - FRAME_TAG_BYTES, self.rng.random());
             self.propagate_changes(now);
         }
     }
 
     /// Stops using `link`, and reroutes the messages that it held.
     pub fn handle_link_down(&mut self, now: Instant, link: LinkId) {
+        self.authenticator.remove_link(link);
         if let Some(neighbor) = self.links.close(link) {
             self.handle_neighbor_lost(now, neighbor);
         }
@@ -113,17 +135,12 @@ impl Mesh {
     /// Processes a frame from `link`. An invalid frame is counted in the statistics and dropped.
     pub fn handle_frame(&mut self, now: Instant, link: LinkId, bytes: &[u8]) {
         let mut received = std::mem::take(&mut self.received);
-        self.links.handle_frame(now, link, bytes, &mut received);
-        for message in received.drain(..) {
-            match message {
-                Received::Link(message) => self.handle_link_message(now, link, message),
-                Received::Packet(packet) => {
-                    self.propagate_changes(now);
-                    self.handle_packet(now, link, packet);
-                }
-                Received::Invalid(error) => self.record_error(error),
-            }
+        self.receive_frame(now, link, bytes, &mut received);
+        #[cfg(feature = "interception")]
+        if let Some(intercepted) = &mut self.intercepted {
+            intercepted.extend(received.drain(..).map(|message| (link, message)));
         }
+        received.drain(..).for_each(|message| self.handle_message(now, link, message));
         received.shrink_to(4);
         self.received = received;
         self.propagate_changes(now);
@@ -139,6 +156,8 @@ impl Mesh {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.links.handle_timeout(now);
+        self.run_authentication_timers(now);
+        self.run_bypass_timers(now);
         self.run_role_timers(now);
         self.run_search_timers(now);
         self.unrouted.extend(self.held.take_due(now));
@@ -152,6 +171,9 @@ impl Mesh {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         find_earliest([
             self.links.get_next_deadline(),
+            self.authenticator.get_next_deadline(),
+            self.deliveries.get_next_deadline(),
+            self.bypass.get_next_deadline(),
             self.role.get_next_deadline(),
             self.search.get_next_deadline(),
             self.held.get_next_deadline(),
@@ -163,7 +185,7 @@ impl Mesh {
 
     /// The next frame to transmit. It never exceeds the link's queue.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.links.poll_frame(now)
+        self.links.poll_frame(now).map(|frame| self.tag_frame(frame))
     }
 
     /// The next event for the node.
@@ -178,6 +200,7 @@ impl Mesh {
             return self.events.push_back(Event::Undeliverable { destination });
         }
         self.statistics.sent_count += 1;
+        self.presence.record_sent_payload(now, destination, &payload);
         let purge_token = carry
             .map(|carry| carry.purge_token.unwrap_or_else(|| PurgeToken::from_payload(&payload)));
         let spread = carry.unwrap_or_default().spread.max(self.peers.take_spread(now, destination));
@@ -222,9 +245,9 @@ impl Mesh {
         self.get_endpoint().kiosk.map(|kiosk| Locator { kiosk })
     }
 
-    /// Starts tracking the channel peer `address`.
-    pub fn add_peer(&mut self, address: Address, kind: NodeKind) {
-        self.peers.add(address, kind);
+    /// Starts tracking the channel peer with `key`.
+    pub fn add_peer(&mut self, key: NodeKey, kind: NodeKind) {
+        self.peers.add(key, kind);
         self.replicator.set_peer_count(self.peers.get_channel_peer_count());
     }
 
@@ -256,13 +279,28 @@ impl Mesh {
             + self.presence.get_size_bytes()
     }
 
-    fn handle_link_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
-        if let LinkMessage::Hello { address, kind } = message {
-            if address != self.config.address {
-                self.links.handle_hello(link, address, kind);
+    fn handle_message(&mut self, now: Instant, link: LinkId, message: Received) {
+        match message {
+            Received::Link(LinkMessage::Hello { address, kind }) => {
+                if address != self.config.address && self.links.get_neighbor_mut(link).is_none() {
+                    self.links.handle_hello(link, address, kind);
+                    self.handle_new_neighbor(now, link);
+                }
             }
-            return;
+            Received::Link(LinkMessage::Identity { identity, nonce }) => {
+                self.handle_identity(now, link, identity, nonce)
+            }
+            Received::Link(LinkMessage::Proof(proof)) => self.handle_proof(now, link, proof),
+            Received::Link(message) => self.handle_link_message(now, link, message),
+            Received::Packet(packet) => {
+                self.propagate_changes(now);
+                self.handle_packet(now, link, packet);
+            }
+            Received::Invalid(error) => self.record_error(error),
         }
+    }
+
+    fn handle_link_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
         let neighbor = self.links.get_neighbor_mut(link);
         let is_accepted =
             self.config.options.relay || matches!(message, LinkMessage::Replication(_));
@@ -275,6 +313,9 @@ impl Mesh {
             self.links.has_changed = true;
             return;
         }
+        if let LinkMessage::Delivered(token) = message {
+            return self.handle_delivery_proof(now, sender, token);
+        }
         if !self.links.admit_request(now, link) {
             self.statistics.rate_limited_count += 1;
             return;
@@ -285,13 +326,19 @@ impl Mesh {
                 self.handle_registration(now, link, sender, registration, peers)
             }
             LinkMessage::Lost(phones) => self.handle_phones_lost(now, sender, phones),
+            LinkMessage::Held(commitment) => self.report_hold(now, commitment, Some(sender)),
             LinkMessage::PathChanged => self.handle_path_changed(now, link),
             LinkMessage::Query(query) => self.handle_query(now, link, sender, query),
-            LinkMessage::Reply { id, target } => self.handle_reply(now, sender, id, target),
+            LinkMessage::Reply { id, proof } => self.handle_reply(now, sender, id, proof),
             LinkMessage::Replication(message) => {
                 self.replicator.handle_message(now, &mut self.links, link, message)
             }
-            LinkMessage::Hello { .. } | LinkMessage::Advertisement(_) | LinkMessage::Probe => {}
+            LinkMessage::Hello { .. }
+            | LinkMessage::Identity { .. }
+            | LinkMessage::Proof(_)
+            | LinkMessage::Delivered(_)
+            | LinkMessage::Advertisement(_)
+            | LinkMessage::Probe => {}
         }
     }
 
@@ -305,10 +352,12 @@ impl Mesh {
             match change {
                 LinkChange::Usable { neighbor, is_new } => {
                     let (link, address) = (neighbor.link, neighbor.address);
-                    self.peers.clear_failure(now, address);
-                    self.presence.mark_present(address);
-                    self.events.push_back(Event::Reachable(address));
-                    self.retry_held(address);
+                    if neighbor.authentication.is_proven() {
+                        self.handle_neighbor_reachable(now, address);
+                    } else if !self.authenticator.has_handshake(link) {
+                        self.events.push_back(Event::Reachable(address));
+                        self.retry_held(address);
+                    }
                     if neighbor.is_radio {
                         self.replicator.open_session(now, &mut self.links, link, address, is_new);
                         // A new session on the uplink: the neighbor may have lost its host routes.

@@ -3,18 +3,24 @@
 //!
 //! A phone names its channel peers in each registration. Its home kiosk tells them when the phone
 //! departs and when it registers again. Pings cover a lost notice, and a peer that never attached.
+//!
+//! A notice is not authenticated, so a ping tests it. An announcement is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
+use meshpay_protocol::codec::hash;
 use rand::RngExt;
 
 use super::{Mesh, Role};
 use crate::Priority;
+use crate::expiring_map::ExpiringMap;
 use crate::timer::{find_earliest, schedule_earliest};
-use crate::wire::control::{Control, LinkMessage};
+use crate::wire::WireError;
+use crate::wire::control::{Announcement, Control, LinkMessage, hash_payload};
+use crate::wire::packet::Packet;
 
 /// A phone that neither registers again nor leaves a forwarding pointer within this time has departed.
 const DEPARTURE_DELAY: Duration = Duration::from_secs(2);
@@ -27,6 +33,12 @@ const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
 const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
 /// The first interval if the peer's return will be reported, by its kiosk or by itself.
 const DEPARTED_PING_INTERVAL: Duration = Duration::from_secs(40);
+/// A peer that answers this soon after a notice of its departure has not departed.
+const REFUTATION_TIME: Duration = Duration::from_secs(2);
+/// For this long after that, notices of the same peer are ignored.
+const NOTICE_EMBARGO: Duration = Duration::from_secs(600);
+/// How long after it has sent a message a node believes a report that it found no route.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A channel peer that must be heard before its pings stop.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +56,10 @@ pub(super) struct Presence {
     has_attached: bool,
     /// The visitors to which a kiosk has lost its path, and when each counts as departed.
     departures: VecDeque<(Instant, Address)>,
+    /// The peers of which a notice is being tested, or has been refuted.
+    notices: ExpiringMap<Address, (), 8192>,
+    /// The destinations and payload hashes of this node's recent messages.
+    sent_payloads: ExpiringMap<(Address, [u8; 4]), (), 4096>,
 }
 
 impl Presence {
@@ -54,6 +70,25 @@ impl Presence {
     /// Records that `peer` is reachable. Returns whether it was absent.
     pub fn mark_present(&mut self, peer: Address) -> bool {
         self.suspects.remove(&peer).is_some_and(|suspect| suspect.is_absent)
+    }
+
+    pub fn record_sent_payload(&mut self, now: Instant, destination: Address, payload: &[u8]) {
+        self.sent_payloads.insert(
+            now,
+            (destination, hash_payload(payload)),
+            (),
+            now + REPORT_TIMEOUT,
+        );
+    }
+
+    /// Whether this node has recently sent that payload to `destination`, and has no report of it yet.
+    pub fn take_sent_payload(
+        &mut self,
+        now: Instant,
+        destination: Address,
+        payload_hash: [u8; 4],
+    ) -> bool {
+        self.sent_payloads.remove(now, &(destination, payload_hash)).is_some()
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -91,7 +126,78 @@ impl Mesh {
 
     /// Handles a notice from the home kiosk of `peer`.
     pub(super) fn handle_departure(&mut self, now: Instant, peer: Address) {
-        self.mark_absent(now, peer, DEPARTED_PING_INTERVAL);
+        if self.peers.is_phone(peer)
+            && !self.is_absent(peer)
+            && self.presence.notices.get(now, &peer).is_none()
+        {
+            self.presence.notices.insert(now, peer, (), now + REFUTATION_TIME);
+            self.mark_absent(now, peer, DEPARTED_PING_INTERVAL);
+            self.send_announcement(now, peer, true);
+        }
+    }
+
+    /// Tells a phone's home kiosk to the channel peers that were last told another.
+    pub(super) fn send_announcements(&mut self, now: Instant) {
+        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
+            self.send_announcement(now, peer, false);
+        }
+    }
+
+    fn send_announcement(&mut self, now: Instant, peer: Address, is_ping: bool) {
+        let sequence =
+            if let Role::Phone(phone) = &self.role { phone.registrant.sequence } else { 0 };
+        let announcement = Announcement { kiosk: self.get_endpoint().kiosk, sequence, is_ping };
+        if let Some(tag) = self.derive_announcement_tag(peer, peer, announcement) {
+            let control = Control::Announce(announcement, tag);
+            self.send_control(
+                now,
+                self.resolve_endpoint(now, peer, None),
+                Priority::Upkeep,
+                &control,
+            );
+        }
+    }
+
+    pub(super) fn handle_announcement(
+        &mut self,
+        now: Instant,
+        packet: &Packet,
+        announcement: Announcement,
+        tag: [u8; 8],
+    ) {
+        let Some(peer) = packet.source.address else { return };
+        let expected_tag = self.derive_announcement_tag(peer, self.config.address, announcement);
+        if expected_tag != Some(tag) {
+            return self.record_error(WireError::Unauthenticated);
+        }
+        let kiosk = announcement
+            .kiosk
+            .filter(|_| self.peers.advance_sequence(now, peer, announcement.sequence));
+        if self.is_absent(peer) && self.presence.notices.get(now, &peer).is_some() {
+            self.presence.notices.insert(now, peer, (), now + NOTICE_EMBARGO);
+        }
+        self.record_location(
+            now,
+            peer,
+            kiosk,
+            Some(packet.progress.hop_count).filter(|count| *count > 0),
+        );
+        if announcement.is_ping {
+            self.send_announcement(now, peer, false);
+        }
+    }
+
+    /// The tag of an `announcement` to `receiver`, which is this node or its channel peer `peer`.
+    fn derive_announcement_tag(
+        &self,
+        peer: Address,
+        receiver: Address,
+        announcement: Announcement,
+    ) -> Option<[u8; 8]> {
+        let context = hash("announcement", &(receiver, announcement));
+        let secret =
+            self.config.identity.derive_pair_secret(&self.peers.get_key(peer)?, &context)?;
+        secret.first_chunk().copied()
     }
 
     fn mark_absent(&mut self, now: Instant, peer: Address, ping_interval: Duration) {
@@ -176,8 +282,7 @@ impl Mesh {
                 suspect.ping_interval =
                     (2 * suspect.ping_interval).clamp(PING_INTERVAL.start, PING_INTERVAL.end);
                 suspect.ping_at = now + suspect.ping_interval;
-                let destination = self.resolve_endpoint(now, peer, None);
-                self.send_control(now, destination, Priority::Upkeep, &Control::Ping);
+                self.send_announcement(now, peer, true);
             }
             self.presence.insert_suspect(peer, suspect);
         }

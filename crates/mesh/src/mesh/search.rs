@@ -6,19 +6,25 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
+use meshpay_protocol::{NodeKey, Signature};
 use rand::RngExt;
 
 use super::{Mesh, Role};
 use crate::expiring_map::ExpiringMap;
 use crate::link::LinkTable;
-use crate::wire::control::{LinkMessage, Query, QueryId};
+use crate::signature::verify_signature;
+use crate::wire::WireError;
+use crate::wire::control::{Bypass, LinkMessage, Query, QueryId};
 
 const MAX_HOST_ROUTE_COUNT: usize = 4096;
+/// The host routes that registrations from one neighbor can leave. Keys cost nothing.
+const MAX_ROUTES_PER_NEIGHBOR: usize = 1024;
 /// The lifetime of a host route that a query or reply left.
 const SEARCHED_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 /// The hop limits of a search's successive queries.
 const KIOSK_HOP_LIMITS: [u8; 2] = [1, 3];
 const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
+const BYPASS_HOP_LIMITS: [u8; 2] = [2, 8];
 const MAX_HOP_LIMIT: u8 = 16;
 /// A kiosk has many neighbors, so crossing one uses this much of a query's hop limit.
 const KIOSK_HOP_COST: u8 = 3;
@@ -41,11 +47,11 @@ const MAX_SEEN_QUERY_COUNT: usize = 512;
 pub(super) struct Search {
     /// The next hop toward each node, and when it was learned.
     host_routes: ExpiringMap<Address, (Address, Instant), MAX_HOST_ROUTE_COUNT>,
-    /// The neighbor that each recent query came from; none for this node's own.
-    seen_queries: ExpiringMap<QueryId, Option<Address>, MAX_SEEN_QUERY_COUNT>,
-    recent_targets: ExpiringMap<Address, (), 64>,
+    /// Each recent query, and until its reply the node that it came from.
+    seen_queries: ExpiringMap<QueryId, (Query, Option<Address>), MAX_SEEN_QUERY_COUNT>,
+    recent_targets: ExpiringMap<(Address, Option<Bypass>), (), 64>,
     /// Searches whose first query has no reply yet, and when their second query is due.
-    unanswered: Vec<(Address, Instant)>,
+    unanswered: Vec<(Address, Instant, Option<Bypass>)>,
     search_bucket: TokenBucket,
     upkeep_bucket: TokenBucket,
     flood_bucket: TokenBucket,
@@ -76,6 +82,18 @@ impl Search {
         routes.map(|(destination, _)| *destination).collect()
     }
 
+    /// Whether `next_hop` may register `destination`.
+    pub fn has_route_space(
+        &mut self,
+        now: Instant,
+        destination: Address,
+        next_hop: Address,
+    ) -> bool {
+        self.host_routes.iter_values().len() < MAX_ROUTES_PER_NEIGHBOR
+            || self.get_next_hop(now, destination).is_some()
+            || self.list_destinations(now, next_hop).len() < MAX_ROUTES_PER_NEIGHBOR
+    }
+
     pub fn remove_host_route(&mut self, now: Instant, destination: Address) {
         self.host_routes.remove(now, &destination);
     }
@@ -103,7 +121,7 @@ impl Mesh {
         lifetime: Duration,
     ) {
         self.search.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
-        self.search.unanswered.retain(|search| search.0 != destination);
+        self.search.unanswered.retain(|search| search.0 != destination || search.2.is_some());
         self.retry_destination(now, destination);
     }
 
@@ -114,37 +132,62 @@ impl Mesh {
 
     /// Starts a search for `target`, unless one ran recently.
     pub(super) fn start_search(&mut self, now: Instant, target: Address) {
+        self.try_start_search(now, target, None);
+    }
+
+    /// The same for a way around a node. Returns whether a reply may come.
+    pub(super) fn start_bypass_search(
+        &mut self,
+        now: Instant,
+        target: Address,
+        bypass: Bypass,
+    ) -> bool {
+        self.try_start_search(now, target, Some(bypass));
+        self.search.recent_targets.get(now, &(target, Some(bypass))).is_some()
+    }
+
+    fn try_start_search(&mut self, now: Instant, target: Address, bypass: Option<Bypass>) {
         if self.links.iter_radio_neighbors().next().is_some()
-            && self.search.recent_targets.get(now, &target).is_none()
+            && self.search.recent_targets.get(now, &(target, bypass)).is_none()
             && self.search.search_bucket.try_consume(now, SEARCH_RATE, 1)
         {
-            self.search.recent_targets.insert(now, target, (), now + SEARCH_INTERVAL);
-            self.search.unanswered.push((target, now + QUERY_INTERVAL));
-            self.send_query(now, target, 0);
+            self.search.recent_targets.insert(now, (target, bypass), (), now + SEARCH_INTERVAL);
+            self.search.unanswered.push((target, now + QUERY_INTERVAL, bypass));
+            self.send_query(now, target, bypass, 0);
         }
     }
 
     pub(super) fn run_search_timers(&mut self, now: Instant) {
         while self.search.get_next_deadline().is_some_and(|deadline| deadline <= now) {
-            let (target, _) = self.search.unanswered.remove(0);
-            self.send_query(now, target, 1);
+            let (target, _, bypass) = self.search.unanswered.remove(0);
+            self.send_query(now, target, bypass, 1);
         }
     }
 
-    fn send_query(&mut self, now: Instant, target: Address, round: usize) {
-        let hop_limits =
-            if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_LIMITS } else { PHONE_HOP_LIMITS };
+    fn send_query(&mut self, now: Instant, target: Address, bypass: Option<Bypass>, round: usize) {
+        let hop_limits = match self.role {
+            _ if bypass.is_some() => BYPASS_HOP_LIMITS,
+            Role::Kiosk(_) => KIOSK_HOP_LIMITS,
+            Role::Phone(_) => PHONE_HOP_LIMITS,
+        };
         let id = QueryId(self.rng.random());
-        self.search.seen_queries.insert(now, id, None, now + QUERY_MEMORY);
-        self.flood_query(
-            None,
-            Query { id, origin: self.config.address, target, hop_limit: hop_limits[round] - 1 },
+        let query =
+            Query { bypass, ..Query::new(id, self.config.address, target, hop_limits[round] - 1) };
+        self.search.seen_queries.insert(
+            now,
+            id,
+            (query, Some(self.config.address)),
+            now + QUERY_MEMORY,
         );
+        self.flood_query(None, query);
     }
 
     fn flood_query(&mut self, ingress: Option<LinkId>, query: Query) {
-        let links = self.links.iter_radio_neighbors().map(|neighbor| neighbor.link);
-        for link in links.filter(|link| Some(*link) != ingress).collect::<Vec<_>>() {
+        let neighbors = self
+            .links
+            .iter_radio_neighbors()
+            .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
+        for link in Vec::from_iter(neighbors.map(|neighbor| neighbor.link)) {
             self.links.send_message(link, &LinkMessage::Query(query));
         }
     }
@@ -156,29 +199,37 @@ impl Mesh {
         sender: Address,
         query: Query,
     ) {
-        let Query { id, origin, target, hop_limit } = query;
+        let Query { id, origin, target, hop_limit, bypass } = query;
         let hop_cost = if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_COST } else { 1 };
         let remaining_limit = hop_limit.min(MAX_HOP_LIMIT).checked_sub(hop_cost);
         let target_link = self.links.find_radio_link(target);
         let is_target = target == self.config.address;
-        if (remaining_limit.is_none() && target_link.is_none() && !is_target)
+        if (remaining_limit.is_none() && target_link.is_none() && !is_target && bypass.is_none())
+            || is_avoided(bypass, sender)
             || self.search.seen_queries.get(now, &id).is_some()
             || !self.search.flood_bucket.try_consume(now, FLOOD_RATE, 1)
         {
             return;
         }
-        self.search.seen_queries.insert(now, id, Some(sender), now + QUERY_MEMORY);
+        self.search.seen_queries.insert(now, id, (query, Some(sender)), now + QUERY_MEMORY);
         let uplink = self.get_uplink();
         if uplink.is_none() && matches!(self.role, Role::Phone(_)) {
             self.add_host_route(now, origin, sender, SEARCHED_ROUTE_LIFETIME);
         }
         if is_target {
-            self.links.send_message(link, &LinkMessage::Reply { id, target });
+            let proof =
+                Some((self.config.identity.key(), self.config.identity.sign(&id.to_digest())));
+            self.links.send_message(link, &LinkMessage::Reply { id, proof });
             // Being searched for suggests that the path from the home kiosk is broken.
-            if let Some(uplink) = uplink {
+            if let Some(uplink) = uplink.filter(|_| bypass.is_none()) {
                 self.handle_path_changed(now, uplink);
                 self.register_if_deferred(now);
             }
+        } else if let Role::Kiosk(kiosk) = &self.role
+            && let Some(Bypass { avoided, exit_target: Some(exit_target) }) = bypass
+            && exit_target.is_none_or(|it| kiosk.backbone.has_route_without(it, avoided))
+        {
+            self.links.send_message(link, &LinkMessage::Reply { id, proof: None });
         } else if let Some(hop_limit) = remaining_limit {
             self.flood_query(Some(link), Query { hop_limit, ..query });
         } else if let Some(target_link) = target_link {
@@ -192,16 +243,36 @@ impl Mesh {
         now: Instant,
         sender: Address,
         id: QueryId,
-        target: Address,
+        proof: Option<(NodeKey, Signature)>,
     ) {
-        // Taking the neighbor lets one reply pass per query, so replies cannot loop.
-        let Some(previous) = self.search.seen_queries.get_mut(now, &id).map(Option::take) else {
+        let Some(&mut (Query { target, bypass, .. }, ref mut previous)) =
+            self.search.seen_queries.get_mut(now, &id)
+        else {
             return;
         };
-        match previous.and_then(|previous| self.links.find_radio_link(previous)) {
-            Some(link) => self.links.send_message(link, &LinkMessage::Reply { id, target }),
-            None => drop(self.search.recent_targets.remove(now, &target)),
+        let is_valid = match proof {
+            Some((key, signature)) => {
+                key.to_address() == target && verify_signature(key, id.to_digest(), signature)
+            }
+            None => bypass.is_some_and(|bypass| bypass.exit_target.is_some()),
+        };
+        if !is_valid || is_avoided(bypass, sender) {
+            return self.record_error(WireError::Unauthenticated);
         }
-        self.add_host_route(now, target, sender, SEARCHED_ROUTE_LIFETIME);
+        // Only the first reply to a query counts, so replies cannot loop.
+        let Some(previous) = previous.take() else { return };
+        match self.links.find_radio_link(previous) {
+            Some(link) => self.links.send_message(link, &LinkMessage::Reply { id, proof }),
+            None => drop(self.search.recent_targets.remove(now, &(target, bypass))),
+        }
+        let Some(Bypass { avoided, .. }) = bypass else {
+            return self.add_host_route(now, target, sender, SEARCHED_ROUTE_LIFETIME);
+        };
+        self.search.unanswered.retain(|search| (search.0, search.2) != (target, bypass));
+        self.add_bypass_route(now, target, avoided.into(), sender);
     }
+}
+
+fn is_avoided(bypass: Option<Bypass>, neighbor: Address) -> bool {
+    bypass.is_some_and(|bypass| bypass.avoided == neighbor.into())
 }

@@ -8,7 +8,7 @@ use super::Replicator;
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use super::replica::{Replica, Sighting, compute_radius_s};
 use crate::id::KioskId;
-use crate::wire::packet::{Endpoint, Packet};
+use crate::wire::packet::Endpoint;
 use crate::wire::replication::LandmarkId;
 
 /// Below these, a flood of the component is cheap, or needed to leave it.
@@ -85,10 +85,10 @@ impl Replicator {
         Some((sighting.kiosk, to_duration(to_seconds(now) - sighting.seen_at)?))
     }
 
-    /// Records that the source of `packet` was near its kiosk when it sent the packet.
-    pub fn record_source(&mut self, now: Instant, packet: &Packet) {
-        if let Some((phone, kiosk)) = packet.source.get_phone().zip(packet.source.kiosk) {
-            let age_s = packet.replica.map_or(0, |tag| tag.age_s.into());
+    /// Records that `source` was near its kiosk `age_s` ago.
+    pub fn record_source(&mut self, now: Instant, source: Endpoint, age_s: u16) {
+        if let Some((phone, kiosk)) = source.get_phone().zip(source.kiosk) {
+            let age_s = Seconds::from(age_s);
             self.record_sighting(now, phone, Sighting { kiosk, seen_at: to_seconds(now) - age_s });
         }
     }

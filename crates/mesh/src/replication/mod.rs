@@ -191,7 +191,7 @@ impl Replicator {
         if let Some(token) = tag.superseded {
             self.purge(now, token, Some(link));
         }
-        self.record_source(now, &packet);
+        self.record_source(now, packet.source, tag.age_s);
         self.insert(now, id, packet, false);
         let sender = self.sessions.iter().find(|session| session.link == link);
         let sender_bit = sender.map_or(0, |session| session.bit);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
 
+use crate::MeshConfig;
 use crate::backbone::Backbone;
 use crate::directory::Directory;
 use crate::id::{Boot, KioskId};
@@ -32,10 +33,10 @@ pub(crate) struct Kiosk {
 }
 
 impl Kiosk {
-    pub fn new(now: Instant, id: KioskId, boot: Boot) -> Self {
+    pub fn new(now: Instant, config: &MeshConfig, boot: Boot) -> Self {
         Self {
-            id,
-            backbone: Backbone::new(now, id, boot),
+            id: config.address.into(),
+            backbone: Backbone::new(now, config, boot),
             directory: Directory::default(),
             publish_at: None,
             publish_bucket: TokenBucket::default(),
@@ -79,7 +80,7 @@ impl Kiosk {
                 visitor.publish_at = now + PUBLISH_TIMEOUT * (1 << visitor.unconfirmed_count);
                 visitor.unconfirmed_count =
                     MAX_PUBLISH_DOUBLING_COUNT.min(visitor.unconfirmed_count + 1);
-                publications.push((resolver, Control::Publish { phone, version: visitor.version }));
+                publications.push((resolver, Control::Publish(visitor.binding)));
             }
             let at = visitor.publish_at.max(self.publish_bucket.get_ready_time(PUBLISH_RATE));
             schedule_earliest(&mut self.publish_at, at);

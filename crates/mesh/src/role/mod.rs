@@ -3,10 +3,11 @@
 mod kiosk;
 mod phone;
 
-use meshpay_base::{Address, Instant, LinkId, NodeKind};
+use meshpay_base::{Instant, LinkId, NodeKind};
 
 use self::kiosk::Kiosk;
 use self::phone::Phone;
+use crate::MeshConfig;
 use crate::id::Boot;
 use crate::wire::control::Advertisement;
 
@@ -17,10 +18,10 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub fn new(now: Instant, address: Address, kind: NodeKind, boot: Boot) -> Self {
-        match kind {
-            NodeKind::Phone => Self::Phone(Box::new(Phone::new(now, address, boot))),
-            NodeKind::Kiosk => Self::Kiosk(Box::new(Kiosk::new(now, address.into(), boot))),
+    pub fn new(now: Instant, config: &MeshConfig, boot: Boot) -> Self {
+        match config.kind {
+            NodeKind::Phone => Self::Phone(Box::new(Phone::new(now, config, boot))),
+            NodeKind::Kiosk => Self::Kiosk(Box::new(Kiosk::new(now, config, boot))),
         }
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
+use meshpay_base::{Instant, LinkId, Rate, TokenBucket};
 use rand::RngExt;
 
+use crate::MeshConfig;
 use crate::gradient::Gradient;
 use crate::id::Boot;
 use crate::link::LinkTable;
@@ -49,10 +50,10 @@ pub(crate) struct Phone {
 }
 
 impl Phone {
-    pub fn new(now: Instant, address: Address, boot: Boot) -> Self {
+    pub fn new(now: Instant, config: &MeshConfig, boot: Boot) -> Self {
         Self {
             gradient: Gradient::default(),
-            registrant: Registrant::new(address, boot),
+            registrant: Registrant::new(config, boot),
             active_until: now,
             probe_at: None,
             announce_at: None,

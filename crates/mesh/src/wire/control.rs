@@ -2,23 +2,27 @@
 //! part of the wire format.
 
 use meshpay_base::{Address, NodeKind};
+use meshpay_protocol::{NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::packet::Endpoint;
-use super::replication::ReplicationMessage;
-use crate::id::{Boot, KioskId, ShortId, is_sequence_newer};
+use super::replication::{Commitment, ReplicationMessage};
+use crate::PurgeToken;
+use crate::handshake::Nonce;
+use crate::id::{Boot, KioskId, ShortId};
+use crate::signature::PublicIdentity;
 
 /// The most kiosks that one advertisement offers.
-pub(crate) const MAX_OFFER_COUNT: usize = 3;
+pub const MAX_OFFER_COUNT: usize = 3;
 /// The most adjacencies of a kiosk. Its record lists all of them.
-pub(crate) const MAX_EDGE_COUNT: usize = 1024;
+pub const MAX_EDGE_COUNT: usize = 1024;
 
 /// The most channel peers in one registration.
-pub(crate) const MAX_REGISTERED_PEER_COUNT: usize = 8;
+pub const MAX_REGISTERED_PEER_COUNT: usize = 8;
 
 /// A message for a neighbor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum LinkMessage {
+pub enum LinkMessage {
     /// The first message on a link.
     Hello {
         address: Address,
@@ -33,21 +37,34 @@ pub(crate) enum LinkMessage {
     PathChanged,
     /// Searches the vicinity for a node.
     Query(Query),
-    /// Returns along the path of the query `id`, and leaves a host route to `target`.
+    /// Returns along the path of the query `id`, and leaves a host route to its target.
     Reply {
         id: QueryId,
-        target: Address,
+        /// The target's key, and its signature of [`QueryId::to_digest`]. Absent if a kiosk replies
+        /// in place of the target.
+        proof: Option<(NodeKey, Signature)>,
     },
     /// Has no effect other than its acknowledgement, which shows that the link works.
     Probe,
     /// Travels up the gradient to a kiosk: the sender has lost its host routes to these phones.
     Lost(Vec<Address>),
     Replication(ReplicationMessage),
+    /// Starts or answers the handshake that proves the addresses of the hellos.
+    Identity {
+        identity: PublicIdentity,
+        nonce: Nonce,
+    },
+    /// Shows that the sender holds the link's keys.
+    Proof([u8; 8]),
+    /// Returns along the path of the packet whose commitment the token opens.
+    Delivered(PurgeToken),
+    /// Returns along the path of a packet that waits for a route.
+    Held(Commitment),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Advertisement {
+pub struct Advertisement {
     /// The sender's home kiosk first, then the nearest kiosks of other components.
     pub offers: [Option<Offer>; MAX_OFFER_COUNT],
 }
@@ -71,7 +88,7 @@ impl FromIterator<Offer> for Advertisement {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
+pub struct Offer {
     pub kiosk: KioskId,
     /// Equal for kiosks that reach each other without phones.
     pub component: ShortId,
@@ -81,30 +98,18 @@ pub(crate) struct Offer {
     pub kiosk_count: u16,
 }
 
-/// Orders the registrations of one phone, or the vicinity records of one kiosk.
+/// The signed statement of the phone with `key` that it is registered at `kiosk`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Version {
-    pub boot: Boot,
-    pub sequence: u16,
-}
-
-impl Version {
-    /// Versions of different boots have no order, so the one that arrives later wins.
-    pub fn replaces(self, current: Version) -> bool {
-        self.boot != current.boot || is_sequence_newer(self.sequence, current.sequence)
-    }
-}
-
-/// States that `phone` is registered at `kiosk`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Binding {
-    pub phone: Address,
+pub struct Binding {
+    pub key: NodeKey,
     pub kiosk: KioskId,
-    pub version: Version,
+    /// The highest one of a phone counts, over all its boots.
+    pub sequence: u32,
+    pub signature: Signature,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Registration {
+pub struct Registration {
     pub binding: Binding,
     /// The earlier home kiosks that get a forwarding pointer: the last one, and the one that the
     /// resolvers name.
@@ -114,66 +119,103 @@ pub(crate) struct Registration {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct QueryId(#[serde(with = "postcard::fixint::le")] pub u32);
+pub struct QueryId(#[serde(with = "postcard::fixint::le")] pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Query {
+pub struct Query {
     pub id: QueryId,
     pub origin: Address,
     pub target: Address,
     /// How often the query may still be repeated to all neighbors.
     pub hop_limit: u8,
+    pub bypass: Option<Bypass>,
+}
+
+impl Query {
+    pub fn new(id: QueryId, origin: Address, target: Address, hop_limit: u8) -> Self {
+        Self { id, origin, target, hop_limit, bypass: None }
+    }
+}
+
+/// What a search for a way around a node asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bypass {
+    /// The query and its reply do not cross this node.
+    pub avoided: KioskId,
+    /// If present, a kiosk may reply in place of the target: one that has a route to this kiosk, or
+    /// without it any.
+    pub exit_target: Option<Option<KioskId>>,
 }
 
 /// The payload of a control packet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Control {
+pub enum Control {
     /// Kiosk records that the receiver may lack.
     MapUpdate(Vec<KioskRecord>),
     /// The sequence numbers of the sender's kiosk records. The receiver sends what is newer.
     MapSummary { sequences: Vec<(KioskId, u16)>, is_reply: bool },
-    /// For a resolver: the phone is registered at the packet's source.
-    Publish { phone: Address, version: Version },
+    /// For a resolver of the phone.
+    Publish(Binding),
     /// Confirms `Publish`.
     Published { phone: Address },
-    /// For a former home kiosk: the phone is registered at the packet's source.
-    Moved { phone: Address, version: Version },
-    /// For the source of a packet that found no route.
-    Unreachable { destination: Address },
-    /// For a node that was told `Unreachable`: the phone has registered again.
-    Located { phone: Address, kiosk: KioskId },
-    /// For a channel peer: the packet's source field holds the sender's location.
-    Announce,
+    /// For a former home kiosk of the phone.
+    Moved(Binding),
+    /// For the source of a packet that found no route. Only a node on the packet's path knows
+    /// `payload_hash`.
+    Unreachable { destination: Address, payload_hash: [u8; 4] },
+    /// For a node that was told `Unreachable`: the phone has registered again. For the phone
+    /// itself: an earlier boot has used this sequence number.
+    Located(Binding),
+    /// For a channel peer, with a tag that derives from the pair's secret.
+    Announce(Announcement, [u8; 8]),
     /// The current edges of a nearby kiosk.
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
     Departed { phone: Address },
-    /// For a channel peer, which answers with `Announce`.
-    Ping,
+}
+
+/// Where the sender is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub kiosk: Option<KioskId>,
+    /// That of the sender's latest [`Binding`].
+    pub sequence: u32,
+    /// Whether the receiver is to answer with its own announcement.
+    pub is_ping: bool,
 }
 
 /// Overrides the edges of a [`KioskRecord`] in the maps of nearby kiosks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct VicinityRecord {
+pub struct VicinityRecord {
     pub kiosk: KioskId,
-    pub version: Version,
+    pub boot: Boot,
+    pub sequence: u32,
     /// The sequence number of the kiosk's latest [`KioskRecord`]. A later one replaces this record.
     pub base_sequence: u16,
     /// How often the record may still be repeated.
     pub hop_limit: u8,
     /// As [`KioskRecord::edges`].
     pub edges: Vec<(KioskId, u8)>,
+    pub signature: Signature,
 }
 
 /// One kiosk's entry in the kiosk map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KioskRecord {
+pub struct KioskRecord {
     pub kiosk: KioskId,
     pub sequence: u16,
     /// A change tells other kiosks that this resolver lost its bindings.
     pub boot: Boot,
     /// Whether the record adds connectivity, and so is flooded without batching.
     pub is_urgent: bool,
-    /// Adjacent kiosks and their costs; at most [`MAX_EDGE_COUNT`].
+    /// Adjacent kiosks and their costs, sorted by id; at most [`MAX_EDGE_COUNT`].
     pub edges: Vec<(KioskId, u8)>,
+    pub signature: Signature,
+    /// Present if the receiver may not know it.
+    pub identity: Option<PublicIdentity>,
+}
+
+/// Names a payload in [`Control::Unreachable`].
+pub fn hash_payload(payload: &[u8]) -> [u8; 4] {
+    (crate::id::hash_bytes(0, payload) as u32).to_le_bytes()
 }

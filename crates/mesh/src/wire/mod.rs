@@ -5,6 +5,7 @@ pub(crate) mod control;
 pub(crate) mod frame;
 pub(crate) mod packet;
 pub(crate) mod replication;
+pub(crate) mod signed;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,9 @@ pub enum WireError {
     /// A control message or a header field does not decode.
     #[error("malformed control message or header field")]
     Malformed,
+    /// A signature, or the tag of a frame or a message, is missing or wrong.
+    #[error("the frame or message fails authentication")]
+    Unauthenticated,
 }
 
 impl From<bytes::TryGetError> for WireError {

@@ -33,7 +33,7 @@ const HAS_REPLICA_TAG: u8 = 0x80;
 
 /// The source or the destination of a packet. At least one field is present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Endpoint {
+pub struct Endpoint {
     /// Absent in control traffic between kiosks.
     pub address: Option<Address>,
     /// The node itself if it is a kiosk, else the next kiosk that may know a path to it.
@@ -90,7 +90,7 @@ impl Endpoint {
 
 /// How far a packet has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub hop_count: u8,
     /// The last kiosk's distance to the target kiosk. It falls at every kiosk, so no loop forms.
     pub distance: u8,
@@ -122,7 +122,7 @@ impl Progress {
 
 /// Routing state of a packet that left the shortest path of the kiosk map, or crosses a bridge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Detour {
+pub struct Detour {
     /// The bridge that the packet is crossing.
     pub bridge: Option<Edge>,
     /// The kiosks to visit, the next one last.
@@ -131,9 +131,16 @@ pub(crate) struct Detour {
     pub failed_edges: Vec<Edge>,
     /// How often the packet left its path to avoid a long queue.
     pub diversion_count: u8,
+    /// Whether this is a copy of a packet whose proof of delivery is overdue.
+    pub is_copy: bool,
 }
 
 impl Detour {
+    /// Forgets the way to the previous target.
+    pub fn clear(&mut self) {
+        *self = Self { is_copy: self.is_copy, ..Self::default() };
+    }
+
     pub fn has_failed(&self, edge: Edge) -> bool {
         self.failed_edges.iter().any(|failed| failed.has_same_ends(edge))
     }
@@ -148,7 +155,7 @@ impl Detour {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Packet {
+pub struct Packet {
     pub priority: Priority,
     pub destination: Endpoint,
     pub source: Endpoint,
@@ -245,7 +252,7 @@ impl Packet {
     pub fn set_target(&mut self, kiosk: KioskId) {
         self.destination.kiosk = Some(kiosk);
         self.progress.distance = u8::MAX;
-        self.detour = Detour::default();
+        self.detour.clear();
         if let Some(tag) = &mut self.replica {
             *tag = ReplicaTag { is_routed: true, age_s: tag.age_s, ..ReplicaTag::INITIAL };
         }

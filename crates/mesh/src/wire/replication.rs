@@ -11,7 +11,7 @@ use crate::id::KioskId;
 
 /// A link message of the replication.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ReplicationMessage {
+pub enum ReplicationMessage {
     News(News),
     /// Replicas that the sender would pass on: 16 bits of each id, and a checksum of the id that
     /// `sequence` salts.
@@ -32,7 +32,7 @@ pub(crate) enum ReplicationMessage {
 
 /// How old the sender's freshest news of some landmarks is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct News {
+pub struct News {
     /// Whether `ages` is the whole table. The receiver then answers with what it knows better.
     pub is_complete: bool,
     /// The kiosk of which the sender has the freshest news.
@@ -43,10 +43,10 @@ pub(crate) struct News {
 
 /// Pairs of a key and a byte, sorted by key. Each key is stored as its distance from the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DeltaList(Vec<(u32, u8)>);
+pub struct DeltaList(Vec<(u32, u8)>);
 
 impl DeltaList {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.0.len()
     }
 
@@ -71,7 +71,7 @@ impl FromIterator<(u32, u8)> for DeltaList {
 /// Names a node whose news spreads through the town: 19 bits of its address's hash, and a last bit
 /// that is set for a phone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LandmarkId(pub u32);
+pub struct LandmarkId(pub u32);
 
 impl LandmarkId {
     pub fn from_kiosk(kiosk: KioskId) -> Self {
@@ -89,7 +89,7 @@ impl LandmarkId {
 
 /// An age, in steps of 2 s up to 256 s, of 8 s up to 768 s, and then of 64 s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct AgeCode(pub u8);
+pub struct AgeCode(pub u8);
 
 impl AgeCode {
     pub const UNKNOWN: Self = Self(u8::MAX);
@@ -115,8 +115,8 @@ impl AgeCode {
 }
 
 /// The hash of a [`PurgeToken`]. Every packet that may be carried holds one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Commitment(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commitment(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl From<PurgeToken> for Commitment {
     fn from(token: PurgeToken) -> Self {
@@ -132,7 +132,7 @@ pub(crate) fn hash_parts(parts: &[&[u8]]) -> [u8; 8] {
 
 /// The state of a packet of which replicas exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ReplicaTag {
+pub struct ReplicaTag {
     /// Whether this copy follows a live route. Otherwise its receiver stores it.
     pub is_routed: bool,
     /// Whether the destination is a phone that is a landmark itself.

@@ -27,6 +27,7 @@ fn generate_detour() -> impl Strategy<Value = Detour> {
     let edge = any::<(u16, u16)>().prop_map(|(from, to)| Edge::new(ShortId(from), ShortId(to)));
     (option::of(edge.clone()), vec(any::<u16>().prop_map(ShortId), 0..3), vec(edge, 0..3)).prop_map(
         |(bridge, route, failed_edges)| Detour {
+            is_copy: true,
             bridge,
             diversion_count: route.len() as u8,
             route,

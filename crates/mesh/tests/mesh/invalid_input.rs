@@ -106,7 +106,7 @@ fn a_neighbor_that_floods_requests_is_rate_limited() {
     let (mut network, link) = build_network(1, false);
     for index in 0..1000u16 {
         let query =
-            [4, index as u8, (index >> 8) as u8, 0, 0, 8, 8, 8, 8, 8, 8, 7, 7, 7, 7, 7, 7, 255];
+            [4, index as u8, (index >> 8) as u8, 0, 0, 8, 8, 8, 8, 8, 8, 7, 7, 7, 7, 7, 7, 255, 0];
         network.meshes[1].handle_frame(
             network.now,
             link,

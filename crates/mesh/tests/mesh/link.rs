@@ -210,6 +210,7 @@ fn a_link_recovers_from_a_hello_of_an_earlier_session() {
 #[test]
 fn a_link_recovers_from_frames_that_the_driver_dropped_without_a_credit() {
     let mut network = connect_pair();
+    assert!(network.is_delivered(0, 1, 500));
     (0..3).for_each(|_| network.meshes[0].send(network.now, create_bulk(1, Priority::Lock)));
     assert_eq!(std::iter::from_fn(|| network.meshes[0].poll_frame(network.now)).count(), 3);
     network.run_for_ms(4000);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::NodeKind;
 use meshpay_mesh::{Event, Message, PathEstimate};
 
-use crate::network::{Network, create_message, get_address};
+use crate::network::{Network, create_message, get_address, get_key};
 
 const KIOSK_COUNT: usize = 10;
 const ALICE: usize = KIOSK_COUNT;
@@ -120,7 +120,7 @@ fn a_phone_whose_link_died_unnoticed_is_found_through_a_neighbor() {
 #[test]
 fn a_peer_that_was_unreachable_is_reported_when_it_returns() {
     let (mut network, link) = build_town();
-    network.meshes[ALICE].add_peer(get_address(BOB), NodeKind::Phone);
+    network.meshes[ALICE].add_peer(get_key(BOB), NodeKind::Phone);
     network.disconnect(link);
     assert!(!network.is_delivered(ALICE, BOB, 20_000));
     network.events.clear();
@@ -137,7 +137,8 @@ fn a_peer_that_was_unreachable_is_reported_when_it_returns() {
 #[test]
 fn an_announcement_saves_a_peer_the_resolver() {
     let (mut network, link) = build_town();
-    network.meshes[BOB].add_peer(get_address(1), NodeKind::Kiosk);
+    network.meshes[1].add_peer(get_key(BOB), NodeKind::Phone);
+    network.meshes[BOB].add_peer(get_key(1), NodeKind::Kiosk);
     move_bob(&mut network, link, 2);
     network.meshes[BOB].announce_location(network.now);
     network.drain_outputs(BOB);
@@ -149,8 +150,8 @@ fn an_announcement_saves_a_peer_the_resolver() {
 /// A ring of kiosks, in which kiosk 0 and Bob are channel peers. Bob has no link.
 fn build_town_with_peers() -> Network {
     let mut network = Network::new(&format!("{}PPP", "K".repeat(KIOSK_COUNT)));
-    network.meshes[0].add_peer(get_address(BOB), NodeKind::Phone);
-    network.meshes[BOB].add_peer(get_address(0), NodeKind::Kiosk);
+    network.meshes[0].add_peer(get_key(BOB), NodeKind::Phone);
+    network.meshes[BOB].add_peer(get_key(0), NodeKind::Kiosk);
     network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([0])));
     network
 }
@@ -204,7 +205,8 @@ fn a_ping_finds_a_peer_whose_return_no_kiosk_reports() {
     let link = network.connect(BOB, 5);
     network.run_for_ms(90_000);
     network.disconnect(link);
-    network.run_for_ms(3000);
+    // The ping that tests the notice has expired by then.
+    network.run_for_ms(10_000);
     network.reboot(5);
     network.connect(BOB, 5);
     network.run_for_ms(1000);

@@ -4,15 +4,31 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LINK_QUEUE_FRAME_COUNT, LinkId, LinkKind, NodeKind};
-use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, MeshOptions, Message, Priority};
+use meshpay_mesh::interception::Received;
+use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, MeshOptions, Message, Priority, PurgeToken};
+use meshpay_protocol::{Credential, Identity, NodeKey};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+pub const LEDGER: usize = usize::MAX;
 const BYTE_TIME: Duration = Duration::from_micros(32);
 const FRAME_OVERHEAD_BYTES: usize = 20;
 
 pub fn get_address(node: usize) -> Address {
-    Address([node as u8, (node >> 8) as u8, 1, 2, 3, 4])
+    get_identity(node).address()
+}
+
+pub fn get_key(node: usize) -> NodeKey {
+    get_identity(node).key()
+}
+
+pub fn get_identity(node: usize) -> Identity {
+    Identity::from_seed(&meshpay_protocol::codec::hash("test-node", &node).0)
+}
+
+/// The credential that the ledger has issued to `node`.
+pub fn get_credential(node: usize, kind: NodeKind) -> Credential {
+    Credential::issue(&get_identity(LEDGER), get_key(node), kind)
 }
 
 pub fn create_message(destination: usize, payload: &[u8]) -> Message {
@@ -62,6 +78,10 @@ pub struct Network {
     /// The options of the meshes that are created from now on.
     pub options: MeshOptions,
     pub events: Vec<(Instant, usize, Event)>,
+    /// The nodes whose meshes are created without a credential.
+    pub uncertified_nodes: Vec<usize>,
+    /// The dishonest nodes, and which messages each lets its mesh handle.
+    pub filters: BTreeMap<usize, fn(&Received) -> bool>,
     kinds: Vec<NodeKind>,
     /// By time and order of creation.
     schedule: BTreeMap<(Instant, u64), LinkEvent>,
@@ -83,6 +103,8 @@ impl Network {
             mtu_bytes: 512,
             options: MeshOptions::default(),
             events: Vec::new(),
+            uncertified_nodes: Vec::new(),
+            filters: BTreeMap::new(),
             kinds: kinds.chars().map(get_kind).collect(),
             schedule: BTreeMap::new(),
             scheduled_count: 0,
@@ -97,8 +119,14 @@ impl Network {
     }
 
     pub fn create_mesh(&mut self, node: usize) -> Mesh {
-        let (address, kind, options) = (get_address(node), self.kinds[node], self.options.clone());
-        Mesh::new(MeshConfig { address, kind, options }, self.rng.random(), self.now)
+        let (kind, is_certified) = (self.kinds[node], !self.uncertified_nodes.contains(&node));
+        let config = MeshConfig {
+            ledger_key: Some(get_key(LEDGER)),
+            credential: is_certified.then(|| get_credential(node, kind)),
+            options: self.options.clone(),
+            ..MeshConfig::new(get_identity(node), kind)
+        };
+        Mesh::new(config, self.rng.random(), self.now)
     }
 
     /// Opens a radio link, and returns its index, which is also its id at both ends.
@@ -234,7 +262,17 @@ impl Network {
     }
 
     pub fn drain_outputs(&mut self, node: usize) {
+        if let Some(filter) = self.filters.get(&node) {
+            let messages = self.meshes[node].intercept_messages();
+            for (link, message) in messages.into_iter().filter(|(_, message)| filter(message)) {
+                self.meshes[node].resume_message(self.now, link, message);
+            }
+        }
         while let Some(event) = self.meshes[node].poll_event() {
+            if let Event::Delivered { source, payload, arrival, .. } = &event {
+                let token = PurgeToken::from_payload(payload);
+                self.meshes[node].confirm_delivery(self.now, *arrival, *source, Some(token));
+            }
             self.events.push((self.now, node, event));
         }
         while let Some(frame) = self.meshes[node].poll_frame(self.now) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::NodeKind;
 use meshpay_mesh::{Carry, Message, PathEstimate, Priority, PurgeToken, Spread};
 
-use crate::network::{Network, create_carried_message, create_message, get_address};
+use crate::network::{Network, create_carried_message, create_message, get_address, get_key};
 
 const TOKEN: PurgeToken = PurgeToken([7; 8]);
 
@@ -69,7 +69,7 @@ fn news_tells_how_far_a_kiosk_is() {
 #[test]
 fn a_phone_with_many_channels_is_a_landmark() {
     let mut network = Network::new("PPPP");
-    (10..16).for_each(|peer| network.meshes[0].add_peer(get_address(peer), NodeKind::Phone));
+    (10..16).for_each(|peer| network.meshes[0].add_peer(get_key(peer), NodeKind::Phone));
     network.run_for_ms(60_000);
     walk_past(&mut network, 2, &[0, 1, 3]);
     let get_age = |node| network.meshes[3].get_news_age(network.now, get_address(node));

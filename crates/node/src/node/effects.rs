@@ -147,7 +147,7 @@ impl Node {
         let Some(channel) = self.engine.get_channel_with(peer) else { return };
         match channel.phase {
             ChannelPhase::Closed { .. } => self.mesh.remove_peer(peer),
-            _ => self.mesh.add_peer(peer, channel.peer_kind),
+            _ => self.mesh.add_peer(channel.peer, channel.peer_kind),
         }
         self.pathfinder.update_channel(now, peer, &channel);
     }

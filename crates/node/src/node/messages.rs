@@ -2,7 +2,7 @@
 
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::PathEstimate;
-use meshpay_protocol::{NodeKey, Outgoing, Store, StoreError, Topic};
+use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError, Topic};
 
 use super::Node;
 use crate::pathfinding::MeshRadio;
@@ -18,17 +18,27 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         match event {
-            meshpay_mesh::Event::Delivered { source, payload, is_detoured, is_replicated } => {
+            meshpay_mesh::Event::Delivered {
+                source,
+                payload,
+                is_detoured,
+                is_replicated,
+                arrival,
+            } => {
                 let sender = self.handle_payload(now, store, source, &payload, is_detoured)?;
                 if !is_replicated && sender.is_some() {
                     self.retransmitter.handle_live_message(instant, source);
                 }
                 // A channel peer's message has arrived even if it belongs to another session.
-                if is_replicated
-                    && let Some(key) = sender.or_else(|| self.engine.get_peer_key(source))
+                if let Some(key) = sender.or_else(|| self.engine.get_peer_key(source))
                     && let Some(token) = self.transport.derive_purge_token(&key, &payload)
                 {
-                    self.mesh.purge(instant, token);
+                    match sender {
+                        Some(_) => {
+                            self.mesh.confirm_delivery(instant, arrival, source, Some(token))
+                        }
+                        None => self.mesh.prove_delivery(instant, arrival, token),
+                    }
                 }
             }
             meshpay_mesh::Event::Reachable(address) => {
@@ -66,6 +76,8 @@ impl Node {
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
         let received = self.transport.unpack(instant, source, known_key, session, payload);
         let sender = match &received {
+            // A channel query is not authenticated.
+            Some(Received::Protocol { message: Message::ChannelQuery, .. }) => None,
             Some(Received::Protocol { sender, .. }) => Some(*sender),
             _ => None,
         };

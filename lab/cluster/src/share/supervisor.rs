@@ -130,6 +130,9 @@ impl Supervisor {
                     .await
             }
             FaultKind::EmptyDisk => self.node.replace_data(None).await,
+            FaultKind::Attack(_) => {
+                unreachable!("a cluster refuses a scenario with dishonest nodes")
+            }
             FaultKind::Reboot
             | FaultKind::Pause
             | FaultKind::Suspend

@@ -1,11 +1,12 @@
 //! Targets for the mesh and the router. An input is a series of messages from one neighbor, and
 //! each record's tag is the time before it.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 use meshpay_mesh::{Event, Mesh, MeshConfig, Message, Priority};
-use meshpay_protocol::Amount;
+use meshpay_protocol::{Amount, Identity};
 use meshpay_routing::{
     ChannelInfo, Output, PathEstimate, Radio, Router, RouterConfig, RouterOptions, SearchId,
     SearchRequest,
@@ -25,15 +26,23 @@ const KINDS: [[NodeKind; 2]; 3] = [
 ];
 
 fn get_address(node: u8) -> Address {
-    Address([node; 6])
+    get_identity(node).address()
+}
+
+fn get_identity(node: u8) -> &'static Identity {
+    static IDENTITIES: LazyLock<[Identity; 16]> =
+        LazyLock::new(|| std::array::from_fn(|index| Identity::from_seed(&[index as u8; 32])));
+    &IDENTITIES[usize::from(node)]
 }
 
 /// A mesh with one link, and a message each for its neighbor and for an absent node.
 fn create_mesh(node: u8, kind: NodeKind) -> Mesh {
-    let mut mesh = Mesh::new(MeshConfig::new(get_address(node), kind), [node; 32], Instant(0));
+    let mut mesh =
+        Mesh::new(MeshConfig::new(get_identity(node).clone(), kind), [node; 32], Instant(0));
     mesh.handle_link_up(Instant(0), LINK, LinkKind::Radio, MTU_BYTES);
-    for destination in [1 - node, 9].map(get_address) {
-        mesh.add_peer(destination, NodeKind::Phone);
+    for peer in [1 - node, 9].map(get_identity) {
+        let destination = peer.address();
+        mesh.add_peer(peer.key(), NodeKind::Phone);
         let (priority, lifetime, payload) =
             (Priority::Lock, Duration::from_secs(600), vec![7; 2 * MTU_BYTES]);
         mesh.send(

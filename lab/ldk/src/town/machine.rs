@@ -27,8 +27,14 @@ pub enum Command {
 #[derive(Clone, Copy)]
 pub struct Station {
     pub node: NodeId,
+    pub key: meshpay_protocol::NodeKey,
     pub address: Address,
     pub kind: NodeKind,
+}
+
+/// The key pair of the mesh of `node`.
+pub fn derive_mesh_identity(node: NodeId) -> meshpay_protocol::Identity {
+    meshpay_protocol::Identity::from_seed(&meshpay_ledger::provision::derive_node_seed(0, node))
 }
 
 pub struct MachineSetup {
@@ -145,11 +151,11 @@ impl Machine {
             }
             Power::On(_) | Power::Failed => return Ok(()),
         };
-        let Station { node: own_id, address, kind } = self.setup.station;
+        let Station { node: own_id, address, kind, .. } = self.setup.station;
         let seed = derive_seed(&address.to_string(), &[self.boot_count.into()]);
         let mut process = Process {
             node,
-            mesh: Mesh::new(MeshConfig::new(address, kind), seed, now),
+            mesh: Mesh::new(MeshConfig::new(derive_mesh_identity(own_id), kind), seed, now),
             streams: BTreeMap::new(),
             changed_peers: BTreeSet::new(),
             urgent_peers: BTreeMap::new(),
@@ -158,7 +164,7 @@ impl Machine {
             is_syncing: false,
         };
         for peer in &self.setup.peers {
-            process.mesh.add_peer(peer.address, peer.kind);
+            process.mesh.add_peer(peer.key, peer.kind);
             process.streams.insert(peer.node, (peer.address, Stream::new(0)));
         }
         for (peer, epoch) in epochs {
@@ -271,7 +277,11 @@ impl Process {
         tuning: &Tuning,
     ) -> anyhow::Result<()> {
         let (source, payload) = match event {
-            Event::Delivered { source, payload, .. } => (source, Some(payload)),
+            Event::Delivered { source, payload, arrival, .. } => {
+                let token = meshpay_mesh::PurgeToken::from_payload(&payload);
+                self.mesh.confirm_delivery(now, arrival, source, Some(token));
+                (source, Some(payload))
+            }
             Event::Reachable(source)
                 if matches!(
                     self.mesh.estimate_path(now, source, None),

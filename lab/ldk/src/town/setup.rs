@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::ensure;
 use bitcoin::secp256k1::PublicKey;
-use meshpay_base::Address;
 use meshpay_scenario::{NodeId, Scenario};
 use rayon::prelude::*;
 
@@ -43,11 +42,11 @@ pub fn build_machines(
         setups.par_iter().map(|setup| Node::boot(setup, 0, None)).collect::<Result<_, _>>()?;
     let short_ids = open_channels(scenario, &setups, &nodes)?;
 
-    let build_station = |(node, key): (NodeId, &PublicKey)| {
-        let address = Address(std::array::from_fn(|index| key.serialize()[index + 1]));
-        Station { node, address, kind: scenario.nodes[node as usize].kind }
+    let build_station = |node: NodeId| {
+        let key = super::machine::derive_mesh_identity(node).key();
+        Station { node, key, address: key.to_address(), kind: scenario.nodes[node as usize].kind }
     };
-    let stations: Vec<_> = (0..).zip(&keys).map(build_station).collect();
+    let stations: Vec<_> = (0..keys.len() as NodeId).map(build_station).collect();
     let fsync_us = scenario.settings.disk.fsync_us;
     let machines = setups.into_iter().zip(nodes).zip(&stations).map(|((setup, node), &station)| {
         let peers = setup.peer_keys.keys().map(|peer| stations[*peer as usize]).collect();

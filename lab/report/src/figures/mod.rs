@@ -1,6 +1,7 @@
 //! The contents of `report.json`. A share is a number from 0 to 1. A figure that is undefined or
 //! infinite is `null`.
 
+mod attack;
 mod load;
 mod payments;
 mod series;
@@ -16,6 +17,7 @@ use meshpay_history::Time;
 use meshpay_scenario::Scenario;
 use serde::Serialize;
 
+pub use self::attack::{AttackFigures, PaymentSubset};
 pub use self::load::{LoadFigures, LoadPoint, LockBoundShares};
 pub use self::payments::{GroupFigures, PaymentFigures, RooflineFigures};
 pub use self::series::{BurstFigures, Day, OnTime, OutageFigures, Period, SeriesFigures};
@@ -60,6 +62,8 @@ pub struct Report {
     pub burst: Option<BurstFigures>,
     /// Present if several kiosks lost power together.
     pub outage: Option<OutageFigures>,
+    /// Present if the scenario has dishonest nodes.
+    pub attack: Option<AttackFigures>,
     /// Payments in flight and locked funds.
     pub load: LoadFigures,
     /// Bytes on the radio.
@@ -134,6 +138,7 @@ impl<'a> Analysis<'a> {
             payments: PaymentFigures::new(self, &(0..u64::MAX)),
             burst: BurstFigures::find_burst(self),
             outage: OutageFigures::find_outage(self),
+            attack: AttackFigures::find_attack(self),
             load: LoadFigures::new(self),
             traffic: TrafficFigures::new(self, &measurements.traffic),
             state: samples.build_figures(self.scenario),

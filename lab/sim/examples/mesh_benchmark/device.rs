@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::{Instant, NodeKind};
 use meshpay_emulator::model::LinkEventKind;
-use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, Message, Priority};
+use meshpay_mesh::{Carry, Event, Mesh, MeshConfig, Message, Priority, PurgeToken};
+use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_scenario::NodeId;
 use meshpay_sim::engine::{Context, Device, Input};
@@ -49,9 +50,8 @@ pub struct MeshDevice {
     pub arrived: Vec<Step>,
 }
 
-pub fn get_address(node: NodeId) -> Address {
-    let [a, b, c, d] = node.to_le_bytes();
-    Address([a, b, c, d, 0, 0])
+pub fn derive_identity(node: NodeId) -> Identity {
+    Identity::from_seed(&meshpay_ledger::provision::derive_node_seed(0, node))
 }
 
 impl MeshDevice {
@@ -61,7 +61,9 @@ impl MeshDevice {
         seed[8..16].copy_from_slice(&context.get_time_us().to_le_bytes());
         let mesh =
             self.mesh.insert(Mesh::new(self.config.clone(), seed, context.get_now().monotonic));
-        self.peers.iter().for_each(|&(peer, kind)| mesh.add_peer(get_address(peer), kind));
+        self.peers
+            .iter()
+            .for_each(|&(peer, kind)| mesh.add_peer(derive_identity(peer).key(), kind));
     }
 }
 
@@ -78,7 +80,7 @@ fn build_message(
     payload[5..][..payer_locator.len()].copy_from_slice(payer_locator);
     let is_first_reply = step + 1 + REPLY_COUNT == chain.nodes.len();
     Some(Message {
-        destination: get_address(*chain.nodes.get(step + 1)?),
+        destination: derive_identity(*chain.nodes.get(step + 1)?).address(),
         locator: decode(payer_locator).ok().filter(|_| is_first_reply),
         priority: Priority::Lock,
         lifetime: Duration::from_micros(u64::try_from(chain.deadline_us - time_us).ok()?),
@@ -122,7 +124,8 @@ impl Device for MeshDevice {
             Input::PowerOn | Input::PowerLoss(_) => {}
         }
         while let Some(event) = mesh.poll_event() {
-            let Event::Delivered { payload, .. } = event else { continue };
+            let Event::Delivered { source, payload, arrival, .. } = event else { continue };
+            mesh.confirm_delivery(now, arrival, source, Some(PurgeToken::from_payload(&payload)));
             let chain_index = u32::from_le_bytes([payload[0], payload[1], payload[2], payload[3]]);
             let step = Step { chain_index: chain_index as usize, step: payload[4].into() };
             if !self.arrived.contains(&step) {

@@ -16,7 +16,7 @@ use meshpay_mesh::{MeshConfig, MeshStatistics};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 use meshpay_sim::engine::{Engine, EngineOptions, EventKind};
 
-use self::device::{Chain, Command, MeshDevice, REPLY_COUNT, Step, get_address};
+use self::device::{Chain, Command, MeshDevice, REPLY_COUNT, Step, derive_identity};
 use self::oracle::{Graph, RadioOracle};
 
 const SECOND: i64 = SECOND_US.cast_signed();
@@ -45,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let chains = Arc::new(build_chains(&scenario, &channels, end_us));
     let devices =
         (0..).zip(&scenario.nodes).zip(&channels.0).map(|((id, node), peers)| MeshDevice {
-            config: MeshConfig::new(get_address(id), node.kind),
+            config: MeshConfig::new(derive_identity(id), node.kind),
             peers: peers.iter().map(|&peer| (peer, scenario.nodes[peer as usize].kind)).collect(),
             chains: chains.clone(),
             mesh: None,

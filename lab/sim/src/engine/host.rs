@@ -197,6 +197,7 @@ impl<D: Device> Host<D> {
             kind: EventKind::Fault(fault),
         });
         match fault.kind {
+            FaultKind::Attack(_) => self.offer_input(agenda, time_us, Input::Timeout),
             FaultKind::Pause => self.pause_count += 1,
             FaultKind::Suspend => {
                 if self.suspend_count == 0 {
@@ -231,6 +232,7 @@ impl<D: Device> Host<D> {
                 }
                 self.end_fault(agenda, time_us, FaultKind::Pause);
             }
+            FaultKind::Attack(_) => {}
             FaultKind::Pause => {
                 self.pause_count -= 1;
                 self.release_inputs(agenda, time_us);

@@ -44,7 +44,7 @@ struct Order {
 }
 
 pub(super) struct Clients {
-    addresses: HashMap<NodeId, String>,
+    pub addresses: HashMap<NodeId, String>,
     preparations: BTreeMap<u32, Preparation>,
     orders: HashMap<u32, Order>,
     /// The orders that are not final, as payer and index.
@@ -89,7 +89,8 @@ impl Town<'_> {
     pub(super) fn schedule_payments(&mut self) {
         let payments = &self.scenario.payments;
         let remote_payments = payments.iter().filter(|payment| payment.method == Method::Address);
-        for node in remote_payments.map(|payment| payment.payee).collect::<BTreeSet<_>>() {
+        let payees = remote_payments.map(|payment| payment.payee);
+        for node in BTreeSet::from_iter(payees.chain(super::attack::list_targets(self.scenario))) {
             self.tasks.push(ADDRESS_TIME_US, Task::FetchAddress { node });
         }
         for (index, payment) in (0..).zip(payments) {

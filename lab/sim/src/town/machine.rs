@@ -14,6 +14,7 @@ use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::attack::Attacker;
 use super::crash::{CrashCounts, CrashInjector, CrashPlan, CrashPoint};
 use super::disk::{Disk, DiskOptions};
 use super::replay::{FrameRecorder, Recording};
@@ -59,6 +60,7 @@ pub(super) struct MachineSetup {
 pub(super) struct Machine {
     /// Absent while the power is off.
     node: Option<Node>,
+    attacker: Option<Box<Attacker>>,
     disk: Disk,
     crashes: CrashInjector,
     recorder: Option<FrameRecorder>,
@@ -76,6 +78,7 @@ impl Machine {
         let mut random = Xoshiro256PlusPlus::from_seed(setup.seed);
         Self {
             node: None,
+            attacker: None,
             disk: Disk::new(setup.disk, setup.channel_list, random.random()),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
             recorder: setup.records_frames.then(FrameRecorder::default),
@@ -93,6 +96,10 @@ impl Machine {
         if let FaultKind::StaleDisk { age_us } = fault.kind {
             self.disk.schedule_backup(fault.time_us.cast_signed() - age_us.cast_signed());
         }
+    }
+
+    pub fn set_attacker(&mut self, attacker: Attacker) {
+        self.attacker = Some(Box::new(attacker));
     }
 
     pub fn get_statistics(&self) -> Option<Statistics> {
@@ -171,6 +178,13 @@ impl Machine {
         let Some(node) = &mut self.node else { return Ok(()) };
         for input in inputs {
             node.handle_input(context.get_now(), input, self.disk.get_store())?;
+        }
+        if let Some(attacker) = &mut self.attacker {
+            let (time_us, now) = (context.get_time_us(), context.get_now());
+            for request in attacker.run_behaviors(time_us, now.monotonic, node.get_mesh_mut()) {
+                let input = Input::Request { id: RequestId(u64::MAX), request };
+                node.handle_input(now, input, self.disk.get_store())?;
+            }
         }
         self.process_outputs(context)
     }
@@ -267,7 +281,8 @@ impl Device for Machine {
     }
 
     fn get_next_deadline(&self) -> Option<Instant> {
-        self.node.as_ref()?.get_next_deadline()
+        let attack_deadline = self.attacker.as_ref().and_then(|it| it.get_next_deadline());
+        self.node.as_ref()?.get_next_deadline().into_iter().chain(attack_deadline).min()
     }
 
     fn is_suspend_counted(&self) -> bool {

@@ -94,8 +94,9 @@ impl Town<'_> {
 mod tests {
     use std::time::Duration;
 
-    use meshpay_base::{Address, Instant, NodeKind};
+    use meshpay_base::{Instant, NodeKind};
     use meshpay_mesh::{Mesh, MeshConfig, Message, Priority};
+    use meshpay_protocol::Identity;
 
     use super::*;
 
@@ -104,7 +105,7 @@ mod tests {
     const MTU_BYTES: usize = 100;
 
     fn boot_mesh(node: u8) -> Mesh {
-        let config = MeshConfig::new(Address([node; 6]), NodeKind::Phone);
+        let config = MeshConfig::new(Identity::from_seed(&[node; 32]), NodeKind::Phone);
         let mut mesh = Mesh::new(config, [node; 32], NOW);
         mesh.handle_link_up(NOW, LINK, LinkKind::Radio, MTU_BYTES);
         mesh
@@ -117,7 +118,7 @@ mod tests {
         recorder.start_recording(LINK, MTU_BYTES);
         for index in 0..20 {
             let message = Message {
-                destination: Address([1; 6]),
+                destination: Identity::from_seed(&[1; 32]).address(),
                 locator: None,
                 priority: Priority::Resolve,
                 lifetime: Duration::from_secs(60),

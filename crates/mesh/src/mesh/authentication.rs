@@ -1,0 +1,286 @@
+//! When a link is authenticated, and what follows from it.
+//!
+//! Most contacts carry nothing but their hellos, so a neighbor is challenged only once a route or a
+//! delivery depends on its address. While the proof is under way the claim is believed. After a
+//! claim has turned out false, no claim is believed for a while, and every neighbor is challenged.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, LinkId, NodeKind};
+use meshpay_protocol::codec::hash;
+use meshpay_protocol::{Credential, NodeKey};
+
+use super::{Mesh, Role};
+use crate::handshake::{Authentication, FRAME_TAG_BYTES, LinkKeys, Nonce};
+use crate::link::Received;
+use crate::signature::PublicIdentity;
+use crate::wire::WireError;
+use crate::wire::control::LinkMessage;
+use crate::wire::frame::{FrameHeader, clear_acknowledgement};
+use crate::wire::packet::Packet;
+use crate::{Event, Frame};
+
+/// How long a claim is believed without its proof, and a proof without tagged frames.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(450);
+/// How long no claim is believed after a false one.
+const STRICT_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Handshake {
+    nonce: Nonce,
+    /// Present once the neighbor has sent its key.
+    keys: Option<Box<LinkKeys>>,
+    /// When the neighbor's proof arrived. This node tags its frames from then on.
+    proven_at: Option<Instant>,
+    /// Whether a tagged frame has arrived. No frame without a tag is accepted after it.
+    has_tags: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Authenticator {
+    handshakes: BTreeMap<LinkId, Handshake>,
+    /// When each requested proof is overdue, the earliest first.
+    deadlines: VecDeque<(Instant, LinkId)>,
+    strict_until: Instant,
+    nonce_seed: [u8; 32],
+    nonce_count: u64,
+}
+
+impl Authenticator {
+    pub fn new(nonce_seed: [u8; 32]) -> Self {
+        let (handshakes, deadlines, strict_until) = Default::default();
+        Self { handshakes, deadlines, strict_until, nonce_seed, nonce_count: 0 }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadlines.front().map(|entry| entry.0)
+    }
+
+    pub fn has_handshake(&self, link: LinkId) -> bool {
+        self.handshakes.contains_key(&link)
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.handshakes.remove(&link);
+        self.deadlines.retain(|entry| entry.1 != link);
+    }
+
+    fn get_proven_keys(&self, link: LinkId) -> Option<&LinkKeys> {
+        self.handshakes.get(&link).filter(|it| it.proven_at.is_some())?.keys.as_deref()
+    }
+}
+
+impl Mesh {
+    /// Takes over what the node has learned from its ledger since the boot.
+    pub fn set_certification(
+        &mut self,
+        now: Instant,
+        (ledger_key, credential): (Option<NodeKey>, Option<Credential>),
+    ) {
+        if (ledger_key, credential) == (self.config.ledger_key, self.config.credential) {
+            return;
+        }
+        (self.config.ledger_key, self.config.credential) = (ledger_key, credential);
+        if let Role::Kiosk(kiosk) = &mut self.role {
+            kiosk.backbone.set_certification(now, &self.config);
+        }
+        for link in Vec::from_iter(self.authenticator.handshakes.keys().copied()) {
+            self.send_identity(link);
+            self.update_authentication(now, link);
+        }
+        self.propagate_changes(now);
+    }
+
+    /// The key of the neighbor `address`, if it has proven it.
+    pub fn get_neighbor_key(&self, address: Address) -> Option<NodeKey> {
+        let mut neighbors = self.links.iter_neighbors().filter(|it| it.address == address);
+        neighbors.find_map(|it| Some(self.authenticator.get_proven_keys(it.link)?.neighbor.key))
+    }
+
+    /// Challenges the new neighbor on `link` at once if it is certain to matter.
+    pub(super) fn handle_new_neighbor(&mut self, now: Instant, link: LinkId) {
+        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+        let is_strict = now < self.authenticator.strict_until;
+        if is_strict {
+            neighbor.authentication = Authentication::Distrusted;
+        }
+        if is_strict
+            || !neighbor.is_radio
+            || neighbor.kiosk.is_some()
+            || self.peers.get_key(neighbor.address).is_some()
+        {
+            self.challenge_neighbor(now, link);
+        }
+    }
+
+    /// Starts the handshake on `link`, unless it has begun.
+    pub(super) fn challenge_neighbor(&mut self, now: Instant, link: LinkId) {
+        let authenticator = &mut self.authenticator;
+        if authenticator.handshakes.contains_key(&link) {
+            return;
+        }
+        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+        if neighbor.authentication == Authentication::Claimed {
+            neighbor.authentication = Authentication::Challenged;
+            authenticator.deadlines.push_back((now + PROOF_TIMEOUT, link));
+        }
+        authenticator.nonce_count += 1;
+        let nonce =
+            hash("link-nonce", &(authenticator.nonce_seed, authenticator.nonce_count)).truncate();
+        let handshake = Handshake { nonce, keys: None, proven_at: None, has_tags: false };
+        authenticator.handshakes.insert(link, handshake);
+        self.send_identity(link);
+    }
+
+    /// Challenges each neighbor that claims to be the destination of `packet`. Returns whether the
+    /// packet is to wait for a proof.
+    pub(super) fn challenge_destination(&mut self, now: Instant, packet: &Packet) -> bool {
+        let claimants = self.links.iter_neighbors().filter(|neighbor| {
+            Some(neighbor.address) == packet.destination.address
+                && !neighbor.authentication.is_proven()
+        });
+        let links = Vec::from_iter(claimants.map(|neighbor| neighbor.link));
+        links.iter().for_each(|link| self.challenge_neighbor(now, *link));
+        !links.is_empty() && packet.held_since.is_none_or(|since| now - since < PROOF_TIMEOUT)
+    }
+
+    fn send_identity(&mut self, link: LinkId) {
+        let nonce = self.authenticator.handshakes[&link].nonce;
+        let identity = self.config.get_public_identity();
+        self.links.send_message(link, &LinkMessage::Identity { identity, nonce });
+    }
+
+    /// Answers the neighbor's key with a proof. A repeat can only replace the credential.
+    pub(super) fn handle_identity(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        identity: PublicIdentity,
+        nonce: Nonce,
+    ) {
+        let neighbor = self.links.get_neighbor_mut(link);
+        if neighbor.is_none_or(|neighbor| neighbor.address != identity.key.to_address()) {
+            return self.distrust_neighbor(now, link);
+        }
+        self.challenge_neighbor(now, link);
+        let Some(handshake) = self.authenticator.handshakes.get_mut(&link) else { return };
+        if let Some(keys) = &mut handshake.keys {
+            keys.neighbor.credential = identity.credential;
+            return self.update_authentication(now, link);
+        }
+        let Some(keys) =
+            LinkKeys::derive((&self.config.identity, handshake.nonce), (identity, nonce))
+        else {
+            return self.distrust_neighbor(now, link);
+        };
+        self.links.send_message(link, &LinkMessage::Proof(keys.compute_proof()));
+        handshake.keys = Some(Box::new(keys));
+    }
+
+    pub(super) fn handle_proof(&mut self, now: Instant, link: LinkId, proof: [u8; 8]) {
+        match self.authenticator.handshakes.get_mut(&link) {
+            Some(Handshake { keys: Some(keys), proven_at: proven_at @ None, .. })
+                if keys.is_valid_proof(proof) =>
+            {
+                *proven_at = Some(now);
+                self.authenticator.deadlines.retain(|entry| entry.1 != link);
+                self.update_authentication(now, link);
+            }
+            _ => self.distrust_neighbor(now, link),
+        }
+    }
+
+    /// Classifies the neighbor on `link` by its credential, if it has proven its key.
+    fn update_authentication(&mut self, now: Instant, link: LinkId) {
+        let Some(keys) = self.authenticator.get_proven_keys(link) else { return };
+        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+        let kind = if neighbor.kiosk.is_some() { NodeKind::Kiosk } else { NodeKind::Phone };
+        let (address, old) = (neighbor.address, neighbor.authentication);
+        neighbor.authentication = if keys.neighbor.is_certified(self.config.ledger_key, kind) {
+            Authentication::Certified
+        } else {
+            // Each new key would otherwise attract routes until its proof.
+            self.authenticator.strict_until = now + STRICT_TIME;
+            Authentication::Uncertified
+        };
+        self.links.has_changed |= neighbor.authentication != old;
+        if !old.is_proven() {
+            self.handle_neighbor_reachable(now, address);
+        }
+    }
+
+    /// Handles a usable link to `address`, which has proven its key.
+    pub(super) fn handle_neighbor_reachable(&mut self, now: Instant, address: Address) {
+        self.peers.clear_failure(now, address);
+        self.presence.mark_present(address);
+        self.events.push_back(Event::Reachable(address));
+        self.retry_held(address);
+    }
+
+    fn distrust_neighbor(&mut self, now: Instant, link: LinkId) {
+        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+        neighbor.authentication = Authentication::Distrusted;
+        let address = neighbor.address;
+        (self.links.has_changed, self.authenticator.strict_until) = (true, now + STRICT_TIME);
+        self.statistics.unproven_neighbor_count += 1;
+        self.retry_held(address);
+    }
+
+    pub(super) fn run_authentication_timers(&mut self, now: Instant) {
+        while let Some((_, link)) = self.authenticator.deadlines.pop_front_if(|it| it.0 <= now) {
+            // A link that has stalled shows only that the neighbor is out of range.
+            let strict_until = self.authenticator.strict_until;
+            let is_usable = self.links.iter_neighbors().any(|neighbor| neighbor.link == link);
+            self.distrust_neighbor(now, link);
+            if !is_usable {
+                self.authenticator.strict_until = strict_until;
+            }
+        }
+    }
+
+    /// Passes the frame `bytes` to its link without the tag, unless it needs one and has none.
+    pub(super) fn receive_frame(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        bytes: &[u8],
+        output: &mut Vec<Received>,
+    ) {
+        let Some(handshake) = self.authenticator.handshakes.get_mut(&link) else {
+            return self.links.handle_frame(now, link, bytes, output);
+        };
+        if let Some(body) = handshake.keys.as_ref().and_then(|keys| keys.strip_tag(bytes)) {
+            if !std::mem::replace(&mut handshake.has_tags, true) {
+                self.update_authentication(now, link);
+            }
+            self.links.handle_frame(now, link, body, output);
+        } else if !handshake.has_tags {
+            if handshake.proven_at.is_some_and(|at| now - at > PROOF_TIMEOUT) {
+                self.distrust_neighbor(now, link);
+            }
+            self.links.handle_frame(now, link, bytes, output);
+        } else if let Ok((FrameHeader { session: Some(_), sequence: Some(0), .. }, _)) =
+            FrameHeader::decode(bytes)
+            && let Ok(hello) = clear_acknowledgement(bytes)
+        {
+            // A neighbor that has restarted has no keys.
+            self.links.handle_frame(now, link, &hello, output);
+        } else {
+            self.record_error(WireError::Unauthenticated);
+        }
+        if self.links.get_neighbor_mut(link).is_none() {
+            self.authenticator.remove_link(link);
+        }
+    }
+
+    pub(super) fn tag_frame(&self, mut frame: Frame) -> Frame {
+        if let Some(keys) = self.authenticator.get_proven_keys(frame.link) {
+            keys.append_tag(&mut frame.bytes);
+            if frame.payment_byte_count > 0 {
+                frame.payment_byte_count += FRAME_TAG_BYTES;
+            }
+        }
+        frame
+    }
+}

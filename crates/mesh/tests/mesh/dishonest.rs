@@ -1,0 +1,220 @@
+//! Neighbors that lie about their address, forge routing messages or drop packets.
+
+use std::time::Duration;
+
+use meshpay_base::{LinkId, NodeKind};
+use meshpay_mesh::interception::*;
+use meshpay_mesh::{Locator, PathEstimate, Priority, WireError};
+
+use crate::network::*;
+
+/// Passes everything but the packets of the nodes' own messages.
+fn drop_messages(message: &Received) -> bool {
+    !matches!(message, Received::Packet(packet) if !packet.is_control)
+}
+
+fn get_id(node: usize) -> KioskId {
+    get_address(node).into()
+}
+
+impl Network {
+    fn set_filter(&mut self, node: usize, filter: fn(&Received) -> bool) {
+        self.filters.insert(node, filter);
+        self.drain_outputs(node);
+    }
+
+    fn forge_control(&mut self, node: usize, destination: Endpoint, control: &Control) {
+        let (source, expires_at) =
+            (self.meshes[node].get_own_endpoint(), self.now + Duration::from_secs(10));
+        let packet = Packet::new(
+            Priority::Discovery,
+            source,
+            destination,
+            expires_at,
+            encode_control(control),
+        );
+        self.meshes[node].route_forged_packet(self.now, Packet { is_control: true, ..packet });
+        self.drain_outputs(node);
+        self.run_for_ms(1000);
+    }
+
+    /// Whether a new message with a purge token reaches `destination` within `limit_ms`.
+    fn is_payment_delivered(&mut self, source: usize, destination: usize, limit_ms: u64) -> bool {
+        let payload = self.now.0.to_le_bytes();
+        self.send(source, create_carried_message(destination, &payload));
+        self.run_for_ms(limit_ms);
+        self.find_delivery(destination, &payload).is_some()
+    }
+}
+
+#[test]
+fn hello_with_another_address_attracts_no_packet() {
+    for (attached_to, is_silent) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut network = Network::new("PKKPP");
+        network.connect_path(&[0, 1, 2, 3]);
+        network.run_for_ms(10_000);
+        network.meshes[4].set_hello(get_address(3), NodeKind::Phone);
+        network.set_filter(4, if is_silent { |_| false } else { drop_messages });
+        network.connect(attached_to, 4);
+        network.run_for_ms(1000);
+        assert!(network.is_delivered(0, 3, 700));
+        // A new link does not renew the wait for a proof.
+        network.connect(attached_to, 4);
+        network.run_for_ms(50);
+        assert!(network.is_delivered(0, 3, 100));
+        assert!(network.meshes[attached_to].get_statistics().unproven_neighbor_count > 0);
+    }
+}
+
+#[test]
+fn proven_link_refuses_a_frame_without_its_tag() {
+    let mut network = Network::new("KK");
+    let link = LinkId(network.connect(0, 1) as u32);
+    network.run_for_ms(5000);
+    assert_eq!(network.meshes[0].get_neighbor_key(get_address(1)), Some(get_key(1)));
+    assert_eq!(network.meshes[0].get_statistics().last_error, None);
+    network.meshes[0].handle_frame(
+        network.now,
+        link,
+        &[meshpay_mesh::FRAME_VERSION << 5, 9, 0, 0, 0, 0],
+    );
+    assert_eq!(network.meshes[0].get_statistics().last_error, Some(WireError::Unauthenticated));
+}
+
+#[test]
+fn forged_records_bindings_and_reports_change_no_route() {
+    let mut network = Network::new("PKKKPK");
+    network.connect_path(&[0, 1, 2, 3, 4]);
+    network.connect(1, 5);
+    network.run_for_ms(10_000);
+    assert!(network.is_delivered(4, 0, 500));
+    network.set_filter(5, drop_messages);
+    let (forger, credential) = (get_identity(5), Some(get_credential(2, NodeKind::Kiosk)));
+    let record = KioskRecord {
+        kiosk: get_id(2),
+        sequence: 1000,
+        boot: Boot(0),
+        is_urgent: true,
+        edges: Vec::new(),
+        signature: UNSIGNED,
+        identity: Some(PublicIdentity { key: get_key(2), credential }),
+    };
+    let binding = Binding { key: get_key(4), ..Binding::sign(&forger, get_id(5), u32::MAX) };
+    // Kiosk 2 would override a forged record that reached it.
+    network.set_filter(2, |message| !matches!(message, Received::Packet(it) if matches!(it.get_control(), Some(Control::MapUpdate(_)))));
+    for control in [
+        Control::MapUpdate(vec![record.sign(&forger)]),
+        Control::Moved(binding),
+        Control::Unreachable { destination: get_address(3), payload_hash: [0; 4] },
+    ] {
+        network.forge_control(5, get_id(1).into(), &control);
+        let estimate = network.meshes[1].estimate_path(network.now, get_address(3), None);
+        assert!(matches!(estimate, PathEstimate::Live { .. }), "{control:?}");
+        assert!(network.is_delivered(0, 4, 200), "{control:?}");
+    }
+}
+
+#[test]
+fn edge_that_its_target_does_not_list_attracts_no_packet() {
+    let mut network = Network::new("KKKKKK");
+    network.connect_path(&[5, 0, 1, 2, 3, 4]);
+    network.run_for_ms(10_000);
+    network.set_filter(5, |message| matches!(message, Received::Link(_)));
+    let mut edges = vec![(get_id(0), 2), (get_id(4), 2)];
+    edges.sort_unstable();
+    let (kiosk, boot, signature) = (get_id(5), Boot(0), UNSIGNED);
+    let record = KioskRecord {
+        kiosk,
+        sequence: 1000,
+        boot,
+        is_urgent: true,
+        edges,
+        signature,
+        identity: None,
+    };
+    network.forge_control(
+        5,
+        get_id(0).into(),
+        &Control::MapUpdate(vec![record.sign(&get_identity(5))]),
+    );
+    assert!(network.is_delivered(0, 4, 100));
+}
+
+#[test]
+fn false_notice_of_a_departure_is_refuted() {
+    let mut network = Network::new("KKPP");
+    network.meshes[0].add_peer(get_key(2), NodeKind::Phone);
+    network.meshes[2].add_peer(get_key(0), NodeKind::Kiosk);
+    network.connect_path(&[3, 0, 1, 2]);
+    network.run_for_ms(70_000);
+    network.forge_control(3, get_id(0).into(), &Control::Departed { phone: get_address(2) });
+    let estimate = network.meshes[0].estimate_path(network.now, get_address(2), None);
+    assert!(matches!(estimate, PathEstimate::Live { .. }));
+}
+
+#[test]
+fn uncertified_nodes_are_used_only_where_no_other_path_exists() {
+    let mut network = Network::new("PKPKK");
+    network.uncertified_nodes.push(1);
+    network.reboot(1);
+    network.connect_path(&[0, 1, 4]);
+    let links = network.connect_path(&[0, 2, 3, 4]);
+    network.run_for_ms(10_000);
+    assert_eq!(network.meshes[0].get_locator(), Some(Locator::from_kiosk(get_address(3))));
+    assert!(network.is_delivered(3, 1, 200) && network.is_delivered(1, 2, 200));
+    network.disconnect(links[0]);
+    network.run_for_ms(2000);
+    assert!(network.is_delivered(0, 2, 300) && network.is_delivered(2, 0, 300));
+}
+
+#[test]
+fn town_without_credentials_routes_as_usual() {
+    let mut network = Network::new("PPKKKKKP");
+    network.uncertified_nodes.extend(0..8);
+    (0..8).for_each(|node| network.reboot(node));
+    network.connect_path(&Vec::from_iter(0..8));
+    network.run_for_ms(10_000);
+    assert!(network.is_delivered(0, 7, 400) && network.is_delivered(7, 0, 400));
+}
+
+#[test]
+fn packets_go_around_a_node_that_drops_them() {
+    // The kinds, the short path from the first node to the last, which node on it drops, and a detour.
+    let cases: [(&str, &[usize], usize, &[usize]); 4] = [
+        ("KKKKK", &[0, 1, 2], 1, &[0, 3, 4, 2]),
+        ("KKPPP", &[0, 1, 2], 1, &[0, 3, 4, 2]),
+        ("KPPPP", &[0, 1, 2], 1, &[0, 3, 4, 2]),
+        ("KKKKPP", &[0, 1, 2, 3], 1, &[0, 4, 5, 2]),
+    ];
+    for (kinds, path, dropper, detour) in cases {
+        let ends = [path[0], path[path.len() - 1]];
+        for [source, destination] in [ends, [ends[1], ends[0]]] {
+            let mut network = Network::new(kinds);
+            network.connect_path(path);
+            network.connect_path(detour);
+            network.run_for_ms(60_000);
+            assert!(network.is_delivered(destination, source, 500));
+            network.set_filter(dropper, drop_messages);
+            assert!(
+                network.is_payment_delivered(source, destination, 1200),
+                "{kinds} from {source}"
+            );
+            assert!(
+                network.is_payment_delivered(source, destination, 100),
+                "{kinds} from {source}"
+            );
+            let counts = network.meshes.iter().map(|mesh| mesh.get_statistics().recovered_count);
+            assert_eq!(counts.sum::<u64>(), 1, "{kinds} from {source}");
+        }
+    }
+}
+
+#[test]
+fn delivered_packet_is_not_copied() {
+    let mut network = Network::new("PKKKPK");
+    network.connect_path(&[0, 1, 2, 3, 4]);
+    network.connect_path(&[1, 5, 3]);
+    network.run_for_ms(60_000);
+    assert!(network.is_payment_delivered(0, 4, 5000));
+    assert_eq!(network.iter_deliveries(4).count(), 1);
+}

@@ -1,0 +1,83 @@
+//! The fault `impersonate`: the device claims another node's address, and drops what it gets for it.
+
+use std::time::Duration;
+
+use meshpay_base::LinkId;
+use meshpay_mesh::Priority;
+use meshpay_mesh::interception::{
+    Binding, Endpoint, LinkMessage, Packet, Query, QueryId, Received, Registration,
+};
+use rand::RngExt;
+
+use super::{Behavior, Device, Target};
+
+pub(super) struct Impersonator {
+    victim: Target,
+    tick_count: u32,
+}
+
+impl Impersonator {
+    pub fn new(victim: Target) -> Self {
+        Self { victim, tick_count: 0 }
+    }
+}
+
+impl Behavior for Impersonator {
+    fn handle_tick(&mut self, device: &mut Device<'_>) {
+        // Some links keep the true address, so that the device has neighbors that listen to it.
+        self.tick_count += 1;
+        let claimed =
+            if self.tick_count.is_multiple_of(4) { &device.knowledge.own } else { &self.victim };
+        device.mesh.set_hello(claimed.address, claimed.kind);
+        claim_location(device, &self.victim);
+    }
+
+    fn filter_message(
+        &mut self,
+        device: &mut Device<'_>,
+        link: LinkId,
+        message: &mut Received,
+    ) -> bool {
+        let Target { address, identity, .. } = self.victim;
+        match *message {
+            Received::Packet(ref packet) => return packet.destination.address != Some(address),
+            Received::Link(LinkMessage::Query(Query { id, target, .. })) if target == address => {
+                let proof = Some((identity.key, device.knowledge.identity.sign(&id.to_digest())));
+                device.mesh.inject_message(link, &LinkMessage::Reply { id, proof });
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+/// Says in a registration, a search and the source field of packets that `victim` is at this device.
+pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
+    let kiosk = device.mesh.get_own_endpoint().kiosk.unwrap_or(device.knowledge.own.address.into());
+    let binding = Binding {
+        key: victim.identity.key,
+        ..Binding::sign(&device.knowledge.identity, kiosk, u32::MAX)
+    };
+    let registration = Registration { binding, former_kiosks: [None; 2], should_publish: true };
+    let query = Query::new(
+        QueryId(device.random.random()),
+        victim.address,
+        meshpay_base::Address(device.random.random()),
+        16,
+    );
+    for link in device.mesh.list_radio_links() {
+        device.mesh.inject_message(link, &LinkMessage::Register(registration, Vec::new()));
+        device.mesh.inject_message(link, &LinkMessage::Query(query));
+    }
+    let (source, expires_at) =
+        (Endpoint::new(victim.address, Some(kiosk)), device.now + Duration::from_secs(10));
+    for _ in 0..device.knowledge.kiosks.len().min(16) {
+        let kiosks = &device.knowledge.kiosks;
+        let address = kiosks[device.random.random_range(0..kiosks.len())].address;
+        let destination = Endpoint::new(address, Some(address.into()));
+        device.mesh.route_forged_packet(
+            device.now,
+            Packet::new(Priority::Lock, source, destination, expires_at, vec![0]),
+        );
+    }
+}
