@@ -41,7 +41,7 @@ pub(super) async fn create_invoice(
     args: InvoiceArgs,
 ) -> anyhow::Result<Outcome> {
     let (memo, lifetime_s) = (args.memo.unwrap_or_default(), Some(args.lifetime));
-    let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s };
+    let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s, replaces: None };
     let client = context.create_client(Duration::ZERO)?;
     let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
     let invoice = client.create_invoice(&request).await?;

@@ -194,7 +194,7 @@ fn old_store_repeats_no_batch_or_refund_before_its_channels_resume() {
 }
 
 #[test]
-fn restarted_wallet_asks_only_before_it_pays_the_payee_of_a_reservation() {
+fn restarted_wallet_pays_the_payee_of_a_reservation_once_that_has_answered() {
     let mut agency = Agency::start();
     let sale_id = get_text(&agency.network.pay_invoice(0, 1, "3.00")["id"]);
     agency.network.wait_until_idle();
@@ -202,11 +202,8 @@ fn restarted_wallet_asks_only_before_it_pays_the_payee_of_a_reservation() {
     node.run_json(&["reservation", "open", &agency.addresses[0], "20.00"]);
     node.kill();
     node.start();
-    node.run(&["refund", &sale_id]).expect_error(1, "restarted with a reservation");
-    agency.write_list("address,amount\n{2},12.5\n");
-    agency.run("Week 1", &[]).expect_code(0);
+    node.run(&["refund", &sale_id]).expect_code(0);
     agency.write_list(LIST);
-    agency.run("Week 1", &[]).expect_error(1, "restarted with a reservation");
-    agency.run("Week 1", &["--force"]).expect_code(0);
+    agency.run("Week 1", &[]).expect_code(0);
     assert_eq!(agency.read_column("status"), ["paid"; 2]);
 }

@@ -32,3 +32,4 @@ mod split;
 mod storage;
 mod tutorial;
 mod vendor;
+mod vouchers;

@@ -14,10 +14,10 @@ use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
 use crate::outcomes::wipe_store;
 use crate::process::{Process, assert_contains, wait_until};
 
-const VENDOR: usize = 4;
+pub const VENDOR: usize = 4;
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
 
-fn start_town() -> Network {
+pub fn start_town() -> Network {
     start_town_of(VENDOR + 1)
 }
 

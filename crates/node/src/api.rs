@@ -7,8 +7,8 @@ pub use meshpay_protocol::clock::{ClockError, ClockReference};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::text::TextError;
 use meshpay_protocol::{
-    Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceRecord, InvoiceStatus, NodeKey, Payment,
-    PaymentId, Receipt, Refusal, ReservationId, ReservationView,
+    Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceLinks, InvoiceRecord, InvoiceStatus,
+    NodeKey, Payment, PaymentId, Receipt, Refusal, ReservationId, ReservationView,
 };
 pub use meshpay_protocol::{
     ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait, ProposalView,
@@ -33,6 +33,9 @@ pub enum Request {
     GetInfo,
     /// [`Response::Invoice`], with its text.
     CreateInvoice { amount: Amount, memo: String, lifetime: Duration },
+    /// [`Response::Invoice`]: the paid or open invoice of the same sale as `id`, or else a new one that
+    /// replaces it. A wallet that has paid one invoice of a sale pays no other.
+    ReplaceInvoice { id: InvoiceId, amount: Amount, memo: String, lifetime: Duration },
     /// [`Response::Invoice`].
     GetInvoice { id: InvoiceId },
     /// Makes an invoice take no new payment. [`Response::Invoice`]: cancelled, or checking while a
@@ -288,6 +291,7 @@ pub struct Statistics {
 pub struct InvoiceView {
     pub record: InvoiceRecord,
     pub status: InvoiceStatus,
+    pub links: InvoiceLinks,
     /// What the payer scans; present while the invoice is open.
     pub text: Option<String>,
 }

@@ -238,9 +238,13 @@ fn may_reach_stranger(message: &Message) -> bool {
     }
 }
 
-/// A vendor asks every funder after each boot. That can wait for a live path, or for the ledger.
+/// After each boot, a node asks the other end of every reservation. That can wait for a live path.
 fn is_worth_carrying(message: &Message) -> bool {
-    !matches!(message, Message::Beneficiary(message) if message.is_bare_query())
+    match message {
+        Message::Funder(message) => !message.is_bare_query(),
+        Message::Beneficiary(message) => !message.is_bare_query(),
+        _ => true,
+    }
 }
 
 fn has_urgent_lock(message: &Message) -> bool {

@@ -8,7 +8,8 @@ use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
     Amount, ChannelId, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId, InvoiceRecord,
-    InvoiceStatus, Order, PaymentId, Refusal, RequestError, Store, StoreError,
+    InvoiceStatus, Order, Payment, PaymentId, PaymentStatus, Refusal, RequestError, Store,
+    StoreError,
 };
 
 use crate::api::{
@@ -76,10 +77,7 @@ impl Node {
         Ok(Some(match request {
             Request::GetInfo => Response::Info(Box::new(self.get_info(now, store))),
             Request::CreateInvoice { amount, memo, lifetime } => {
-                check_amount(amount)?;
-                check_memo(&memo)?;
-                check_timeout(lifetime)?;
-                self.mesh.announce_location(now.monotonic);
+                self.prepare_invoice(now, amount, &memo, lifetime)?;
                 let record = self
                     .call_engine(now, store, |engine, context| {
                         engine.create_invoice(context, amount, memo, lifetime)
@@ -87,6 +85,13 @@ impl Node {
                     .map_err(convert_request_error)?;
                 self.observe_sale(now, amount);
                 return self.describe_invoice(now, store, record.id);
+            }
+            Request::ReplaceInvoice { id, amount, memo, lifetime } => {
+                self.prepare_invoice(now, amount, &memo, lifetime)?;
+                let result = self.call_engine(now, store, |engine, context| {
+                    engine.replace_invoice(context, id, amount, memo, lifetime)
+                });
+                return self.describe_invoice(now, store, result.map_err(convert_request_error)?);
             }
             Request::GetInvoice { id } => return self.describe_invoice(now, store, id),
             Request::CancelInvoice { id } => {
@@ -98,12 +103,12 @@ impl Node {
                     engine.list_invoices(context, before, limit.min(MAX_HISTORY_PAGE_SIZE))
                 });
                 let invoices = invoices.map_err(Failure::Store)?.into_iter();
-                Response::Invoices(invoices.map(|it| self.make_invoice_view(now, it)).collect())
+                let views = invoices.map(|it| self.make_invoice_view(now, store, it));
+                Response::Invoices(views.collect::<Result<_, _>>()?)
             }
             Request::FindInvoicePayment { invoice } => {
-                let Invoice { payee, id, .. } = invoice.parse()?;
-                let payment = self.engine.find_invoice_payment(store, payee.key, id);
-                Response::Payments(Vec::from_iter(payment.map_err(Failure::Store)?))
+                let payment = self.find_sale_payment(now, store, &invoice.parse()?)?;
+                Response::Payments(Vec::from_iter(payment))
             }
             Request::Quote { target, amount, max_fee } => {
                 return self.start_quote(now, store, request_id, &target, (amount, max_fee));
@@ -257,7 +262,9 @@ impl Node {
         let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
         let is_invoice = order.invoice_id.is_some();
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
+        let original = request.target.parse::<Invoice>().ok().and_then(|invoice| invoice.original);
         let started = self.call_engine(now, store, |engine, context| {
+            engine.admit_invoice_payment(context, &order, original)?;
             engine.start_payment(context, order, timeout, request.id_use)
         });
         let needs_attempts = started.map_err(convert_request_error)?;
@@ -295,11 +302,8 @@ impl Node {
         let target = target.parse()?;
         let refuse = |reason| Ok(Some(Response::Quote(Err(reason))));
         if let Target::Invoice(invoice) = &target {
-            let earlier = self.engine.find_invoice_payment(store, invoice.payee.key, invoice.id);
-            match earlier.map_err(Failure::Store)?.map(|it| (it.order.id, it.status)) {
-                Some((id, meshpay_protocol::PaymentStatus::Saved { .. })) => {
-                    Err(Refusal::InvoiceAlreadyPaid(id))?
-                }
+            match self.find_sale_payment(now, store, invoice)?.map(|it| (it.order.id, it.status)) {
+                Some((id, PaymentStatus::Saved { .. })) => Err(Refusal::InvoiceAlreadyPaid(id))?,
                 Some((id, _)) => Err(Refusal::InvoiceBeingPaid(id))?,
                 // Only the payee's clock counts, so one that is known to be wrong says nothing.
                 None if invoice.expires_at < now.wall
@@ -364,11 +368,44 @@ impl Node {
         Ok(None)
     }
 
+    /// Checks the fields of a new invoice, and tells the mesh where its payer will find this node.
+    fn prepare_invoice(
+        &mut self,
+        now: Now,
+        amount: Amount,
+        memo: &str,
+        lifetime: Duration,
+    ) -> Result<(), ApiError> {
+        check_amount(amount)?;
+        check_memo(memo)?;
+        check_timeout(lifetime)?;
+        self.mesh.announce_location(now.monotonic);
+        Ok(())
+    }
+
+    /// The payment that keeps this node from paying `invoice`: one of it, or of an invoice that it
+    /// replaces. A pending payment of the latter would give way (V15).
+    fn find_sale_payment(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        invoice: &Invoice,
+    ) -> Result<Option<Payment>, Failure> {
+        let Invoice { payee, id, original, .. } = invoice;
+        let own =
+            self.engine.find_invoice_payment(store, payee.key, *id).map_err(Failure::Store)?;
+        let other = self.call_engine(now, store, |engine, context| {
+            engine.resolve_replacement(context, (payee.key, &payee.locator), *id, *original)
+        });
+        let is_binding = |it: &Payment| it.status != PaymentStatus::Pending || original.is_none();
+        Ok(own.or(other.map_err(Failure::Store)?.filter(is_binding)))
+    }
+
     fn describe_invoice(&mut self, now: Now, store: &dyn Store, id: InvoiceId) -> Outcome {
         let found = self.call_engine(now, store, |engine, context| engine.get_invoice(context, id));
         let found = found.map_err(Failure::Store)?;
         let invoice = found.ok_or_else(|| self.report_missing_invoice(id))?;
-        Ok(Some(Response::Invoice(Box::new(self.make_invoice_view(now, invoice)))))
+        Ok(Some(Response::Invoice(Box::new(self.make_invoice_view(now, store, invoice)?))))
     }
 
     /// The error for a payment `id` that has no record (S10).
@@ -394,16 +431,19 @@ impl Node {
     fn make_invoice_view(
         &self,
         now: Now,
+        store: &dyn Store,
         (record, status): (InvoiceRecord, InvoiceStatus),
-    ) -> InvoiceView {
+    ) -> Result<InvoiceView, Failure> {
+        let links = self.engine.get_invoice_links(store, record.id).map_err(Failure::Store)?;
         let text = (status == InvoiceStatus::Open).then(|| {
             let InvoiceRecord { id, amount, expires_at, memo, .. } = record.clone();
-            let mut invoice = Invoice { payee: self.make_contact(), id, amount, expires_at, memo };
+            let (payee, original) = (self.make_contact(), links.original);
+            let mut invoice = Invoice { payee, id, amount, expires_at, memo, original };
             invoice.payee.hints =
-                self.get_hints(now.monotonic, get_hint_capacity(&invoice), Some(amount));
+                self.get_hints(now.monotonic, invoice.get_hint_capacity(), Some(amount));
             invoice.to_string()
         });
-        InvoiceView { record, status, text }
+        Ok(InvoiceView { record, status, links, text })
     }
 
     /// This node's address, without hints.

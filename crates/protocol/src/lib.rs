@@ -42,8 +42,8 @@ pub use lock::{ChannelId, Hop, Lock, LockDetails, LockReference, ReleaseCause};
 pub use message::Message;
 pub use onion::RouteHop;
 pub use records::{
-    Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceRecord, InvoiceState,
-    InvoiceStatus, Order, Path, Payment, PaymentStatus,
+    Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceLinks, InvoiceRecord,
+    InvoiceState, InvoiceStatus, Order, Path, Payment, PaymentStatus,
 };
 pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,

@@ -121,6 +121,15 @@ pub struct InvoiceRecord {
     pub state: InvoiceState,
 }
 
+/// How an invoice relates to the others of its sale (V15).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InvoiceLinks {
+    /// The first invoice of the sale, if this one is a replacement.
+    pub original: Option<InvoiceId>,
+    /// The invoice that replaces this one.
+    pub replacement: Option<InvoiceId>,
+}
+
 /// How an invoice ends unless it is paid. [`InvoiceStatus`] is what a client sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum InvoiceState {

@@ -17,6 +17,8 @@ use crate::terms::{InvoiceId, Receipt};
 pub const MAX_TEXT_LENGTH: usize = 400;
 
 const TEXT_VERSION: u8 = 1;
+/// The version of a replacement invoice, which ends with the id of its original.
+const REPLACEMENT_VERSION: u8 = 3;
 const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
@@ -67,6 +69,9 @@ pub struct Invoice {
     /// By the payee's clock.
     pub expires_at: Timestamp,
     pub memo: String,
+    /// The first invoice of the same sale, if this one replaces another (V15).
+    #[serde(skip)]
+    pub original: Option<InvoiceId>,
 }
 
 /// What a payment is addressed to.
@@ -87,12 +92,12 @@ fn format_text<T: Serialize>(
     prefix: &str,
     value: &T,
 ) -> std::fmt::Result {
-    formatter.write_str(&encode_text(prefix, value).ok_or(std::fmt::Error)?)
+    formatter.write_str(&encode_text(prefix, TEXT_VERSION, value).ok_or(std::fmt::Error)?)
 }
 
 /// Returns `None` if `value` exceeds the length that Bech32m can protect.
-fn encode_text<T: Serialize>(prefix: &str, value: &T) -> Option<String> {
-    let data = encode_versioned(TEXT_VERSION, value);
+fn encode_text<T: Serialize>(prefix: &str, version: u8, value: &T) -> Option<String> {
+    let data = encode_versioned(version, value);
     bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), &data).ok()
 }
 
@@ -114,7 +119,7 @@ fn has_prefix(text: &str, prefix: &str) -> bool {
 
 fn parse_text<T: Serialize + DeserializeOwned>(
     text: &str,
-    prefix: &str,
+    (prefix, version): (&str, u8),
     expected: &'static str,
 ) -> Result<T, TextError> {
     let text = &normalize_text(text);
@@ -128,11 +133,11 @@ fn parse_text<T: Serialize + DeserializeOwned>(
     if checked.hrp() != Hrp::parse_unchecked(prefix) {
         return Err(TextError::WrongPrefix(expected));
     }
-    let value = decode_versioned(TEXT_VERSION, &checked.byte_iter().collect::<Vec<u8>>())?;
+    let value = decode_versioned(version, &checked.byte_iter().collect::<Vec<u8>>())?;
     // Bech32 ignores padding bits and postcard accepts overlong varints. Without this comparison,
     // one receipt could be presented as several.
     let is_canonical =
-        encode_text(prefix, &value).is_some_and(|own| own.eq_ignore_ascii_case(text));
+        encode_text(prefix, version, &value).is_some_and(|own| own.eq_ignore_ascii_case(text));
     if is_canonical { Ok(value) } else { Err(TextError::NotCanonical) }
 }
 
@@ -157,15 +162,27 @@ impl std::str::FromStr for Contact {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        let contact: Self = parse_text(text, ADDRESS_PREFIX, "an address, which starts with mpa1")?;
+        let contact: Self =
+            parse_text(text, (ADDRESS_PREFIX, TEXT_VERSION), "an address, which starts with mpa1")?;
         contact.validate()?;
         Ok(contact)
     }
 }
 
+impl Invoice {
+    /// How many bytes of hints fit into the text form, while the hints are still empty.
+    pub fn get_hint_capacity(&self) -> usize {
+        get_hint_capacity(self).saturating_sub(self.original.map_or(0, |id| id.0.len()))
+    }
+}
+
 impl std::fmt::Display for Invoice {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        format_text(formatter, INVOICE_PREFIX, self)
+        let Some(original) = self.original else {
+            return format_text(formatter, INVOICE_PREFIX, self);
+        };
+        let text = encode_text(INVOICE_PREFIX, REPLACEMENT_VERSION, &(self, original));
+        formatter.write_str(&text.ok_or(std::fmt::Error)?)
     }
 }
 
@@ -173,7 +190,18 @@ impl std::str::FromStr for Invoice {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        let invoice: Self = parse_text(text, INVOICE_PREFIX, "an invoice, which starts with mpi1")?;
+        const EXPECTED: &str = "an invoice, which starts with mpi1";
+        let invoice: Self = match parse_text(text, (INVOICE_PREFIX, TEXT_VERSION), EXPECTED) {
+            Err(TextError::Content(DecodeError::UnsupportedVersion {
+                found: REPLACEMENT_VERSION,
+                ..
+            })) => {
+                let (invoice, original) =
+                    parse_text(text, (INVOICE_PREFIX, REPLACEMENT_VERSION), EXPECTED)?;
+                Self { original: Some(original), ..invoice }
+            }
+            result => result?,
+        };
         invoice.payee.validate()?;
         require((Amount(1)..=Amount::MAX).contains(&invoice.amount), "amount")?;
         require(invoice.memo.len() <= MAX_MEMO_BYTES, "memo")?;
@@ -206,7 +234,7 @@ impl std::str::FromStr for Receipt {
 
     /// Parses the receipt; [`Receipt::verify`] checks its signature.
     fn from_str(text: &str) -> Result<Self, TextError> {
-        parse_text(text, RECEIPT_PREFIX, "a receipt, which starts with mpr1")
+        parse_text(text, (RECEIPT_PREFIX, TEXT_VERSION), "a receipt, which starts with mpr1")
     }
 }
 
@@ -247,6 +275,22 @@ mod tests {
         for variant in [text.to_uppercase(), wrapped, text].into_iter().chain(links) {
             assert_eq!(variant.parse(), Ok(receipt.clone()));
         }
+    }
+
+    #[test]
+    fn replacement_invoice_keeps_its_original_with_the_most_hints() {
+        let key = Identity::from_seed(&[1; 32]).key();
+        let payee = Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
+        let mut invoice = Invoice {
+            payee,
+            id: InvoiceId([2; 8]),
+            amount: Amount(3),
+            expires_at: Timestamp(4),
+            memo: "m".repeat(MAX_MEMO_BYTES),
+            original: Some(InvoiceId([5; 8])),
+        };
+        invoice.payee.hints = vec![6; invoice.get_hint_capacity()];
+        assert_eq!(invoice.to_string().parse(), Ok(invoice));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use crate::keys::NodeKey;
 use crate::ledger::ProposalRefusal;
 use crate::lock::ChannelId;
 use crate::state::{Opening, Party};
-use crate::terms::{PaymentId, SecretHash};
+use crate::terms::{InvoiceId, PaymentId, SecretHash};
 
 /// A channel as one end sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,6 +108,9 @@ pub enum Refusal {
     /// The payment with this id is for the same invoice, and has not failed.
     #[error("payment {0} of this wallet is for the same invoice, and may have paid it")]
     InvoiceBeingPaid(PaymentId),
+    /// A replacement must be for the amount of the invoice `id` that it replaces.
+    #[error("invoice {id} is for {expected}, so its replacement cannot be for {given}")]
+    ReplacementAmount { id: InvoiceId, given: Amount, expected: Amount },
     /// A limit of [`crate::limits`] is reached.
     #[error("the limit of {limit} {subject} is reached")]
     LimitReached { subject: &'static str, limit: usize },

@@ -60,9 +60,12 @@ pub(crate) enum Input {
     SetReachable(bool),
     CreateInvoice(Amount, Duration),
     CancelInvoice(InvoiceId),
+    ReplaceInvoice(InvoiceId, Amount),
     Pay {
         order: Order,
         id_use: IdUse,
+        /// What the order's invoice names as its original.
+        original: Option<InvoiceId>,
     },
     Part {
         id: PaymentId,
@@ -158,9 +161,14 @@ impl Node {
                 let invoice = engine.create_invoice(context, amount, String::new(), lifetime);
                 self.newest_invoice = Some(invoice.unwrap().id);
             }
+            Input::ReplaceInvoice(id, amount) => {
+                let id = engine.replace_invoice(context, id, amount, String::new(), TIMEOUT);
+                self.newest_invoice = Some(id.unwrap());
+            }
             Input::CancelInvoice(id) => engine.cancel_invoice(context, id),
-            Input::Pay { order, id_use } => {
-                let result = engine.start_payment(context, order, TIMEOUT, id_use);
+            Input::Pay { order, id_use, original } => {
+                let result = (engine.admit_invoice_payment(context, &order, original))
+                    .and_then(|()| engine.start_payment(context, order, TIMEOUT, id_use));
                 assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }
             Input::Part { id, route, amount } => engine.start_part(context, id, &route, amount),

@@ -31,6 +31,9 @@ use crate::reservation::{ReservationId, ReservationKey, ReservationPhase, Reserv
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 
+/// The refused vouchers in a row after which the beneficiary accepts no more, and asks for the close.
+const MAX_REFUSED_COUNT: usize = 64;
+
 /// The virtual channels that pay this node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Beneficiary {
@@ -54,9 +57,9 @@ struct IncomingReservation {
     status: BeneficiaryStatus,
     /// The highest claim.
     claim: Option<Arc<FundingClaim>>,
-    /// The accepted vouchers that hold an invoice. Each directly follows `claim`.
+    /// The accepted vouchers. Each directly follows `claim`, and holds its invoice.
     holds: Vec<VoucherOffer>,
-    /// The latest commits that were refused.
+    /// The vouchers since `claim` that were aborted or refused.
     refused: Vec<SecretHash>,
 }
 
@@ -106,7 +109,7 @@ impl IncomingReservation {
             || self.iter_locks(channels).any(|known| channels.is_caught_up(known.location.channel))
     }
 
-    /// Keeps the valid `claim` if it is the highest. Unless it pays a voucher that holds an invoice,
+    /// Keeps the valid `claim` if it is the highest. Unless it pays an accepted voucher,
     /// this node has lost the record of some payment.
     fn adopt_claim(
         &mut self,
@@ -127,10 +130,27 @@ impl IncomingReservation {
             None if !claim.is_bound() && self.claim.as_ref().is_some_and(|it| it.is_bound()) => {}
             None => scope.services.record_history_loss(Source::Funder(self.get_key())),
         }
+        self.set_claim(payee, claim);
+        Ok(())
+    }
+
+    fn set_claim(&mut self, payee: &mut Payee, claim: Arc<FundingClaim>) {
         self.claim = Some(claim);
         // The total of each earlier voucher is now too low for a commit to pass (V5).
         self.release_holds(payee, |_| true);
-        Ok(())
+        self.refused.clear();
+    }
+
+    /// Makes sure that no commit of the voucher `hash` is ever paid (V13).
+    fn refuse_voucher(&mut self, payee: &mut Payee, hash: SecretHash) {
+        let is_held = self.holds.iter().any(|offer| offer.hash == hash);
+        self.release_holds(payee, |other| *other == hash);
+        if !self.refused.contains(&hash) && (is_held || self.refused.len() < MAX_REFUSED_COUNT) {
+            self.refused.push(hash);
+        }
+        if self.refused.len() >= MAX_REFUSED_COUNT {
+            self.advance_status(BeneficiaryStatus::CloseRequested);
+        }
     }
 
     fn release_holds(&mut self, payee: &mut Payee, is_released: impl Fn(&SecretHash) -> bool) {
@@ -378,6 +398,7 @@ impl Beneficiary {
             claim: HighestClaim::new(reservation.claim.as_ref(), known_total),
             accepted: reservation.holds.iter().map(|offer| offer.hash).collect(),
             decision: None,
+            echo: None,
             query: self.queries.get(&reservation.get_key()).copied(),
             history: get_history_state(services, reservation.condition.funder),
         }

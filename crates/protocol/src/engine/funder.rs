@@ -5,7 +5,7 @@ mod answers;
 mod messages;
 mod vouchers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant};
@@ -18,7 +18,7 @@ use super::completeness::Source;
 use super::outbox::Key;
 use super::payer::Payer;
 use super::reservation_table::{ReservationRecord, ReservationTable};
-use super::{Effect, Scope};
+use super::{Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, get_claim_total,
@@ -48,6 +48,8 @@ pub(super) struct Funder {
     queues: BTreeMap<Address, VecDeque<VoucherRequest>>,
     /// For how many upkeeps the first hop has not shown the highest claim, or the close.
     lag_counts: BTreeMap<ReservationKey, u32>,
+    /// The reservations of an earlier boot whose beneficiary has not answered in this one (V13).
+    queries: BTreeSet<ReservationKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -196,12 +198,18 @@ impl Reservation {
 impl Funder {
     pub fn load(scope: &mut Scope<'_>) -> Result<Self, StoreError> {
         let reservations = ReservationTable::<Reservation>::load(scope)?;
-        let funder = Self { reservations, ..Self::default() };
+        let queries = reservations.iter().map(Reservation::get_key).collect();
+        let funder = Self { reservations, queries, ..Self::default() };
         for key in funder.reservations.iter().map(Reservation::get_key) {
             scope.services.completeness.expect_source(Source::Beneficiary(key));
             funder.retransmit(scope.services, key);
         }
         Ok(funder)
+    }
+
+    fn finish_query(&mut self, services: &mut Services, key: ReservationKey) {
+        self.queries.remove(&key);
+        services.completeness.verify_source(Source::Beneficiary(key));
     }
 
     /// The reservations whose first hop has not ended.
@@ -390,7 +398,7 @@ impl Funder {
             self.send(scope.services, &new, Reply::default());
         }
         if is_finished {
-            scope.services.completeness.verify_source(Source::Beneficiary(new.get_key()));
+            self.finish_query(scope.services, new.get_key());
         }
         let peer = new.get_key().peer;
         self.reservations.put(scope, new, is_finished);

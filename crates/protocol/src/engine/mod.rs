@@ -17,6 +17,7 @@ mod outbox;
 mod payee;
 mod payer;
 mod relay;
+mod replacement;
 mod requests;
 mod reservation_table;
 mod roles;
@@ -149,7 +150,12 @@ impl Engine {
                 roles.payer.handle_refusal(scope, (sender, payment_id), hash, history, &signature);
             }
             Message::Funder(message) => {
-                roles.beneficiary.handle_message(scope, &mut roles.payee, sender, *message)?;
+                roles.beneficiary.handle_message(
+                    scope,
+                    &mut roles.payee,
+                    (sender, nonce),
+                    *message,
+                )?;
             }
             Message::Beneficiary(message) => {
                 roles.funder.handle_message(scope, &mut roles.payer, (sender, nonce), *message)?;

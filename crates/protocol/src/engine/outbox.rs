@@ -66,6 +66,10 @@ pub(crate) enum Key {
     PaymentProvenance(PaymentId),
     /// A boot that no payment with this payer and id precedes, if earlier history may be lost (S10).
     FirstBoot(NodeKey, PaymentId),
+    /// The other invoices of the same sale, for an invoice that replaces one or is replaced (V15).
+    InvoiceLinks(InvoiceId),
+    /// The replacements of a payee's invoice that this node has started to pay (V15).
+    AttemptedReplacements(NodeKey, InvoiceId),
 }
 
 impl Key {

@@ -254,12 +254,16 @@ impl Payee {
 
     /// Makes invoice `id` take no new lock, and releases those of its locks that could time out.
     pub fn cancel_invoice(&mut self, scope: &mut Scope<'_>, id: InvoiceId) {
+        self.start_cancellation(scope, id);
+        self.invoices.finish_changed(scope.services);
+    }
+
+    fn start_cancellation(&mut self, scope: &mut Scope<'_>, id: InvoiceId) {
         for reference in self.invoices.cancel(scope, id) {
             if self.locks[&reference].phase.get_timeout().is_some() {
                 self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::InvoiceCancelled));
             }
         }
-        self.invoices.finish_changed(scope.services);
     }
 
     /// Sends the accept of the lock at `reference`, if it waits for the payer.

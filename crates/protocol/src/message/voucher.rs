@@ -27,6 +27,8 @@ pub struct FunderMessage {
     pub request: Option<FunderRequest>,
     /// The beneficiary's boot whose [`query`](BeneficiaryMessage::query) this message answers (V13).
     pub echo: Option<BootNonce>,
+    /// Whether the beneficiary has yet to answer this boot of the funder (V13).
+    pub has_query: bool,
 }
 
 /// What a [`FunderMessage`] asks for. It is repeated until it is answered.
@@ -52,6 +54,8 @@ pub struct BeneficiaryMessage {
     pub decision: Option<(SecretHash, VoucherDecision)>,
     /// Present until the funder has answered this boot: the total that the store held (V13).
     pub query: Option<Amount>,
+    /// The funder's boot whose [query](FunderMessage::has_query) this message answers.
+    pub echo: Option<BootNonce>,
     /// Whether the beneficiary has a record of every payment by the funder (S10).
     pub history: HistoryState,
 }
@@ -72,6 +76,16 @@ impl FunderRequest {
             Self::Commit(commit) => Some(commit),
             Self::Close(commit) => commit.as_ref(),
         }
+    }
+}
+
+impl FunderMessage {
+    /// Whether the message only asks for the beneficiary's position (V13). No payment waits for it.
+    pub fn is_bare_query(&self) -> bool {
+        self.has_query
+            && self.request.is_none()
+            && self.aborted.is_empty()
+            && matches!(self.claim, HighestClaim::Total(_))
     }
 }
 

@@ -24,12 +24,22 @@ pub struct InvoiceRequest {
     #[schema(minimum = 1, maximum = 86_400)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub lifetime_s: Option<u64>,
+    /// An invoice of the same sale and amount, such as one that is `checking` after a restart. If an
+    /// invoice of that sale is paid or open, the answer is that one. A wallet that has paid one pays no
+    /// other: it returns its receipt, which cancels the replacement.
+    #[schema(value_type = Option<String>)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub replaces: Option<InvoiceId>,
 }
 
 impl From<InvoiceRequest> for api::Request {
     fn from(request: InvoiceRequest) -> Self {
         let lifetime = Duration::from_secs(request.lifetime_s.unwrap_or(600));
-        Self::CreateInvoice { amount: Amount(request.amount_cents), memo: request.memo, lifetime }
+        let (amount, memo) = (Amount(request.amount_cents), request.memo);
+        match request.replaces {
+            Some(id) => Self::ReplaceInvoice { id, amount, memo, lifetime },
+            None => Self::CreateInvoice { amount, memo, lifetime },
+        }
     }
 }
 
@@ -67,6 +77,12 @@ pub struct Invoice {
     pub text: Option<String>,
     /// The receipt of a paid invoice.
     pub receipt: Option<Receipt>,
+    /// The first invoice of the same sale, if this one is a replacement.
+    #[schema(value_type = Option<String>)]
+    pub original: Option<InvoiceId>,
+    /// The invoice that replaces this one.
+    #[schema(value_type = Option<String>)]
+    pub replacement: Option<InvoiceId>,
 }
 
 impl From<api::InvoiceView> for Invoice {
@@ -90,6 +106,8 @@ impl From<api::InvoiceView> for Invoice {
             expires_at: view.record.expires_at.0,
             text: view.text,
             receipt,
+            original: view.links.original,
+            replacement: view.links.replacement,
         }
     }
 }

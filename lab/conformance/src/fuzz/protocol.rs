@@ -181,8 +181,11 @@ pub(super) const TEXT: Target = Target {
             amount: Amount(250),
             expires_at: START,
             memo: "água".to_owned(),
+            original: None,
         };
-        let texts = [payee.to_string(), invoice.to_string(), receipt.to_string()];
+        let replacement = Invoice { original: Some(InvoiceId([4; 8])), ..invoice.clone() };
+        let texts =
+            [payee.to_string(), invoice.to_string(), replacement.to_string(), receipt.to_string()];
         texts
             .into_iter()
             .flat_map(|text| [bech32::decode(&text).unwrap().1, text.into_bytes()])

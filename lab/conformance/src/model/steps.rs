@@ -33,6 +33,8 @@ pub(super) enum Request {
     PassGracePeriod,
     /// Cancels the node's newest invoice.
     CancelInvoice(NodeIndex),
+    /// Replaces the node's newest invoice, which is for the cents.
+    ReplaceInvoice(NodeIndex, u64),
     BackUp(NodeIndex),
     Close {
         ends: [NodeIndex; 2],
@@ -308,6 +310,10 @@ impl Request {
             Self::CancelInvoice(node) => {
                 let id = world.get_newest_invoice(node).expect("the model creates an invoice");
                 world.cancel_invoice(node, id);
+            }
+            Self::ReplaceInvoice(node, cents) => {
+                let id = world.get_newest_invoice(node).expect("the model creates an invoice");
+                world.replace_invoice(node, id, cents);
             }
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),

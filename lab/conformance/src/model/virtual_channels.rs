@@ -7,7 +7,7 @@ use super::steps::Fault::{
 };
 use super::steps::Request::{
     self, Attempt, BackUp, CancelInvoice, Close, CloseReservation, Part, PassDeadline, PassExpiry,
-    PassGracePeriod, PassVisitInterval, Pay, PayByVoucher, Reserve, Visit, Voucher,
+    PassGracePeriod, PassVisitInterval, Pay, PayByVoucher, ReplaceInvoice, Reserve, Visit, Voucher,
 };
 use crate::{Kind, World};
 
@@ -157,6 +157,16 @@ fn list_invoice_models() -> Vec<Model> {
             .with_preparation(open_with_invoice)
             .with_script(&[FIRST, PassGracePeriod])
             .with_script(&[CancelInvoice(2)]),
+        // The till replaces its invoice at any time, and the customer pays whatever it shows (V15).
+        Model::new("replaced-voucher", 3, 1, &[Reboot, DiskLoss(&[2])])
+            .with_preparation(open_with_invoice)
+            .with_script(&[FIRST, ReplaceInvoice(2, 3), FIRST]),
+        Model::new("replaced-lock", 2, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(|world| {
+                world.create_invoice(1, 3);
+                world.back_up(1);
+            })
+            .with_script(&[Pay(&[0, 1], 3), ReplaceInvoice(1, 3), Pay(&[0, 1], 3)]),
         // Two funders have a virtual channel each, and compete for one invoice.
         Model::new("two-funders", 4, 1, &[Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {
@@ -173,7 +183,7 @@ fn list_invoice_models() -> Vec<Model> {
 fn list_recovery_models() -> Vec<Model> {
     vec![
         // Both ends are restored after their virtual channel has closed.
-        Model::new("closed-and-restored", 3, 1, &[Network, Reboot])
+        Model::new("closed-and-restored", 3, 1, &[Network])
             .with_preparation(|world| {
                 open(world);
                 world.close_reservation(0, 0);
@@ -197,15 +207,20 @@ fn list_recovery_models() -> Vec<Model> {
             world.send(answer);
         }),
         // The two ends may have no contact until the beneficiary ends the lock unasked.
-        Model::new("filed-by-funder", 3, 1, &[DiskLoss(&[2])])
+        Model::new("filed-by-funder", 3, 0, &[Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {
-                open_scattered(world);
-                world.pay_by_voucher([0, 2], 3, None);
+                open_and_pay(world);
+                world.pay_by_voucher([0, 2], 7, None);
                 world.deliver_one(0, Kind::Funder);
                 world.deliver_one(2, Kind::Beneficiary);
                 world.deliver_one(0, Kind::Funder);
+                world.drop_packets();
+                world.restore(2);
+                world.deliver_channel_messages();
+                world.pass_visit_interval();
+                world.drop_packets();
             })
-            .with_script(&[const { PassVisitInterval }; 2]),
+            .with_script(&[PassVisitInterval]),
     ]
 }
 

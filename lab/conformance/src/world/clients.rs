@@ -6,7 +6,6 @@ use meshpay_protocol::{Amount, HistoryScope, HistoryState, IdUse, Order};
 use super::oracle::require;
 use super::payments::ObservedPayment;
 use super::{NodeIndex, PaymentIndex, Status, TIMEOUT, Violation, World};
-use crate::node::Input;
 
 impl World {
     /// Sends the request of `payment` again with no mark, for `cents`. A client that was shown `failed`
@@ -19,7 +18,7 @@ impl World {
         }
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
         let order = Order { amount: Amount(cents), ..order.clone() };
-        self.apply_input(*payer, Input::Pay { order, id_use });
+        self.send_order(*payer, order, id_use);
     }
 
     /// Whether the payer of `payment` answers that it has never made it.

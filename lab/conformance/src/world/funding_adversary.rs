@@ -56,6 +56,7 @@ impl World {
             aborted: Vec::new(),
             request: Some(request),
             echo: None,
+            has_query: false,
         }))
     }
 
@@ -78,6 +79,7 @@ impl World {
                     accepted: Vec::new(),
                     decision: decision.clone(),
                     query: None,
+                    echo: None,
                     history: HistoryState::Complete,
                 },
             )

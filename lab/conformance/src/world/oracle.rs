@@ -202,7 +202,12 @@ impl World {
             let sales = self.observations.sales.values();
             let invoice_sales =
                 sales.filter(|terms| invoice.is_some() && terms.invoice_id == invoice);
-            require(sale_count.max(invoice_sales.count()) <= 1, Violation::PaidTwice(index))?;
+            let sale = (self.get_identity(payment.payer).key(), self.find_original(invoice));
+            let own_sales = (self.observations.sales.values()).filter(|it| {
+                invoice.is_some() && (it.payer, self.find_original(it.invoice_id)) == sale
+            });
+            let max_count = sale_count.max(invoice_sales.count()).max(own_sales.count());
+            require(max_count <= 1, Violation::PaidTwice(index))?;
         }
         for (node, id) in &self.observations.unpaid_invoices {
             let is_paid = self.observations.sales.values().any(|it| it.invoice_id == Some(*id));
@@ -281,8 +286,8 @@ impl World {
             && self.observations.payments.iter().any(|other| {
                 other.order.id != payment.order.id
                     && other.order.invoice_id.is_some()
-                    && (other.payer, other.order.invoice_id)
-                        == (payment.payer, payment.order.invoice_id)
+                    && (other.payer, self.find_original(other.order.invoice_id))
+                        == (payment.payer, self.find_original(payment.order.invoice_id))
             });
         require(is_final || is_refused, Violation::Undecided(index))?;
         let is_paid = self.count_sales(index) > 0 || self.is_paid_unseen(index);

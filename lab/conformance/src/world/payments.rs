@@ -68,6 +68,8 @@ pub(super) struct Observations {
     pub unpaid_invoices: BTreeSet<(NodeIndex, InvoiceId)>,
     /// The invoices that a client asked to cancel.
     pub cancelled_invoices: BTreeSet<InvoiceId>,
+    /// The original that each replacement invoice names.
+    pub originals: BTreeMap<InvoiceId, InvoiceId>,
 }
 
 pub(super) fn convert_to_id(payment: PaymentIndex) -> PaymentId {
@@ -93,6 +95,23 @@ impl World {
     ) -> InvoiceId {
         self.apply_input(payee, Input::CreateInvoice(Amount(cents), lifetime));
         self.get_newest_invoice(payee).expect("the invoice was just created")
+    }
+
+    /// Makes `payee` replace its invoice `id` of `cents`. Returns the invoice that its till shows then.
+    pub fn replace_invoice(&mut self, payee: NodeIndex, id: InvoiceId, cents: u64) -> InvoiceId {
+        self.apply_input(payee, Input::ReplaceInvoice(id, Amount(cents)));
+        let (shown, node) = (self.get_newest_invoice(payee).unwrap(), &self.hosts[payee].node);
+        if let Some(original) =
+            node.engine.get_invoice_links(&node.disk.store, shown).unwrap().original
+        {
+            self.observations.edit(|all| all.originals.insert(shown, original));
+        }
+        shown
+    }
+
+    /// The first invoice of the sale of `invoice`.
+    pub(super) fn find_original(&self, invoice: Option<InvoiceId>) -> Option<InvoiceId> {
+        invoice.map(|id| *self.observations.originals.get(&id).unwrap_or(&id))
     }
 
     /// Cancels the invoice `id` of `payee`.
@@ -164,7 +183,13 @@ impl World {
     /// Sends the client's request for `payment` to its payer.
     pub fn request_payment_as(&mut self, payment: PaymentIndex, id_use: IdUse) {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
-        self.apply_input(*payer, Input::Pay { order: order.clone(), id_use });
+        self.send_order(*payer, order.clone(), id_use);
+    }
+
+    pub(super) fn send_order(&mut self, payer: NodeIndex, order: Order, id_use: IdUse) {
+        let original =
+            order.invoice_id.and_then(|id| self.observations.originals.get(&id).copied());
+        self.apply_input(payer, Input::Pay { order, id_use, original });
     }
 
     /// Starts an attempt along `path`, which runs from the payer to the payee.

@@ -13,6 +13,7 @@ mod ledger;
 mod models;
 mod payment;
 mod pruning;
+mod replacement;
 mod restart;
 mod split;
 mod timeout;

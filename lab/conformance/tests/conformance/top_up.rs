@@ -75,6 +75,7 @@ fn commit_with_one_closed_draw_pays_nothing() {
     world.close_reservation(FUNDER, 1);
     let close_request = world.take_packet(FUNDER, Kind::Funder);
     world.restore(FUNDER);
+    world.drop_packets();
     commit_both(&mut world);
     world.deliver(&close_request);
     assert_eq!(world.assert_heals(), [0; 3]);

@@ -25,6 +25,7 @@ pub fn deliver_commit(world: &mut World, commit: VoucherCommit) {
 /// Starts a payment and lets the funder commit. Returns the offer, and the undelivered commit.
 #[track_caller]
 pub fn commit_voucher(world: &mut World, cents: u64, invoice: Option<InvoiceId>) -> [Packet; 2] {
+    world.take_packets(|it| matches!(it.get_message(), Message::Funder(it) if it.is_bare_query()));
     let payment = world.pay_by_voucher(ENDS, cents, invoice);
     let offer = world.take_packet(FUNDER, Kind::Funder);
     world.deliver(&offer);

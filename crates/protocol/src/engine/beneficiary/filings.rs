@@ -61,6 +61,7 @@ impl Beneficiary {
                     false => commit.map(FunderRequest::Commit),
                 },
                 echo: None,
+                has_query: false,
             };
             let mut new = old.clone();
             self.apply_message(scope, payee, &old, &mut new, &message)?;

@@ -13,6 +13,7 @@ use crate::message::{
     VoucherDecision, VoucherOffer,
 };
 use crate::reservation::ReservationKey;
+use crate::state::BootNonce;
 use crate::store::StoreError;
 
 /// What became of a funder's request.
@@ -31,8 +32,21 @@ impl Beneficiary {
         &mut self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
+        (sender, nonce): (NodeKey, BootNonce),
+        message: FunderMessage,
+    ) -> Result<(), StoreError> {
+        let echo = message.has_query.then_some(nonce);
+        self.handle_position(scope, payee, sender, message, echo)
+    }
+
+    /// Applies `message`, and answers it with `echo`.
+    fn handle_position(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
         sender: NodeKey,
         message: FunderMessage,
+        echo: Option<BootNonce>,
     ) -> Result<(), StoreError> {
         let condition = message.condition.expand(sender, scope.services.identity.key());
         let key = ReservationKey::at_beneficiary(&condition);
@@ -43,7 +57,8 @@ impl Beneficiary {
         let mut new = old.clone();
         new.advance_status(BeneficiaryStatus::Open);
         let reaction = self.apply_message(scope, payee, &old, &mut new, &message)?;
-        if !self.answer_message(scope, &new, &message, reaction)? && new.status != old.status {
+        if !self.answer_message(scope, &new, &message, reaction, echo)? && new.status != old.status
+        {
             self.retransmit(scope.services, key);
         }
         if new.get_total() > old.get_total() {
@@ -63,7 +78,7 @@ impl Beneficiary {
         let requests = self.deferred_requests.extract_if(.., |key, _| is_selected(key));
         for (key, message) in Vec::from_iter(requests) {
             if let Some(reservation) = self.reservations.find(scope, key)? {
-                self.handle_message(scope, payee, reservation.condition.funder, message)?;
+                self.handle_position(scope, payee, reservation.condition.funder, message, None)?;
             }
         }
         Ok(())
@@ -83,7 +98,10 @@ impl Beneficiary {
         if let Some(claim) = message.claim.verify_above(&new.condition, new.get_total()) {
             new.adopt_claim(scope, payee, claim)?;
         }
-        new.release_holds(payee, |hash| message.aborted.contains(hash));
+        let held = new.holds.iter().map(|offer| offer.hash);
+        for hash in Vec::from_iter(held.filter(|hash| message.aborted.contains(hash))) {
+            new.refuse_voucher(payee, hash);
+        }
         let lacks_claim = message.claim.get_total() > new.get_total();
         let reaction = match &message.request {
             Some(request) if !lacks_claim => self.apply_request(scope, payee, new, request)?,
@@ -136,13 +154,16 @@ impl Beneficiary {
         reservation: &IncomingReservation,
         message: &FunderMessage,
         reaction: Reaction,
+        echo: Option<BootNonce>,
     ) -> Result<bool, StoreError> {
         let offer = message.request.as_ref().and_then(FunderRequest::get_offer);
         let mut known_total = message.claim.get_total();
         match (&reaction, offer) {
             (Reaction::Waiting, _) => return Ok(false),
             // Otherwise the answer draws the claim, or delivers it.
-            (Reaction::Ignored, _) if known_total == reservation.get_total() => return Ok(false),
+            (Reaction::Ignored, _) if known_total == reservation.get_total() && echo.is_none() => {
+                return Ok(false);
+            }
             // The funder completes the claim of its own commit from the receipt.
             (Reaction::Decided(VoucherDecision::Paid(_)), Some(offer))
                 if !matches!(message.request, Some(FunderRequest::Offer(_))) =>
@@ -154,17 +175,12 @@ impl Beneficiary {
             }
             _ => {}
         }
-        let mut answer = self.make_message(scope.services, reservation, known_total);
-        match (reaction, offer) {
-            (Reaction::Accepted, Some(offer)) if offer.invoice_id.is_none() => {
-                answer.accepted.push(offer.hash)
-            }
-            (Reaction::Decided(decision), Some(offer)) => {
-                answer.decision = Some((offer.hash, decision))
-            }
-            _ => {}
-        }
-        self.send(scope.services, reservation, answer);
+        let decision = match (reaction, offer) {
+            (Reaction::Decided(decision), Some(offer)) => Some((offer.hash, decision)),
+            _ => None,
+        };
+        let position = self.make_message(scope.services, reservation, known_total);
+        self.send(scope.services, reservation, BeneficiaryMessage { decision, echo, ..position });
         Ok(true)
     }
 
@@ -200,6 +216,7 @@ fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: &Funde
         accepted: Vec::new(),
         decision: refused.map(|commit| (commit.offer.hash, VoucherDecision::Refused)),
         query: None,
+        echo: None,
         history: get_history_state(scope.services, sender),
     };
     scope.services.send_to(sender, &[], Message::Beneficiary(Box::new(answer)), None);

@@ -114,7 +114,7 @@ impl Beneficiary {
         };
         if result.is_ok() {
             payee.set_voucher_hold(&terms, true);
-            reservation.holds.extend(offer.invoice_id.map(|_| offer.clone()));
+            reservation.holds.push(offer.clone());
             scope.services.trace_accept((terms.payer, terms.payment_id), &terms.hash);
         }
         Ok(result.err().map(VoucherDecision::Rejected))
@@ -158,10 +158,7 @@ impl Beneficiary {
                 VoucherDecision::Paid(signature)
             }
             (Payability::Payable | Payability::Refused(_), _) => {
-                if !reservation.refused.contains(&offer.hash) {
-                    reservation.refused.insert(0, offer.hash);
-                    reservation.refused.truncate(MAX_PARALLEL_ATTEMPT_COUNT);
-                }
+                reservation.refuse_voucher(payee, offer.hash);
                 VoucherDecision::Refused
             }
         };
@@ -181,12 +178,11 @@ impl Beneficiary {
             let key = ReservationKey { digest: draw.condition, ..reservation.get_key() };
             let old = self.reservations.get(key).expect("a covered draw is active").clone();
             let claim = claim.convert_to_condition(&reservation.condition, &old.condition);
-            let mut new = IncomingReservation { claim, ..old.clone() };
-            new.release_holds(payee, |_| true);
+            let mut new = old.clone();
+            new.set_claim(payee, claim.expect("the voucher draws on the condition"));
             self.apply_and_announce(scope, payee, Some(&old), new);
         }
-        reservation.claim = Some(Arc::new(claim));
-        reservation.release_holds(payee, |_| true);
+        reservation.set_claim(payee, Arc::new(claim));
     }
 }
 

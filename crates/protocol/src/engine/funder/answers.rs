@@ -31,10 +31,12 @@ impl Reservation {
     ) {
         let paid = self.commit.take_if(|commit| commit.offer.hash == claim.voucher.hash);
         let is_higher = claim.voucher.total > self.get_total();
+        // A dishonest beneficiary may show the claim of a commit that has failed here (V10).
+        let is_failed = self.is_commit_refused && self.has_lock_ended && self.commit.is_none();
         if let Some(commit) = paid {
             let terms = commit.offer.to_terms(&self.condition);
             payer.handle_receipt(scope, Receipt { terms, signature: claim.proof.receipt });
-        } else if is_higher {
+        } else if is_higher && !is_failed {
             scope.services.record_history_loss(Source::Beneficiary(ReservationKey::at_funder(
                 &self.condition,
             )));
@@ -162,7 +164,8 @@ impl Funder {
             answer_without_record(scope, sender, message);
             return Ok(());
         };
-        let BeneficiaryMessage { status, claim, accepted, decision, query, history, .. } = message;
+        let BeneficiaryMessage { status, claim, accepted, decision, query, echo, history, .. } =
+            message;
         let mut new = old.clone();
         if let Some((_, VoucherDecision::PaidEarlier(receipt))) = &decision {
             payer.handle_receipt(scope, receipt.clone().expand(own_key, sender));
@@ -186,6 +189,13 @@ impl Funder {
             let is_saved = new.claim.as_ref().is_some_and(|claim| claim.voucher.hash == *hash);
             !is_saved && new.commit.as_ref().is_none_or(|commit| commit.offer.hash != *hash)
         }));
+        // The beneficiary now holds no accept whose commit a lost copy of the store may have sent.
+        if echo == Some(scope.services.boot_nonce)
+            && aborted.is_empty()
+            && claim.get_total() <= new.get_total()
+        {
+            self.finish_query(scope.services, key);
+        }
         let has_record = !matches!(status, BeneficiaryStatus::Absent | BeneficiaryStatus::Resuming);
         let is_answer_due = status.expects_answer()
             || query.is_some()
@@ -218,6 +228,7 @@ fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: Benefi
             aborted: Vec::new(),
             request: Some(FunderRequest::Close(None)),
             echo: None,
+            has_query: false,
         };
         scope.services.send_to(sender, &[], Message::Funder(Box::new(answer)), None);
     }

@@ -67,12 +67,19 @@ impl Funder {
     pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
         let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
         if let Some(reservation) = unanswered {
-            self.send(services, reservation, Reply::default());
+            // A beneficiary that answers a bare query with a lower total draws the claim.
+            let known_total =
+                if self.has_request(reservation) { Amount::ZERO } else { reservation.get_total() };
+            self.send(services, reservation, Reply { known_total, ..Reply::default() });
         }
         unanswered.is_some()
     }
 
-    pub(super) fn expects_answer(&self, reservation: &Reservation) -> bool {
+    fn expects_answer(&self, reservation: &Reservation) -> bool {
+        self.has_request(reservation) || self.queries.contains(&reservation.get_key())
+    }
+
+    pub(super) fn has_request(&self, reservation: &Reservation) -> bool {
         reservation.phase == Phase::Closing
             || reservation.commit.is_some() && !reservation.is_commit_refused
             || self.offers.contains_key(&reservation.get_key())
@@ -96,6 +103,7 @@ impl Funder {
             aborted: reply.aborted,
             request,
             echo: reply.echo,
+            has_query: self.queries.contains(&key),
         };
         services.send_to(
             reservation.condition.beneficiary,

@@ -150,7 +150,7 @@ impl Funder {
         }
         if !self.queues.contains_key(&peer) {
             // The payee may be in reach just now, so what holds up this payment is repeated at once.
-            for reservation in self.iter_usable(request.payee) {
+            for reservation in self.iter_usable(request.payee).filter(|it| self.has_request(it)) {
                 self.retransmit(scope.services, reservation.get_key());
             }
         }

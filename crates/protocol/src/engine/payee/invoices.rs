@@ -102,6 +102,7 @@ impl Invoices {
             };
             if load_record(scope, id)?.is_some_and(is_unpaid) {
                 scope.services.outbox.delete(Key::Invoice(id));
+                scope.services.outbox.delete(Key::InvoiceLinks(id));
                 scope.services.outbox.delete(Key::for_invoice_order(sequence, id));
             }
         }

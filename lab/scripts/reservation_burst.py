@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Times many reservations that open, and then close, at once at one vendor behind one relay.
+
+Usage: reservation_burst.py MESHPAY_BINARY FUNDER_COUNT RESERVATION_COUNT...
+
+Each count runs on new processes, which listen on a random loopback address.
+"""
+
+import collections
+import contextlib
+import json
+import pathlib
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+TIMEOUT_S = 150
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is still false after {TIMEOUT_S} s")
+        time.sleep(0.02)
+
+
+def measure_burst(binary, funder_count, reservation_count, stack):
+    directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    ip = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
+    ledger = ["--data-dir", "ledger", "--ledger", f"{ip}:7400"]
+    processes = {}
+    pool = stack.enter_context(ThreadPoolExecutor(32))
+
+    def run_command(*arguments, check=True):
+        options = {"cwd": directory, "stdout": subprocess.PIPE, "text": True}
+        options["stderr"] = None if check else subprocess.DEVNULL
+        return subprocess.run([binary, *arguments], check=check, **options)
+
+    def start_process(*arguments):
+        options = {"cwd": directory, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        process = stack.enter_context(subprocess.Popen([binary, *arguments], **options))
+        stack.callback(process.kill)
+        return process
+
+    def call_api(home, route, body=None):
+        address, token = ((directory / home / f"api.{it}").read_text().strip() for it in ("address", "token"))
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        with urllib.request.urlopen(urllib.request.Request(f"http://{address}/v1/{route}", data, headers)) as reply:
+            return json.load(reply)
+
+    def start_node(index, home):
+        link = ["--kiosk"] if home == "relay" else ["--neighbor", f"{ip}:7500"]
+        run_command("init", "--home", home, *ledger[2:], "--udp-listen", f"{ip}:{7500 + index}", *link)
+        processes[home] = start_process("node", "--home", home)
+        wait_until(lambda: run_command("status", "--home", home, check=False).returncode == 0)
+        address = run_command("address", "--home", home).stdout.strip()
+        run_command("ledger", "fund", *ledger, address, "100000.00")
+        return address
+
+    def send_burst(requests):
+        """Makes the API calls while the relay is paused, so that all their messages reach it at once."""
+        processes["relay"].send_signal(signal.SIGSTOP)
+        answers = list(pool.map(lambda request: call_api(*request), requests))
+        processes["relay"].send_signal(signal.SIGCONT)
+        return answers, time.monotonic()
+
+    def count_phases():
+        lists = pool.map(lambda home: call_api(home, "reservations"), funders)
+        return collections.Counter(it["phase"] for reservations in lists for it in reservations)
+
+    start_process("ledger", "serve", "--data-dir", "ledger", "--listen", f"{ip}:7400")
+    wait_until(lambda: run_command("ledger", "audit", *ledger, check=False).returncode == 0)
+    funders = [f"funder{index}" for index in range(funder_count)]
+    homes = ["relay", "vendor", *funders]
+    relay, vendor, *_ = pool.map(start_node, range(len(homes)), homes)
+    for home, peer in [("relay", vendor), *((it, relay) for it in funders)]:
+        run_command("channel", "open", "--home", home, peer, "100000.00")
+    for home in ["vendor", "relay", *funders]:
+        run_command("channel", "sync", "--home", home)
+    wait_until(lambda: sum(it["phase"] == "open" for it in call_api("relay", "channels")) > funder_count)
+
+    request = {"target": run_command("address", "--home", "vendor").stdout.strip(), "amount_cents": 100}
+    owners = [funders[index % funder_count] for index in range(reservation_count)]
+    answers, start_time = send_burst((home, "reservations", request) for home in owners)
+    wait_until(lambda: not count_phases()["opening"])
+    open_s, open_count = time.monotonic() - start_time, count_phases()["open"]
+    print(f"{open_count} of {reservation_count} open in {open_s:.2f} s; ", end="", flush=True)
+
+    _, start_time = send_burst((home, f"reservations/{it['id']}/close", {}) for home, it in zip(owners, answers))
+    wait_until(lambda: set(count_phases()) <= {"failed"})
+    print(f"all closed in {time.monotonic() - start_time:.2f} s")
+
+
+if __name__ == "__main__":
+    for count in sys.argv[3:]:
+        with contextlib.ExitStack() as exit_stack:
+            measure_burst(pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), int(count), exit_stack)
