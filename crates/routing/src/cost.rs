@@ -8,7 +8,7 @@ use meshpay_protocol::Amount;
 use crate::bridges::REPORT_LIFETIME;
 use crate::graph::{Edge, Graph, Vertex};
 use crate::path::{BLOCKED, Costs, add_penalty, find_path};
-use crate::reach::{Reach, estimate_reaches};
+use crate::reach::{Reach, Reaches, estimate_reaches};
 use crate::units::{Delay, Tick};
 use crate::{Radio, RouterConfig};
 
@@ -58,13 +58,21 @@ pub struct CostModel {
     /// By vertex.
     reaches: Vec<Reach>,
     live_hub_share: f32,
+    default_delay_ms: u32,
 }
 
 impl CostModel {
     /// A model that knows only the reports in `graph`, for choices that outlast the radio's state.
     pub fn from_reports(graph: &Graph, own: Address, now: Tick) -> Self {
         let reaches = vec![Reach::Guessed { delay_ms: 0 }; graph.get_vertices().len()];
-        Self { now, own, scale: 1, reaches, live_hub_share: 1.0 }
+        Self {
+            now,
+            own,
+            scale: 1,
+            reaches,
+            live_hub_share: 1.0,
+            default_delay_ms: DEFAULT_DELAY_MS,
+        }
     }
 
     /// A model for a payment between the vertices `ends`, as the node of `config` sees the radio.
@@ -76,8 +84,11 @@ impl CostModel {
         radio: &dyn Radio,
     ) -> Self {
         let own = config.address;
-        let (reaches, live_hub_share) = estimate_reaches(graph, own, radio);
-        let mut model = Self { now, own, scale: 1, reaches, live_hub_share };
+        let Reaches { by_vertex: reaches, live_hub_share, link_latency_ms } =
+            estimate_reaches(graph, own, radio);
+        let default_delay_ms =
+            DEFAULT_DELAY_MS.max(link_latency_ms.unwrap_or(0) * crate::knob("LAT", 12));
+        let mut model = Self { now, own, scale: 1, reaches, live_hub_share, default_delay_ms };
         if let Some(ends) = ends
             && !model.is_outage_rare()
         {
@@ -127,9 +138,11 @@ impl CostModel {
             [Reach::Live { latency_ms: first }, Reach::Live { latency_ms: second }] => {
                 ((first + second) as f32 * LATENCY_SUM_FACTOR) as u32
             }
-            _ => DEFAULT_DELAY_MS,
+            _ => self.default_delay_ms,
         };
-        PROCESSING_MS + reported_ms.filter(|&ms| ms < Delay::MAX_LIVE_MS).unwrap_or(default_ms)
+        PROCESSING_MS
+            + crate::knob("PROC", 0) * self.default_delay_ms / 12
+            + reported_ms.filter(|&ms| ms < Delay::MAX_LIVE_MS).unwrap_or(default_ms)
     }
 
     /// The time that a lock on `edge` is expected to wait or to be carried. Two nodes that are both
@@ -197,10 +210,14 @@ impl CostModel {
             graph.get_edge_vertices(edge).iter().filter(|end| !end.is_kiosk()).count() as u32;
         let age = self.get_age(graph, edge);
         let penalty_ms = match edge.state.delay {
-            _ if age >= REPORT_LIFETIME => phone_count * UNLOCATED_PHONE_MS,
+            _ if age >= REPORT_LIFETIME => {
+                phone_count * UNLOCATED_PHONE_MS * self.default_delay_ms / DEFAULT_DELAY_MS
+            }
             // A carry delay already allows for the missing path.
             Delay::UNREACHABLE if self.get_carry_ms(graph, edge) == 0 => UNREACHABLE_MS,
-            Delay::UNKNOWN | Delay::UNREACHABLE => phone_count * UNLOCATED_PHONE_MS,
+            Delay::UNKNOWN | Delay::UNREACHABLE => {
+                phone_count * UNLOCATED_PHONE_MS * self.default_delay_ms / DEFAULT_DELAY_MS
+            }
             _ => phone_count * LOCATED_PHONE_MS + age.as_secs() as u32 / DRIFT_SECONDS_PER_MS,
         };
         self.get_delay_ms(graph, edge) + penalty_ms

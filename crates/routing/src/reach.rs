@@ -44,13 +44,20 @@ impl Reach {
     }
 }
 
+pub struct Reaches {
+    pub by_vertex: Vec<Reach>,
+    /// The share of the hubs that may have a live path.
+    pub live_hub_share: f32,
+    /// The delay of one radio link, if any path is live.
+    pub link_latency_ms: Option<u32>,
+}
+
 fn to_ms(duration: std::time::Duration) -> u32 {
     duration.as_millis().min(crate::units::Delay::MAX_MS.into()) as u32
 }
 
-/// The reach of each vertex of `graph` from the node at `own`, and the share of the hubs that may
-/// have a live path.
-pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> (Vec<Reach>, f32) {
+/// The reach of each vertex of `graph` from the node at `own`.
+pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> Reaches {
     let vertices = graph.get_vertices();
     let mut estimates = radio.estimate_paths(&Vec::from_iter(vertices.iter().map(|it| it.address)));
     if let Some(index) = graph.find_vertex(own) {
@@ -111,7 +118,17 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> (Vec<
             }
         }
     };
-    ((0..vertices.len()).map(estimate_reach).collect(), live_share)
+    let link_latency_ms = estimates.iter().find_map(|estimate| match *estimate {
+        PathEstimate::Live { latency, hop_count: count @ 1.. } => {
+            Some(to_ms(latency) / u32::from(count))
+        }
+        _ => None,
+    });
+    Reaches {
+        by_vertex: (0..vertices.len()).map(estimate_reach).collect(),
+        live_hub_share: live_share,
+        link_latency_ms,
+    }
 }
 
 /// Whether at least half of a sample of the hubs in `graph` may have a live path.

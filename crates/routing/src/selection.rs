@@ -107,8 +107,9 @@ pub fn select_table(
     for edge in select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true) {
         hold_edges(&[edge]);
     }
-    for bridge in
-        list_own_bridges(graph, root).into_iter().take(foreign_edge_count / EDGES_PER_BRIDGE)
+    for bridge in list_own_bridges(graph, root)
+        .into_iter()
+        .take(crate::knob("OWNB", 1) as usize * foreign_edge_count / EDGES_PER_BRIDGE)
     {
         hold_edges(&bridge);
     }

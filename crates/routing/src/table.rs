@@ -224,7 +224,9 @@ impl Table {
         }
         let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
         let mut own = self.measure_channels(peers, now, radio);
-        if let (NodeKind::Phone, Some(answers)) = (self.kind, overlays.last()) {
+        if let (NodeKind::Phone, Some(answers)) =
+            (self.kind, overlays.last().filter(|_| crate::knob("ADOPT", 1) > 0))
+        {
             adopt_delays(&mut own, answers, now);
         }
         graph.overwrite(&own);
@@ -334,7 +336,8 @@ impl Table {
         channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound));
         let peers =
             channels.iter().take(MAX_REPORT_EDGE_COUNT).map(|own| (own.peer, own.peer_kind));
-        (channels.len() >= 2).then(|| self.measure_channels(peers, now, radio))
+        (channels.len() >= 2 && crate::knob("BRIDGE", 1) > 0)
+            .then(|| self.measure_channels(peers, now, radio))
     }
 
     /// The edges of `scope` that changed at or after `since`, for `receiver`.

@@ -74,7 +74,7 @@ impl Knowledge {
     /// Prices every known hop for a lock of `amount`.
     pub fn create_plan(&self, step: &Step<'_>, amount: Amount) -> Plan {
         let mut plan = Plan::new(step, self.create_snapshot(step), amount);
-        if self.discovery.has_answer() {
+        if self.discovery.has_answer() && crate::knob("PREFER", 1) > 0 {
             self.prefer_overlay(step, &mut plan);
         }
         self.failures.apply_penalties(&mut plan, step.now);
@@ -115,7 +115,12 @@ impl Knowledge {
             needs_alternatives: false,
             is_split: false,
             excluded_hops: self.failures.iter_hops().map(|(hop, _)| hop).collect(),
-            silent_routes: self.probes.iter_overdue_routes(now).cloned().collect(),
+            silent_routes: self
+                .probes
+                .iter_overdue_routes(now)
+                .filter(|_| crate::knob("HEDGE", 1) > 0)
+                .cloned()
+                .collect(),
         }
     }
 

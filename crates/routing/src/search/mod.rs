@@ -311,7 +311,12 @@ impl Strategy {
         if step.now >= step.order.get_give_up_time() || step.order.payee == step.get_payer() {
             return Err(self.diagnose_failure(step, &plan));
         }
-        if self.may_start_split(step) && self.lacks_wide_route(step, &plan) {
+        if self.may_start_split(step)
+            && (step.schedule.is_interactive
+                || !self.whole.is_congested(step.now)
+                || crate::knob("NOSPLIT", 1) == 0)
+            && self.lacks_wide_route(step, &plan)
+        {
             self.start_split();
             return self.advance(step, max_edge_count);
         }

@@ -9,11 +9,12 @@ use meshpay_protocol::limits::MAX_PART_COUNT;
 use super::step::{Step, iter_hops};
 use crate::cost::{CostModel, find_diverse_edges};
 use crate::graph::{Edge, Graph};
-use crate::path::{BLOCKED, Costs, Hop, PathTree, find_path};
+use crate::path::{BLOCKED, Costs, Hop, PathTree, add_penalty, find_path};
 use crate::reach::Reach;
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
+const FUNDING_SHARE_DIVISOR: u64 = 4;
 const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths that a search asks for and keeps if it needs alternatives.
 pub const ALTERNATIVE_PATH_COUNT: usize = 8;
@@ -38,6 +39,19 @@ impl Plan {
         let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
         let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
         let mut costs = model.compute_payment_costs(&graph, payee, amount);
+        if step.order.max_open_attempt_count == 1 && amount == step.order.amount {
+            // A relay gives one funder only a share of its side.
+            let wide = model.compute_payment_costs(
+                &graph,
+                payee,
+                Amount(amount.0.saturating_mul(FUNDING_SHARE_DIVISOR)),
+            );
+            let own = graph.find_vertex(payer).unwrap_or(usize::MAX);
+            let edges = graph.get_edges().iter().zip(&mut costs).zip(wide);
+            for ((_, costs), wide) in edges.filter(|((edge, _), _)| edge.find_side(own).is_none()) {
+                (0..2).for_each(|side| add_penalty(&mut costs[side], wide[side]));
+            }
+        }
         for channel in step.shared.table.get_own_channels().values() {
             let is_refunded =
                 channel.is_usable && step.order.released.contains_key(&[payer, channel.peer]);

@@ -54,7 +54,8 @@ pub struct WholePayment {
     /// Since when the next lock has waited for a confirmed route.
     waiting_since: Option<Instant>,
     /// Whether this node, a responder or a relay has reported congestion.
-    has_met_congestion: bool,
+    congested_until: Instant,
+    query_at: Instant,
     /// The end of the backoff after the last such report.
     deferred_until: Instant,
     /// Since when the search has had no usable route.
@@ -84,22 +85,26 @@ impl WholePayment {
         self.waiting_since = self.waiting_since.map(|since| since + duration);
     }
 
+    pub fn is_congested(&self, now: Instant) -> bool {
+        now < self.congested_until
+    }
+
     pub fn handle_congestion(&mut self, step: &mut Step<'_>) {
-        if !std::mem::replace(&mut self.has_met_congestion, true)
-            && crate::knob("SPREAD", 0) > 0
+        let is_first = self.congested_until == Instant::default();
+        self.congested_until = step.now + Duration::from_secs(crate::knob("MEM", 30).into());
+        if is_first
+            && crate::knob("SPREAD", 2) > 0
             && step.now - step.order.started_at < Duration::from_secs(2)
             && !step.schedule.is_interactive
         {
-            let spread = (step.order.get_give_up_time() - step.now) / crate::knob("SPREAD", 0);
+            let spread = (step.order.get_give_up_time() - step.now) / crate::knob("SPREAD", 2);
             self.deferred_until = step.now + spread.mul_f64(step.shared.random.random());
             (self.idle_since, self.waiting_since) = (self.deferred_until, None);
         }
     }
 
     pub fn handle_confirmation(&mut self, now: Instant) {
-        if !(self.is_last_attempt_confirmed
-            || self.has_met_congestion && crate::knob("NOHEDGE", 0) > 0)
-        {
+        if !self.is_last_attempt_confirmed {
             self.attempts.advance_hedge(now.max(self.lock_arrival_at) + ACCEPT_GRACE_PERIOD);
         }
     }
@@ -171,6 +176,7 @@ impl WholePayment {
             self.try_next_route(step, knowledge, plan);
         }
         self.send_probes(step, &mut knowledge.probes, plan);
+        step.schedule_wake(self.congested_until);
         let hedge_at = self.attempts.get_hedge_time();
         if self.is_attempt_allowed(step, &knowledge.probes, hedge_at) {
             step.schedule_wake(hedge_at);
@@ -195,10 +201,10 @@ impl WholePayment {
     fn is_attempt_allowed(&self, step: &Step<'_>, probes: &Probes, time: Instant) -> bool {
         let is_confirmed = probes.iter_current(time).any(|probe| probe.round_trip.is_some());
         let max_count = step.schedule.max_parallel_count
-            + CONFIRMED_EXTRA_ATTEMPT_COUNT * usize::from(is_confirmed);
-        let max_count = if self.has_met_congestion
-            && time < self.lock_arrival_at + Duration::from_secs(crate::knob("LATE", 9999).into())
-        {
+            + crate::knob("HEDGE", 1) as usize
+                * CONFIRMED_EXTRA_ATTEMPT_COUNT
+                * usize::from(is_confirmed);
+        let max_count = if self.is_congested(time) {
             max_count.min(crate::knob("MAXOPEN", 1) as usize)
         } else {
             max_count
@@ -221,34 +227,48 @@ impl WholePayment {
         let carry_delay = plan.get_carry_delay(&path);
         let mut question = knowledge.create_question(now, plan, step.order.amount);
         question.needs_alternatives = plan.is_poor(&path) || !carry_delay.is_zero();
+        let (is_congested, is_interactive) = (self.is_congested(now), step.schedule.is_interactive);
+        let level = if is_congested { crate::knob("Q", 2) } else { 0 };
         let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
-        if can_improve && let Some(time) = knowledge.discovery.wait_for_neighbor(step, &question) {
+        let skip = level >= 1 && knowledge.discovery.has_answer()
+            || level >= 2 && !is_interactive && !path.is_empty();
+        if can_improve
+            && !skip
+            && let Some(time) = knowledge.discovery.wait_for_neighbor(step, &question)
+        {
             return step.schedule_wake(time);
         }
         if route.is_empty() || self.attempts.is_open(&route) {
-            let next_round_at = knowledge.discovery.send_queries(step, &question);
-            step.schedule_wake(next_round_at);
+            if level >= 1 && !is_interactive {
+                self.idle_since = now;
+            }
+            if level == 0 || is_interactive || self.query_at <= now && level < 3 {
+                self.query_at = now + Duration::from_secs(30);
+                let next_round_at = knowledge.discovery.send_queries(step, &question);
+                step.schedule_wake(next_round_at);
+            }
             step.schedule_wake(knowledge.failures.get_next_expiry(now));
             return step.schedule_replan();
         }
         // Under congestion, silence is no sign of a missing route.
         let is_silent = knowledge.probes.iter_overdue_routes(now).nth(1).is_some()
-            || (self.attempts.has_started() && step.schedule.is_interactive);
-        if plan.is_doubtful(&path)
-            || (is_silent && !(self.has_met_congestion && crate::knob("NOQUERY", 1) > 0))
-        {
+            || (self.attempts.has_started() && is_interactive);
+        if level == 0 && (plan.is_doubtful(&path) || is_silent && !is_congested) {
             knowledge.discovery.send_queries(step, &question);
         }
         self.carry_delay = carry_delay;
         if let Some(time) = self.wait_for_probes(step, knowledge, plan, &path) {
-            if self.has_met_congestion {
+            if self.is_congested(now) {
                 self.idle_since = now;
             }
             return step.schedule_wake(time);
         }
         let hedge_factor = match carry_delay.is_zero() {
             false => CARRIED_HEDGE_DELAY_FACTOR,
-            true if step.schedule.is_interactive && plan.is_poor(&path) => {
+            true if crate::knob("HEDGE", 1) > 0
+                && step.schedule.is_interactive
+                && plan.is_poor(&path) =>
+            {
                 POOR_PATH_HEDGE_DELAY_FACTOR
             }
             true => HEDGE_DELAY_FACTOR,
@@ -318,7 +338,7 @@ impl WholePayment {
             || sent_count > 0
             || plan.count_unlocated_relays(path) > 0
             || plan.find_carried_hop(path).is_some()
-            || self.has_met_congestion
+            || self.is_congested(now)
             || (!is_interactive && may_be_absent);
         // A probe is not carried. An interactive payment also probes for a live alternative.
         let is_live = self.carry_delay.is_zero();
@@ -331,17 +351,17 @@ impl WholePayment {
         }
         let route = plan.get_route(path);
         let timeout = if is_interactive
-            && self.has_met_congestion
+            && self.is_congested(now)
             && is_live
             && (crate::knob("PROBEFIRST", 0) > 0
-                || crate::knob("NOHEDGE", 0) > 0 && !self.attempts.get_open().is_empty())
+                || crate::knob("RETRY", 1) > 0 && self.attempts.has_started())
         {
             order.timeout
         } else if is_interactive {
             Duration::ZERO
         } else if knowledge.failures.predicts_refusal(step.get_payer(), &route) {
             order.timeout
-        } else if self.has_met_congestion {
+        } else if self.is_congested(now) {
             order.timeout * crate::knob("BLIND", 10) / 10
         } else {
             (order.timeout / 8).min(Duration::from_secs(100))
@@ -354,7 +374,7 @@ impl WholePayment {
     fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
         let now = step.now;
         if self.probe_round_at.take_if(|time| *time <= now).is_some() {
-            if !self.has_met_congestion
+            if !self.is_congested(now)
                 || self.attempts.get_open().is_empty()
                 || crate::knob("IDLEPROBE", 0) > 0
             {
@@ -363,7 +383,7 @@ impl WholePayment {
             let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
             if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {
                 let interval = step.schedule.hedge_delay.max((now - self.deferred_until) / 4);
-                let interval = if self.has_met_congestion && !step.schedule.is_interactive {
+                let interval = if self.is_congested(now) && !step.schedule.is_interactive {
                     interval
                         .max(
                             ((now - self.deferred_until) * crate::knob("BACK", 0) / 2)
@@ -386,7 +406,7 @@ impl WholePayment {
         });
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let mut free_count = match PROBE_COUNTS[relay_count.min(PROBE_COUNTS.len() - 1)] {
-            _ if self.has_met_congestion
+            _ if self.is_congested(now)
                 && crate::knob("ONEPROBE", 2) > u32::from(step.schedule.is_interactive) =>
             {
                 1
