@@ -6,7 +6,7 @@ use std::process::Command;
 
 use crate::api::send_request;
 use crate::closes::{close_channel, find_channel, wait_for_payout};
-use crate::network::{Network, Node, PAYMENT_ID, get_text};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process, assert_contains, wait_until};
 
@@ -151,6 +151,34 @@ fn payment_with_an_open_lock_fails_when_the_last_channel_closes() {
     wait_until("the lock is signed", || !find_channel(&network, 0, 1)["locks"][0].is_null());
     close_channel(&network, [0, 1], &[]);
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
+}
+
+#[test]
+fn relay_owns_the_same_after_the_ledger_paid_a_claim_that_its_next_channel_does_not_show() {
+    let mut network = Network::start_line(3);
+    let [customer, vendor] =
+        [0, 2].map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
+    for (index, neighbor) in [(0, vendor), (2, customer)] {
+        network.nodes[index].kill();
+        network.nodes[index].edit_config(|config| config.neighbors.push(neighbor.into()));
+        network.nodes[index].start();
+    }
+    network.wait_until_idle();
+    network.nodes[0].run_json(&["reservation", "open", &network.nodes[2].get_address(), "20.00"]);
+    network.nodes[1].kill();
+    network.pay_invoice(0, 2, "10.00");
+    network.nodes[2].kill();
+    network.start_ledger();
+    network.nodes[1].start();
+    close_channel(&network, [0, 1], &["--force"]);
+    let fee_cents = FEE_CENTS / 2;
+    wait_until("the ledger has paid the claim", || {
+        wait_for_payout(&network, [1, 0]) == DEPOSIT_CENTS + 1000 + fee_cents
+    });
+    assert_eq!(
+        network.nodes[1].run_json(&["balance"])["owned_cents"],
+        2 * DEPOSIT_CENTS + fee_cents
+    );
 }
 
 #[test]

@@ -151,7 +151,9 @@ impl Node {
             out_of_reach: sum_balances(&|it| !is_closing(it) && !peers[&it.peer].is_in_reach),
             unconfirmed: sum_balances(&|it| it.phase == ChannelPhase::Resuming),
             locked,
-            unsettled: unsettled.saturating_sub(self.engine.sum_spent_locks(store)),
+            unsettled: unsettled
+                .saturating_sub(self.engine.sum_spent_locks(store))
+                .saturating_sub(self.engine.sum_prepaid_forwards()),
             reserved,
             releasable,
             account: self.engine.get_account().1.saturating_sub(deposited),

@@ -11,7 +11,9 @@ pub(crate) fn sum_reserved_funds(engine: &Engine, channels: &[ChannelView]) -> R
     let unredeemed = incoming.iter().map(|view| view.paid.saturating_sub(view.redeemed));
     ReservedFunds {
         own: own.iter().map(ReservationView::compute_unspent).sum(),
-        relayed: offered.saturating_sub(own.iter().map(|view| view.locked).sum()),
+        relayed: offered.saturating_sub(
+            own.iter().map(|view| view.locked).chain([engine.sum_prepaid_claims()]).sum(),
+        ),
         receivable: incoming.iter().map(ReservationView::get_available).sum(),
         unredeemed: unredeemed.chain([engine.sum_unredeemed_forwards()]).sum(),
     }

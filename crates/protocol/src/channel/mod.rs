@@ -1,4 +1,15 @@
 //! One end of one channel: its durable copy, its session and the operations that wait for a list.
+//!
+//! The states of a lock that A offers B:
+//!
+//! ```text
+//! queued     A may still withdraw it          `Channel::queued_locks`
+//! signed     A --- add ---------------> B     A's pending list; B can enforce it from here on
+//! open       A <-- countersignature --- B     in the committed state, without a proof
+//! resolving  A <-- settle, or release - B     `Channel::resolutions` at B, then B's pending list
+//! resolved   A --- countersignature --> B     only now does B show "paid" or send a refusal
+//! dropped    A --- drop --------------> B     a settled lock leaves the state with its proof
+//! ```
 
 mod closing;
 mod events;

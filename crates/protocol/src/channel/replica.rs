@@ -198,6 +198,7 @@ impl Replica {
         merge: &mut Merge,
     ) -> Result<ChannelState, ListError> {
         let next = base.advance(self.side, own_list, peer_list)?;
+        assert_eq!(next.sum_total(), base.sum_total(), "a channel's total is constant");
         for (signer, list) in [(self.side, own_list), (self.side.opposite(), peer_list)] {
             merge.events.extend(iter_lock_events(base, self.side, signer, list));
             merge.funding_events.extend(iter_funding_events(base, self.side, signer, list));

@@ -1,4 +1,15 @@
 //! The payer's payments: their status, their deadline and their recovery after a boot (P5, S6, S8).
+//!
+//! ```text
+//! pending    --- lock, along the channels --->  the payee checks the terms
+//!            <-- accept ----------------------
+//! committed  --- secret --------------------->  it settles, and the last hop countersigns
+//! saved      <-- receipt, or the settlement --
+//! ```
+//!
+//! Only the commit stores a secret and reveals it, so any other attempt is answered with an abort and
+//! refunded. A committed payment fails only once the payee has refused it and the first hop has
+//! released its lock. [`recovery`] has the transitions to `failed`.
 
 mod attempts;
 mod outcome;
@@ -259,6 +270,14 @@ impl Payer {
             "a {} payment cannot become {}",
             active.payment.status.as_str(),
             status.as_str()
+        );
+        let is_commit =
+            matches!(status, PaymentStatus::Committed { .. }) && status != active.payment.status;
+        assert!(
+            !is_commit
+                || scope.now.monotonic < active.deadline
+                || scope.services.config.has_defect(Defect::IgnoreDeadline),
+            "a payer commits only before its deadline"
         );
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);

@@ -1,4 +1,16 @@
 //! Ties each forwarded lock to its incoming one (P3, P7, P8, S4, S5).
+//!
+//! ```text
+//! upstream                  relay                         downstream
+//!     --- add ------------>   --- add, less the fee ---------->      only in the boot of its arrival
+//!     <-- settle ----------   <-- settle, with the proof ------      or a release on both
+//!     --- countersignature ->
+//!                             --- drop of the proof ---------->      with the next list
+//! ```
+//!
+//! The proof stays in the downstream state until upstream has countersigned, so a relay that loses its
+//! disk gets it back in the resume. After a boot, an incoming lock without a forward is released only
+//! once downstream has countersigned a fence, which voids any add that another disk still holds.
 
 mod funding;
 

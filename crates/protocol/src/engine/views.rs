@@ -99,6 +99,35 @@ impl Engine {
         amounts.sum()
     }
 
+    /// What the open forwarded locks hold whose incoming lock is already paid, as by the ledger. That
+    /// money is the next hop's.
+    pub fn sum_prepaid_forwards(&self) -> Amount {
+        let is_prepaid = |lock: &Lock| {
+            let reference = lock.get_reference(&self.services.identity)?;
+            let upstream = self.channels.get(reference.channel)?;
+            let incoming =
+                upstream.iter_locks(upstream.peer_side()).find(|it| it.index == reference.index)?;
+            Some(incoming.proof.is_some() && incoming.lock.condition == lock.condition)
+        };
+        let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
+        locks.filter(|lock| is_prepaid(lock) == Some(true)).map(|lock| lock.amount).sum()
+    }
+
+    /// The same for the claims that an incoming funding lock has paid and its forward does not show.
+    pub fn sum_prepaid_claims(&self) -> Amount {
+        let outgoing =
+            self.channels.iter().flat_map(|it| it.get_funding_set(it.replica.side).iter());
+        let amounts = outgoing.filter(|(_, entry)| !entry.is_ended).filter_map(|(_, entry)| {
+            let reference = entry.lock.get_reference(&self.services.identity)?;
+            let mut locks = self.channels.iter_funding_locks(&entry.lock.condition);
+            let incoming = locks.find(|it| !it.is_outgoing && it.location == reference)?;
+            let [due, paid] =
+                [incoming.entry, entry].map(|it| entry.lock.compute_payout(it.get_total()));
+            Some(due.saturating_sub(paid))
+        });
+        amounts.sum()
+    }
+
     /// What this node's own funding locks will hold once they are signed. It is still in the balance.
     pub fn sum_unsigned_reservations(&self) -> Amount {
         let queued = self.channels.iter().flat_map(|channel| &channel.funding_queue.locks);

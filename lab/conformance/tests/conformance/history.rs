@@ -334,3 +334,31 @@ fn incomplete_set_is_released_before_the_deadline_and_the_payment_goes_on() {
     world.deliver_all();
     assert_eq!(world.assert_heals(), PAID);
 }
+
+/// The payer's channel closes at the ledger, while the relay's next channel does not resume.
+fn close_first_channel(world: &mut World) {
+    world.reboot(RELAY_1);
+    world.close_channel(PAYER, RELAY_1, true);
+    for node in [PAYER, RELAY_1, PAYER, RELAY_1] {
+        world.visit_ledger(node);
+    }
+}
+
+#[test]
+fn relay_does_not_count_a_forward_whose_incoming_lock_the_ledger_has_paid() {
+    let mut world = create_line();
+    world.reserve(&PATH, 100);
+    world.deliver_all();
+    world.pay_by_voucher([PAYER, PAYEE], AMOUNT, None);
+    world.deliver_matching(|packet| !packet.is_channel_message());
+    close_first_channel(&mut world);
+    assert_eq!(world.get_engine(RELAY_1).sum_prepaid_claims().0, AMOUNT);
+
+    let mut world = create_settling();
+    world.close_channel(PAYEE, RELAY_2, true);
+    for node in [PAYEE, RELAY_2, PAYEE] {
+        world.visit_ledger(node);
+    }
+    close_first_channel(&mut world);
+    assert_eq!(world.get_engine(RELAY_1).sum_prepaid_forwards().0, AMOUNT + 1);
+}

@@ -28,6 +28,7 @@ impl ChannelSet {
 
     pub fn set_consent(&mut self, id: ChannelId, consent: Consent, ledger_time: Timestamp) {
         let channel = self.touch(id);
+        assert!(channel.consent <= Some(consent), "a consent never falls");
         (channel.consent, channel.consent_since) = (Some(consent), Some(ledger_time));
     }
 

@@ -98,6 +98,7 @@ impl ChannelSet {
         // Locks are dropped only along with other operations, which saves an exchange.
         list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
         let channel = self.touch(id);
+        assert!(channel.can_propose(), "only a resumed end that is not frozen signs a list");
         channel.replica.propose(list);
         channel.is_dirty = true;
         channel.pending_since = Some(now);

@@ -60,6 +60,9 @@ impl ChannelSet {
     /// Queues the resolution of the incoming lock at `reference`, which has the condition of
     /// `lock`. The channel may be unknown or old: its resume derives the resolution again.
     pub fn resolve_lock(&mut self, reference: LockReference, lock: &Lock, resolution: Resolution) {
+        if let Resolution::Settle(proof) = &resolution {
+            assert_eq!(proof.secret.to_hash(), lock.condition.hash, "a proof is that of its lock");
+        }
         if !self.channels.contains_key(&reference.channel) {
             return;
         }

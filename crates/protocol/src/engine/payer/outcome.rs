@@ -58,6 +58,11 @@ impl Payer {
     }
 
     pub(super) fn save_payment(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
+        assert_eq!(
+            receipt.terms.payer,
+            scope.services.identity.key(),
+            "the receipt is for this payer"
+        );
         let id = receipt.terms.payment_id;
         let path = match self.get_active_status(id) {
             Some(PaymentStatus::Committed { path, .. })
