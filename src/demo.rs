@@ -9,12 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use meshpay_cluster::{Cluster, Directories, Options, Placement};
-use meshpay_daemon::Client;
+use meshpay_cluster::{Cluster, Options, Placement};
 use meshpay_history::{Entry, LockChange, NodeEvent, PaymentStatus, Record, Time};
 use meshpay_ledger::provision::derive_identities;
-use meshpay_runtime::Home;
-use meshpay_runtime::model::ReservationRequest;
 use meshpay_scenario::Scenario;
 
 use self::narrator::Narrator;
@@ -49,17 +46,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         has_clients: true,
         until_us: None,
     };
-    let directories = options.get_directories();
-    drive_cluster(scenario.clone(), options, async |cluster| {
-        narrate_run(cluster, &scenario, &directories).await
-    })
+    drive_cluster(scenario.clone(), options, async |cluster| narrate_run(cluster, &scenario).await)
 }
 
-async fn narrate_run(
-    cluster: &mut Cluster,
-    scenario: &Scenario,
-    directories: &Directories,
-) -> Result<ExitCode> {
+async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitCode> {
     let identities = derive_identities(scenario.settings.seed, scenario.nodes.len() as u32);
     let mut narrator = Narrator::new(scenario, identities.iter().map(|it| it.address()).collect());
     cluster.start_nodes().await?;
@@ -69,18 +59,18 @@ async fn narrate_run(
          The fisher has a channel to the harbour kiosk, but is at sea.\n",
         identities.len()
     ))?;
+    print_line(
+        "          Lucia prepares for the storm (`meshpay prepare`) while the internet works",
+    )?;
     cluster.start_storm().await?;
+    narrator.print_new_events(cluster.get_time(), &cluster.read_history().await?)?;
     print_line("   0.0 s  The storm cuts off the internet and the ledger; only the radio is left")?;
-    let (mut has_crashed, mut has_reserved) = (false, false);
+    let mut has_crashed = false;
     while cluster.wait_in_storm(cluster.get_time().add_us(POLL_INTERVAL_US)).await? {
         let history = cluster.read_history().await?;
         if !has_crashed && history.iter().any(|record| is_lock_at_relay(scenario, record)) {
             has_crashed = true;
             cluster.crash_node(town::MARKET_KIOSK, RELAY_DOWNTIME).await?;
-        }
-        if !has_reserved && cluster.get_time() >= Time::from_us(town::RESERVATION_TIME_US) {
-            has_reserved = true;
-            reserve_at_vendor(directories).await?;
         }
         narrator.print_new_events(cluster.get_time(), &history)?;
     }
@@ -98,20 +88,6 @@ async fn narrate_run(
     check_status(scenario, &history, town::UNREACHABLE_PAYMENT, PaymentStatus::Failed)?;
     check_status(scenario, &history, town::RESERVED_PAYMENT, PaymentStatus::Saved)?;
     Ok(exit_code)
-}
-
-/// Does what `meshpay reservation open` does in Lucia's wallet.
-async fn reserve_at_vendor(directories: &Directories) -> Result<()> {
-    let [resident, vendor] = [town::RESIDENT, town::VENDOR]
-        .map(|node| Client::from_home(&Home::new(directories.get_home_directory(node))));
-    let request = ReservationRequest {
-        target: vendor.get_info().await?.address,
-        amount_cents: town::RESERVATION_CENTS,
-        max_fee_cents: None,
-        timeout_ms: None,
-    };
-    resident.open_reservation(&request).await?;
-    Ok(())
 }
 
 /// Returns whether `record` shows the relay forwarding the payment that the demo disrupts.

@@ -104,7 +104,7 @@ impl<'a> Narrator<'a> {
                 format_amount(*amount)
             )),
             NodeEvent::Reservation { route, capacity, .. } => Some(format!(
-                "{name} reserves {} at the {}, while the relays are in reach",
+                "{name} reserves {} at the {}",
                 format_amount(*capacity),
                 self.find_name(*route.last()?)?
             )),

@@ -10,8 +10,8 @@
 //! bridging them. Near the end every device is switched off but Lucia's and the vendor's.
 
 use meshpay_scenario::{
-    Channel, Contact, Contacts, Fault, FaultKind, Method, Node, NodeId, NodeKind, Payment,
-    SECOND_US, Scenario, Settings, merge_contacts,
+    Channel, Contact, Contacts, Fault, FaultKind, Method, Node, NodeId, NodeKind, PastPurchase,
+    Payment, SECOND_US, Scenario, Settings, merge_contacts,
 };
 
 /// Lucia Reyes.
@@ -36,9 +36,6 @@ pub const UNREACHABLE_PAYMENT: u32 = 2;
 /// The payment from the reservation, while the other devices are off.
 pub const RESERVED_PAYMENT: u32 = 3;
 
-/// When Lucia reserves money at the vendor.
-pub const RESERVATION_TIME_US: u64 = 27 * SECOND_US;
-pub const RESERVATION_CENTS: u64 = 1000;
 const OUTAGE_S: std::ops::Range<u64> = 33..37;
 const DURATION_S: u64 = 54;
 
@@ -69,12 +66,13 @@ pub fn build_scenario() -> Scenario {
     .map(|(node_a, node_b)| Channel {
         node_a,
         node_b,
-        balance_a_cents: 5000,
-        balance_b_cents: 5000,
+        balance_a_cents: 20_000,
+        balance_b_cents: 20_000,
     });
     let payments = [
-        (5, VENDOR, 250, 20, Method::Invoice),
-        (11, VENDOR, 400, 22, Method::Invoice),
+        // The first two exceed the reservation, so they take a route.
+        (5, VENDOR, 4250, 20, Method::Invoice),
+        (11, VENDOR, 6000, 22, Method::Invoice),
         (21, FISHER, 900, 5, Method::Address),
         (OUTAGE_S.start + 2, VENDOR, 300, 5, Method::Invoice),
     ]
@@ -94,7 +92,7 @@ pub fn build_scenario() -> Scenario {
         duration_us: (OUTAGE_S.end - OUTAGE_S.start) * SECOND_US,
     });
     Scenario {
-        past_purchases: Vec::new(),
+        past_purchases: vec![PastPurchase { payer: RESIDENT, payee: VENDOR, amount_cents: 300 }],
         faults: faults.collect(),
         channels: channels.into(),
         contacts: Contacts::Stored(build_contacts()),
