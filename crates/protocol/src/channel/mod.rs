@@ -241,9 +241,9 @@ impl Channel {
         known.map(|known| known.proof).or_else(uncommitted)
     }
 
-    /// What a new lock can take.
+    /// What a new ordinary lock can take. It displaces the funding locks that are not signed yet.
     pub fn get_spendable(&self) -> Amount {
-        let funding = self.iter_uncommitted_funding_locks().map(|lock| lock.amount);
+        let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
         let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).chain(funding).sum();
         self.own_state().balance.saturating_sub(reserved)
     }

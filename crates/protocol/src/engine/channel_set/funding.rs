@@ -90,7 +90,8 @@ impl ChannelSet {
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        if channel.get_spendable() < lock.amount {
+        let queued = channel.funding_queue.locks.iter().map(|(queued, _)| queued.amount);
+        if channel.get_spendable() < queued.chain([lock.amount]).sum() {
             return Err(ReleaseCause::NoLiquidity);
         }
         let uncommitted = Vec::from_iter(channel.iter_uncommitted_funding_locks().chain([&lock]));
@@ -238,10 +239,13 @@ impl ChannelSet {
                 && channel.peer_state().iter_open_locks().next().is_some();
             delay >= max_delay || !is_lock_first && admission.is_reachable(channel.peer_address)
         };
-        let are_adds_due = find_funding_queue_time(channel).is_some_and(|queued_at| {
-            now - queued_at >= admission.get_funding_delay(channel.peer_address)
-        });
-        channel.append_funding_operations(list, are_adds_due, are_claims_due);
+        let (mut are_adds_due, mut pacing_time) = (false, None);
+        if let Some(queued_at) = find_funding_queue_time(channel) {
+            let delay = admission.get_funding_delay(channel.peer_address);
+            (are_adds_due, pacing_time) =
+                (now - queued_at >= delay, (!delay.is_zero()).then_some(now));
+        }
+        channel.append_funding_operations(list, are_adds_due, are_claims_due, pacing_time);
         if list.is_empty() {
             return;
         }
