@@ -31,6 +31,10 @@ impl Admission for AdmitAll {
     fn is_reachable(&self, _: Address) -> bool {
         self.is_reachable
     }
+
+    fn get_funding_delay(&self, _: Address) -> Duration {
+        Duration::from_secs(if self.is_reachable { 0 } else { 600 })
+    }
 }
 
 fn build_context<'a>(now: Now, disk: &'a Disk, admission: &'a AdmitAll) -> Context<'a> {

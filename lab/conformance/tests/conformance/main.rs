@@ -6,6 +6,7 @@ mod closes;
 mod dishonest;
 mod exhaustion;
 mod funding;
+mod funding_priority;
 mod fuzz;
 mod history;
 mod invoice;
