@@ -45,6 +45,9 @@ pub struct Locator {
 }
 
 impl Locator {
+    /// Where the owner of an [`Alias`] is: back along the path of its message.
+    pub const RETURN_PATH: Self = Self { kiosk: KioskId::ALIAS };
+
     /// Where the kiosk with `address` is.
     pub fn from_kiosk(address: Address) -> Self {
         Self { kiosk: address.into() }
@@ -107,6 +110,22 @@ pub struct Message {
     pub payload: Vec<u8>,
 }
 
+/// What the header of a message names in place of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Alias {
+    /// Unpredictable, and used toward one destination only.
+    pub address: Address,
+    /// The hop count with which the packet starts, so that a neighbor cannot tell that it starts here.
+    pub initial_hop_count: u8,
+}
+
+impl Alias {
+    /// The alias `address`, with an initial hop count from one `random` byte.
+    pub fn new(address: Address, [random]: [u8; 1]) -> Self {
+        Self { address, initial_hop_count: random % 32 }
+    }
+}
+
 /// A frame for the driver to transmit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -129,6 +148,14 @@ pub struct Arrival {
     pub(crate) replica_age_s: Option<u16>,
 }
 
+impl Arrival {
+    /// The arrival of a message from an [`Alias`], with what its payload has revealed.
+    pub fn resolve_alias(mut self, locator: Option<Locator>, initial_hop_count: u8) -> Self {
+        self.progress.hop_count = self.progress.hop_count.saturating_sub(initial_hop_count);
+        Self { locator: locator.filter(|locator| *locator != Locator::RETURN_PATH), ..self }
+    }
+}
+
 /// What the mesh reports to its node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -145,6 +172,13 @@ pub enum Event {
         is_replicated: bool,
         /// For [`Mesh::confirm_delivery`](crate::Mesh::confirm_delivery).
         arrival: Arrival,
+    },
+    /// A message arrived for an [`Alias`] under which this node has written to `source`.
+    Replied {
+        /// The claimed sender.
+        source: Address,
+        /// The sender's bytes.
+        payload: Vec<u8>,
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),

@@ -7,9 +7,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KioskId(#[serde(with = "postcard::fixint::le")] pub u32);
 
+impl KioskId {
+    /// Marks an endpoint whose address is an alias.
+    pub const ALIAS: Self = Self(0);
+}
+
 impl From<Address> for KioskId {
     fn from(address: Address) -> Self {
-        Self(hash_bytes(0, &address.0) as u32)
+        Self((hash_bytes(0, &address.0) as u32).max(1))
     }
 }
 

@@ -23,7 +23,7 @@ mod timer;
 mod wire;
 
 pub use api::{
-    Arrival, Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message,
+    Alias, Arrival, Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message,
     PathEstimate, Priority, PurgeToken, Spread,
 };
 pub use config::{MeshConfig, MeshOptions};

@@ -20,6 +20,13 @@ impl<K: Copy + Ord, V, const CAPACITY: usize> FifoMap<K, V, CAPACITY> {
         self.values.get(key)
     }
 
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let value = self.values.remove(key)?;
+        let index = self.keys_by_age.iter().rposition(|other| other == key);
+        self.keys_by_age.remove(index.expect("every key has an age"));
+        Some(value)
+    }
+
     /// Returns whether `key` is new. An existing key gets `value` and keeps its age.
     pub fn insert(&mut self, key: K, value: V) -> bool {
         if self.values.insert(key, value).is_some() {

@@ -2,6 +2,7 @@
 //! simulator and the daemon are two drivers of the same [`Node`].
 
 mod admission;
+mod advice;
 pub mod api;
 mod challenge_limit;
 mod channel_queries;
@@ -11,8 +12,11 @@ mod duplicate_filter;
 mod fifo_map;
 mod funds;
 mod io;
+mod key_directory;
 mod node;
 mod pathfinding;
+mod probes;
+mod pseudonyms;
 mod reservation_policy;
 mod reservations;
 mod reserved_funds;

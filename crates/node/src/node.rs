@@ -1,6 +1,8 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
+mod advice;
 mod effects;
+mod keys;
 mod messages;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -23,7 +25,9 @@ use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
-use crate::pathfinding::{MeshRadio, Pathfinder};
+use crate::key_directory::{KeyDirectory, KeyWaiters};
+use crate::pathfinding::{MeshRadio, Pathfinder, Step};
+use crate::probes::Probes;
 use crate::reservation_policy::PolicyDriver;
 use crate::reservations::Reservations;
 use crate::retransmit::Retransmitter;
@@ -49,6 +53,9 @@ pub struct Node {
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
+    keys: KeyDirectory,
+    key_waiters: KeyWaiters<Step>,
+    probes: Probes,
     retransmitter: Retransmitter,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
@@ -112,13 +119,17 @@ impl Node {
             channel_list,
             derive_seed("engine"),
         )?;
+        let mut keys = KeyDirectory::default();
         // The table is advice and is learned again, so a boot does not depend on reading it.
         if let Ok(Some(bytes)) = engine.load_routing_table(store) {
-            router.restore_table(&bytes).ok();
+            router.restore_table(&keys.restore_from_table(bytes)).ok();
         }
         Ok(Self {
             key,
             policy_driver: PolicyDriver::load(config.reservations, &engine, store, now.monotonic)?,
+            keys,
+            key_waiters: KeyWaiters::default(),
+            probes: Probes::new(identity.clone(), derive_seed("probes")),
             transport: Transport::new(identity, engine.boot_nonce()),
             engine,
             mesh,
@@ -231,7 +242,8 @@ impl Node {
             known_channel_count: self.pathfinder.router.get_known_channel_count(),
             resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
             mesh_state_bytes: self.mesh.get_state_size_bytes(),
-            routing_state_bytes: self.pathfinder.router.get_state_size_bytes(),
+            routing_state_bytes: self.pathfinder.router.get_state_size_bytes()
+                + self.keys.get_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),
             rejected_message_count: self.counters.rejected_message_count
                 + self.engine.rejected_message_count(),
@@ -254,6 +266,7 @@ impl Node {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
+            self.key_waiters.get_next_deadline(),
             self.retransmitter.get_next_deadline(),
             self.delayed_acks.get_next_deadline(),
             self.waiters.get_next_deadline(),

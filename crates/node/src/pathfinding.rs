@@ -6,15 +6,16 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh, Priority};
 use meshpay_protocol::limits::MAX_PARALLEL_ATTEMPT_COUNT;
 use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, FailureReason, Hop, Payment, PaymentId, PaymentStatus,
-    ReleaseCause, ReservationId,
+    Amount, ChannelPhase, ChannelView, FailureReason, Hop, NodeKey, Payment, PaymentId,
+    PaymentStatus, ReleaseCause, ReservationId,
 };
 use meshpay_routing::{
-    ChannelInfo, Output, PathEstimate, Quote, Radio, Router, SearchId, SearchRequest, TrafficClass,
+    ChannelInfo, MessageKind, Output, PathEstimate, ProbeRequest, Quote, Radio, Router, SearchId,
+    SearchRequest, TrafficClass,
 };
 
+use crate::advice::{Advice, Disclosure, OutgoingAdvice};
 use crate::io::RequestId;
-use crate::transport::pack_routing;
 
 /// The router's view of the mesh at one instant.
 pub(crate) struct MeshRadio<'a> {
@@ -89,7 +90,7 @@ pub(crate) enum SearchSubject {
 /// The parameters of a search.
 #[derive(Debug)]
 pub(crate) struct RouteRequest {
-    pub payee: Address,
+    pub payee: NodeKey,
     pub hints: Vec<u8>,
     pub amount: Amount,
     pub max_fee: Amount,
@@ -103,21 +104,51 @@ pub(crate) enum Step {
     Part(PaymentId, Vec<Hop>, Amount),
     Quote(RequestId, Quote),
     GiveUp(SearchSubject, FailureReason),
-    Send(meshpay_mesh::Message),
+    Probe(ProbeRequest),
+    Send(OutgoingAdvice),
+    /// With the relays whose keys go with it.
+    Answer(OutgoingAdvice, Vec<Address>),
+    /// The table has these relays from this node.
+    LearnRelays(Address, Vec<Address>),
     AnnounceLocation,
     StoreTable(Vec<u8>),
+}
+
+impl Step {
+    /// The hops for which the step builds an onion.
+    pub fn get_route(&self) -> &[Hop] {
+        match self {
+            Self::Attempt(_, route) | Self::Part(_, route, _) => route,
+            Self::Probe(request) => &request.route,
+            _ => &[],
+        }
+    }
 }
 
 pub(crate) struct Pathfinder {
     pub router: Router,
     subjects: BTreeMap<SearchId, SearchSubject>,
-    search_ids: BTreeMap<SearchSubject, SearchId>,
+    /// With the payee.
+    search_ids: BTreeMap<SearchSubject, (SearchId, Address)>,
+    payee_keys: BTreeMap<(Address, SearchId), NodeKey>,
     search_count: u64,
 }
 
 impl Pathfinder {
     pub fn new(router: Router) -> Self {
-        Self { router, subjects: BTreeMap::new(), search_ids: BTreeMap::new(), search_count: 0 }
+        Self {
+            router,
+            subjects: BTreeMap::new(),
+            search_ids: BTreeMap::new(),
+            payee_keys: BTreeMap::new(),
+            search_count: 0,
+        }
+    }
+
+    /// The key of `payee`, if a search for it is running.
+    pub fn find_payee_key(&self, payee: Address) -> Option<NodeKey> {
+        let mut keys = self.payee_keys.range((payee, SearchId(0))..=(payee, SearchId(u64::MAX)));
+        keys.next().map(|(_, key)| *key)
     }
 
     pub fn update_channel(&mut self, now: Instant, peer: Address, channel: &ChannelView) {
@@ -154,8 +185,9 @@ impl Pathfinder {
         request: &RouteRequest,
         released_cents: BTreeMap<[Address; 2], u64>,
     ) {
+        let (payee_key, payee) = (request.payee, request.payee.to_address());
         let request = SearchRequest {
-            payee: request.payee,
+            payee,
             hints: &request.hints,
             amount: request.amount,
             max_fee: request.max_fee,
@@ -180,7 +212,8 @@ impl Pathfinder {
             ),
             _ => self.router.start_search(radio.now, search_id, request, radio),
         }
-        self.search_ids.insert(subject, search_id);
+        self.search_ids.insert(subject, (search_id, payee));
+        self.payee_keys.insert((payee, search_id), payee_key);
         self.subjects.insert(search_id, subject);
     }
 
@@ -201,7 +234,8 @@ impl Pathfinder {
         subject: SearchSubject,
         route: Option<&[Address]>,
     ) {
-        if let Some(search_id) = self.search_ids.remove(&subject) {
+        if let Some((search_id, payee)) = self.search_ids.remove(&subject) {
+            self.payee_keys.remove(&(payee, search_id));
             self.subjects.remove(&search_id);
             self.router.finish_search(now, search_id, route);
         }
@@ -215,7 +249,7 @@ impl Pathfinder {
         (route, hop_index): (&[Address], usize),
         cause: ReleaseCause,
     ) {
-        if let Some(&search_id) = self.search_ids.get(&subject) {
+        if let Some(&(search_id, _)) = self.search_ids.get(&subject) {
             self.router.handle_attempt_failed(radio.now, search_id, route, hop_index, cause, radio);
         }
     }
@@ -228,7 +262,7 @@ impl Pathfinder {
         part: (&[Address], Amount),
         failure: (usize, ReleaseCause),
     ) {
-        if let Some(&search_id) = self.search_ids.get(&SearchSubject::Payment(id)) {
+        if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Payment(id)) {
             self.router.handle_part_failed(radio.now, search_id, part, failure, radio);
         }
     }
@@ -255,17 +289,26 @@ impl Pathfinder {
                 }
                 Output::StoreTable(bytes) => Some(Step::StoreTable(bytes)),
                 Output::AnnounceLocation => Some(Step::AnnounceLocation),
-                Output::Send { destination, is_to_kiosk, class, payload } => {
-                    let locator = is_to_kiosk.then(|| Locator::from_kiosk(destination));
-                    Some(Step::Send(meshpay_mesh::Message {
-                        locator,
-                        priority: match class {
-                            TrafficClass::Interactive => Priority::Discovery,
-                            TrafficClass::Background => Priority::Background,
-                            TrafficClass::Upkeep => Priority::Upkeep,
-                        },
-                        ..pack_routing(destination, class == TrafficClass::Upkeep, &payload)
-                    }))
+                Output::Probe(request) => Some(Step::Probe(request)),
+                Output::LearnRelays { source, relays } => Some(Step::LearnRelays(source, relays)),
+                Output::Send { destination, is_to_kiosk, class, kind, payload } => {
+                    let priority = match class {
+                        TrafficClass::Interactive => Priority::Discovery,
+                        TrafficClass::Background => Priority::Background,
+                        TrafficClass::Upkeep => Priority::Upkeep,
+                    };
+                    let advice = Advice::Routing(payload, Vec::new());
+                    let address_advice = |disclosure| OutgoingAdvice {
+                        locator: is_to_kiosk.then(|| Locator::from_kiosk(destination)),
+                        ..OutgoingAdvice::new(destination, priority, disclosure, advice)
+                    };
+                    Some(match kind {
+                        MessageKind::Table => Step::Send(address_advice(Disclosure::Public)),
+                        MessageKind::Query => Step::Send(address_advice(Disclosure::Anonymous)),
+                        MessageKind::Answer(relays) => {
+                            Step::Answer(address_advice(Disclosure::Reply), relays)
+                        }
+                    })
                 }
             };
             if step.is_some() {

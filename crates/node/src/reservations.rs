@@ -119,7 +119,7 @@ impl Node {
             ReservationSearch { order, view: view.clone(), failed_lock_count: 0, online_deadline };
         self.reservations.searches.insert(id, search);
         let request = RouteRequest {
-            payee: beneficiary.key.to_address(),
+            payee: beneficiary.key,
             hints: beneficiary.hints.clone(),
             amount: capacity,
             max_fee,

@@ -11,27 +11,30 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
-use meshpay_mesh::{Carry, Locator, Priority, PurgeToken, Spread};
-use meshpay_protocol::codec::{decode, encode};
+use meshpay_mesh::{Alias, Carry, Locator, Mesh, Priority, PurgeToken, Spread};
+use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
 use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
+use crate::advice::{Advice, Disclosure, OutgoingAdvice};
 use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
-use crate::reservations::ReservationMessage;
+use crate::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
 
-/// Routing advice, version 1. It moves no money and is sent in the clear.
-const ROUTING_KIND: u8 = 0x81;
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
 const CHANNEL_QUERY_KIND: u8 = 0x82;
-/// A [`ReservationMessage`], version 3, in the clear.
-const RESERVATION_KIND: u8 = 0x93;
+/// Asks the receiver anonymously for its key, version 3.
+const KEY_QUERY_KIND: u8 = 0x93;
+/// Answers that, version 3: the key follows.
+const KEY_KIND: u8 = 0xa3;
+/// The first byte of the plaintext of [`Advice`], version 3. That of a protocol message is lower.
+const ADVICE_KIND: u8 = 0xb3;
 
 /// How long the mesh may carry a protocol message.
 pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
-const ROUTING_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
+const ADVICE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long after an urgent lock the messages of its channel are urgent too.
 pub const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);
 /// A lock with at most this much time left is one that a customer waits for.
@@ -45,22 +48,42 @@ const KNOWN_KEY_COUNT: usize = 1024;
 const STRANGER_RATE: Rate = Rate::per_second(100, 100);
 
 /// What a payload held.
-pub(crate) enum Received<'a> {
+pub(crate) enum Received {
     Protocol {
         sender: NodeKey,
         boot_nonce: BootNonce,
         message: Message,
     },
-    Routing(&'a [u8]),
-    Reservation(ReservationMessage),
+    Advice {
+        sender: NodeKey,
+        advice: Advice,
+    },
+    KeyQuery,
     /// A copy of a protocol message that this boot has handled.
     Duplicate,
+}
+
+/// What a payload from an alias held.
+pub(crate) enum Revealed {
+    /// The source is only a claim until the envelope opens.
+    Envelope(HiddenSource, Vec<u8>),
+    Anonymous(Advice),
+}
+
+/// A message for the mesh, and the alias that its header names as the source, if any.
+pub(crate) struct Packed(pub meshpay_mesh::Message, pub Option<Alias>);
+
+impl Packed {
+    pub fn send(self, now: Instant, mesh: &mut Mesh) {
+        mesh.send_from(now, self.1, self.0);
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Transport {
     own_key: NodeKey,
     sealer: Sealer,
+    pseudonyms: Pseudonyms,
     duplicates: DuplicateFilter,
     known_keys: FifoMap<Address, NodeKey, KNOWN_KEY_COUNT>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
@@ -75,6 +98,7 @@ impl Transport {
         Self {
             own_key: identity.key(),
             sealer: Sealer::new(identity, boot_nonce),
+            pseudonyms: Pseudonyms::default(),
             duplicates: DuplicateFilter::default(),
             known_keys: FifoMap::default(),
             last_signatures: BTreeMap::new(),
@@ -124,6 +148,97 @@ impl Transport {
         })
     }
 
+    /// Moves this node's address and `own_locator` from the header of `message` into its payload.
+    pub fn hide_sender(
+        &mut self,
+        now: Instant,
+        mut message: meshpay_mesh::Message,
+        receiver: &NodeKey,
+        own_locator: Option<Locator>,
+    ) -> Option<Packed> {
+        let sender = Some((self.own_key.to_address(), own_locator));
+        let (alias, payload) = self.pseudonyms.wrap_payload(
+            now,
+            &mut self.sealer,
+            receiver,
+            sender,
+            &message.payload,
+        )?;
+        if let Some(carry) = &mut message.carry {
+            carry.purge_token = self.derive_purge_token(receiver, &payload);
+        }
+        Some(Packed(meshpay_mesh::Message { payload, ..message }, Some(alias)))
+    }
+
+    /// As [`hide_sender`](Self::hide_sender), for a `payload` that channel relays pass on. Its pseudonym
+    /// occurs in no packet, whose header would tell them `receiver`.
+    pub fn hide_tunneled_sender(&mut self, payload: &[u8], receiver: &NodeKey) -> Option<Vec<u8>> {
+        let mut pseudonym = self.sealer.create_pseudonym(receiver)?;
+        Some(seal_payload(&mut pseudonym, Some((self.own_key.to_address(), None)), 0, payload))
+    }
+
+    /// Decrypts a payload from `alias`. It names its sender, unless that stays anonymous.
+    pub fn reveal_sender(&mut self, alias: Address, payload: &[u8]) -> Option<Revealed> {
+        Some(match self.pseudonyms.unwrap_payload(&self.sealer, alias, payload)? {
+            (Some(source), envelope) => Revealed::Envelope(source, envelope),
+            (None, plaintext) => Revealed::Anonymous(decode_advice(&plaintext)?),
+        })
+    }
+
+    /// Encrypts `outgoing` for `receiver`, which knows this node's key if it `is_peer`.
+    pub fn pack_advice(
+        &mut self,
+        now: Instant,
+        outgoing: &OutgoingAdvice,
+        (receiver, is_peer): (&NodeKey, bool),
+        own_locator: Option<Locator>,
+    ) -> Option<Packed> {
+        let plaintext = encode_versioned(ADVICE_KIND, &outgoing.advice);
+        if outgoing.disclosure == Disclosure::Anonymous {
+            let (alias, payload) =
+                self.pseudonyms.wrap_payload(now, &mut self.sealer, receiver, None, &plaintext)?;
+            return Some(Packed(frame_advice(outgoing, payload), Some(alias)));
+        }
+        let message = frame_advice(outgoing, self.sealer.seal(receiver, &plaintext, !is_peer)?);
+        match outgoing.disclosure {
+            Disclosure::Public => Some(Packed(message, None)),
+            _ => self.hide_sender(now, message, receiver, own_locator),
+        }
+    }
+
+    /// Encrypts `outgoing` for the alias that is its receiver.
+    pub fn pack_reply(&mut self, outgoing: &OutgoingAdvice) -> Option<Packed> {
+        let plaintext = encode_versioned(ADVICE_KIND, &outgoing.advice);
+        let payload =
+            self.pseudonyms.wrap_reply(&mut self.sealer, outgoing.receiver, &plaintext)?;
+        let locator = Some(Locator::RETURN_PATH);
+        Some(Packed(meshpay_mesh::Message { locator, ..frame_advice(outgoing, payload) }, None))
+    }
+
+    /// Decodes and authenticates what `source` has sent to an alias of this node.
+    pub fn unpack_reply(&self, source: Address, payload: &[u8]) -> Option<Advice> {
+        match decode_versioned::<NodeKey>(KEY_KIND, payload) {
+            Ok(key) => (key.to_address() == source).then(|| Advice::Keys(vec![key])),
+            Err(_) => decode_advice(&self.pseudonyms.unwrap_reply(source, payload)?),
+        }
+    }
+
+    /// Asks `receiver` for its key, under an alias that is used once.
+    pub fn pack_key_query(&mut self, receiver: Address) -> Packed {
+        let alias = Alias::new(Address(self.sealer.draw_random()), self.sealer.draw_random());
+        Packed(frame_key_message(receiver, None, vec![KEY_QUERY_KIND]), Some(alias))
+    }
+
+    /// Answers the query of `alias` for this node's key.
+    pub fn pack_own_key(&self, alias: Address) -> Packed {
+        let payload = encode_versioned(KEY_KIND, &self.own_key);
+        Packed(frame_key_message(alias, Some(Locator::RETURN_PATH), payload), None)
+    }
+
+    pub fn draw_random_byte(&mut self) -> u8 {
+        u8::from_le_bytes(self.sealer.draw_random())
+    }
+
     /// Notes a message to or from `peer`. The next few seconds' messages settle an urgent lock in it.
     pub fn record_urgency(&mut self, now: Instant, peer: Address, message: &Message) {
         if has_urgent_lock(message) {
@@ -143,21 +258,17 @@ impl Transport {
 
     /// Decodes and authenticates a payload from `source`, whose `peer_key` is present if it is the other
     /// end of a channel or a virtual channel. Returns `None` if it is invalid or exceeds the rate for strangers.
-    pub fn unpack<'a>(
+    pub fn unpack(
         &mut self,
         now: Instant,
         source: Address,
         peer_key: Option<NodeKey>,
         session: Option<PeerSession>,
-        payload: &'a [u8],
-    ) -> Option<Received<'a>> {
+        payload: &[u8],
+    ) -> Option<Received> {
         let (&kind, body) = payload.split_first()?;
-        if kind == ROUTING_KIND {
-            return Some(Received::Routing(body));
-        }
-        if kind == RESERVATION_KIND {
-            let message = decode(body).ok().filter(ReservationMessage::is_well_formed);
-            return message.map(Received::Reservation);
+        if kind == KEY_QUERY_KIND {
+            return Some(Received::KeyQuery);
         }
         if kind == COMPACT_KIND {
             let session @ PeerSession { sender, boot_nonce, echo } = session?;
@@ -175,6 +286,10 @@ impl Transport {
             return Some(Received::Protocol { sender, boot_nonce: BootNonce([0; 8]), message });
         }
         let opened = self.sealer.open(source, known_key, payload).ok()?;
+        if opened.plaintext.starts_with(&[ADVICE_KIND]) {
+            let advice = decode_advice(&opened.plaintext)?;
+            return Some(Received::Advice { sender: opened.sender, advice });
+        }
         if !self.duplicates.insert_envelope(payload) {
             return Some(Received::Duplicate);
         }
@@ -183,36 +298,46 @@ impl Transport {
     }
 }
 
-pub(crate) fn pack_routing(
+/// The packet of `outgoing`, without a purge token.
+fn frame_advice(outgoing: &OutgoingAdvice, payload: Vec<u8>) -> meshpay_mesh::Message {
+    let OutgoingAdvice { receiver, locator, priority, is_carried, .. } = *outgoing;
+    meshpay_mesh::Message {
+        destination: receiver,
+        locator,
+        priority: if is_carried { Priority::RemoteLock } else { priority },
+        lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { ADVICE_LIFETIME },
+        carry: is_carried.then(Carry::default),
+        topic: None,
+        payload,
+    }
+}
+
+fn frame_key_message(
     destination: Address,
-    is_upkeep: bool,
-    body: &[u8],
+    locator: Option<Locator>,
+    payload: Vec<u8>,
 ) -> meshpay_mesh::Message {
+    let (priority, lifetime) = (Priority::Discovery, ADVICE_LIFETIME);
     meshpay_mesh::Message {
         destination,
-        locator: None,
-        priority: if is_upkeep { Priority::Upkeep } else { Priority::Discovery },
-        lifetime: ROUTING_MESSAGE_LIFETIME,
+        locator,
+        priority,
+        lifetime,
         carry: None,
         topic: None,
-        payload: [&[ROUTING_KIND], body].concat(),
+        payload,
     }
 }
 
-pub(crate) fn pack_reservation_message(
-    receiver: Address,
-    message: &ReservationMessage,
-) -> meshpay_mesh::Message {
-    let is_upkeep = matches!(message, ReservationMessage::Advert(_));
-    meshpay_mesh::Message {
-        payload: encode(&(RESERVATION_KIND, message)),
-        ..pack_routing(receiver, is_upkeep, &[])
-    }
+fn decode_advice(plaintext: &[u8]) -> Option<Advice> {
+    decode_versioned(ADVICE_KIND, plaintext).ok().filter(Advice::is_well_formed)
 }
 
-/// Whether `payload` is a protocol message in an envelope.
-pub(crate) fn is_encrypted(payload: &[u8]) -> bool {
-    payload.first().is_some_and(|kind| *kind < ROUTING_KIND)
+/// Whether `message` is between the two ends of a channel, which tables name anyway. Every other one is
+/// between a payer and its payee.
+pub(crate) fn is_channel_message(message: &Message) -> bool {
+    use Message::{Certificate, ChannelQuery, CloseNotice, Handshake, Update};
+    matches!(message, Update { .. } | Handshake(_) | ChannelQuery | Certificate(_) | CloseNotice(_))
 }
 
 pub(crate) fn encode_locator(locator: Option<Locator>) -> Vec<u8> {
@@ -339,7 +464,7 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Routing(_) | Received::Reservation(_) | Received::Duplicate => None,
+                Received::Advice { .. } | Received::KeyQuery | Received::Duplicate => None,
             }
         }
     }

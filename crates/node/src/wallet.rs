@@ -275,7 +275,7 @@ impl Node {
             self.transport.remember_key(address, payee.key);
             self.observe_payment(now, id, &payee, is_invoice.then_some(amount));
             let search = RouteRequest {
-                payee: address,
+                payee: payee.key,
                 hints: payee.hints,
                 amount,
                 max_fee,
@@ -331,7 +331,7 @@ impl Node {
             return Ok(Some(Response::Quote(Ok(quote))));
         }
         let request = RouteRequest {
-            payee: payee.key.to_address(),
+            payee: payee.key,
             hints: payee.hints,
             amount,
             max_fee,

@@ -18,9 +18,10 @@ use crate::keys::{Cipher, Identity, NodeKey};
 use crate::message::{Token, Update};
 use crate::state::BootNonce;
 
-const ENVELOPE_VERSION: u8 = 2;
-/// The first byte of a compact envelope, version 2.
-pub const COMPACT_KIND: u8 = 0x42;
+/// The first byte of an envelope.
+pub const ENVELOPE_VERSION: u8 = 3;
+/// The first byte of a compact envelope, version 3.
+pub const COMPACT_KIND: u8 = 0x43;
 
 #[derive(Serialize, Deserialize)]
 struct Header {

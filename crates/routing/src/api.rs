@@ -5,6 +5,8 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::{Amount, FailureReason, Hop};
 
+use crate::ProbeRequest;
+
 /// Names one payment's search. The node chooses the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SearchId(pub u64);
@@ -130,6 +132,17 @@ pub enum TrafficClass {
     Upkeep,
 }
 
+/// What a routing message may reveal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    /// Its receiver must know the sender.
+    Table,
+    /// Its receiver must not know the sender.
+    Query,
+    /// It is for the anonymous source of a query, which may lack the keys of these relays.
+    Answer(Vec<Address>),
+}
+
 /// An action for the node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -167,6 +180,15 @@ pub enum Output {
     StoreTable(Vec<u8>),
     /// This phone has settled: tell its channel peers where it is, unless they know.
     AnnounceLocation,
+    /// Send a probe, and give its result to [`Router::handle_probe_result`](crate::Router::handle_probe_result).
+    Probe(ProbeRequest),
+    /// The table has these relays from `source`, which therefore knows their keys.
+    LearnRelays {
+        /// The sender of a table.
+        source: Address,
+        /// Nodes that a route may pass.
+        relays: Vec<Address>,
+    },
     /// Send a routing message once.
     Send {
         /// A channel peer, a neighbor, a node near the payee of a running search, or the source
@@ -176,6 +198,8 @@ pub enum Output {
         is_to_kiosk: bool,
         /// How urgent the message is.
         class: TrafficClass,
+        /// How the message must be sealed.
+        kind: MessageKind,
         /// The argument of the destination's `handle_message`.
         payload: Vec<u8>,
     },

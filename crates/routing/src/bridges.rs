@@ -87,11 +87,11 @@ pub fn find_phone_side(graph: &Graph, edge: &Edge) -> Option<usize> {
 pub fn estimate_phone_delays(
     graph: &mut Graph,
     [own, phone]: [Address; 2],
+    access: Delay,
     now: Tick,
     radio: &dyn Radio,
 ) {
     let Some(source) = graph.find_vertex(phone) else { return };
-    let access = Delay::from_estimate(radio.estimate_path(phone));
     for index in 0..graph.get_edge_count() {
         let edge = &graph.get_edges()[index];
         let Some(side) = edge.find_side(source) else { continue };

@@ -11,10 +11,11 @@ use crate::cache::Cache;
 use crate::cost::CostModel;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
+use crate::query::QueryTokens;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::wire::{Message, WireGraph, encode_value};
-use crate::{Output, Radio, RouterConfig, TrafficClass};
+use crate::{MessageKind, Output, Radio, RouterConfig, TrafficClass};
 
 /// The router's state apart from its timers and searches.
 pub struct Shared {
@@ -23,6 +24,7 @@ pub struct Shared {
     pub table: Table,
     pub cache: Cache,
     pub fee_demands: FeeDemands,
+    pub query_tokens: QueryTokens,
     pub random: ChaCha8Rng,
     pub outputs: VecDeque<Output>,
 }
@@ -38,15 +40,16 @@ impl Shared {
     }
 
     pub fn send_message(&mut self, destination: Address, message: &Message) {
-        let class = match message {
-            Message::Query(query) if !query.is_interactive => TrafficClass::Background,
-            Message::Probe(probe) if !probe.is_interactive => TrafficClass::Background,
-            Message::Query(_)
-            | Message::Probe(_)
-            | Message::Answer { .. }
-            | Message::ProbeResult { .. } => TrafficClass::Interactive,
-            _ => TrafficClass::Upkeep,
-        };
+        self.send_as(destination, message, TrafficClass::Upkeep, MessageKind::Table);
+    }
+
+    pub fn send_as(
+        &mut self,
+        destination: Address,
+        message: &Message,
+        class: TrafficClass,
+        kind: MessageKind,
+    ) {
         let graph = self.table.get_graph();
         let is_to_kiosk = graph
             .find_vertex(destination)
@@ -55,6 +58,7 @@ impl Shared {
             destination,
             is_to_kiosk,
             class,
+            kind,
             payload: encode_value(message),
         });
     }
@@ -68,6 +72,16 @@ impl Shared {
         let tick = self.get_tick(now);
         let cached = self.cache.get_graph(self.table.get_graph(), tick);
         self.table.create_snapshot(&[&cached, overlay], tick, radio)
+    }
+
+    /// What this node may show to others, with `overlay` on top. The cache would reveal its own payments.
+    pub fn create_public_snapshot(
+        &self,
+        overlay: &Graph,
+        now: Instant,
+        radio: &dyn Radio,
+    ) -> Graph {
+        self.table.create_snapshot(&[overlay], self.get_tick(now), radio)
     }
 
     /// The prices of the hops of `graph` for a payment between the vertices `ends`.

@@ -301,6 +301,31 @@ impl Graph {
         }
     }
 
+    /// Changes the balances of the edge at `index`, and keeps its age.
+    pub fn set_liquidity(&mut self, index: usize, liquidity: [Liquidity; 2]) {
+        self.edges[index].state.liquidity = liquidity;
+    }
+
+    /// The same channels between other vertices. `replace` must keep their addresses distinct.
+    pub fn map_vertices(&self, replace: impl FnMut(&Vertex) -> Vertex) -> Self {
+        let mut order = Vec::from_iter(self.vertices.iter().map(replace).enumerate());
+        order.sort_by_key(|(_, vertex)| vertex.get_key());
+        let mut new_indices = vec![0; order.len()];
+        for (new_index, (old_index, _)) in order.iter().enumerate() {
+            new_indices[*old_index] = new_index as u16;
+        }
+        let mut edges = self.edges.clone();
+        for edge in &mut edges {
+            edge.ends = edge.get_ends().map(|end| new_indices[end]);
+            if edge.ends[0] > edge.ends[1] {
+                edge.ends.reverse();
+                edge.state.liquidity.reverse();
+            }
+        }
+        edges.sort_by_key(|edge| edge.ends);
+        Self { vertices: order.into_iter().map(|(_, vertex)| vertex).collect(), edges }
+    }
+
     /// Changes the state of the edge at `index`, as observed at `now`.
     pub fn update_edge(&mut self, index: usize, now: Tick, update: impl FnOnce(&mut EdgeState)) {
         let edge = &mut self.edges[index];

@@ -8,6 +8,7 @@ mod api;
 mod bridges;
 mod cache;
 mod checkpoint;
+mod concealment;
 mod config;
 mod context;
 mod cost;
@@ -31,9 +32,11 @@ mod window;
 mod wire;
 
 pub use api::{
-    ChannelInfo, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest, TrafficClass,
+    ChannelInfo, MessageKind, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest,
+    TrafficClass,
 };
 pub use config::{RouterConfig, RouterOptions};
+pub use probe::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;
 pub use wire::{DecodeError, MAX_MESSAGE_BYTES};

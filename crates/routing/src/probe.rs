@@ -1,18 +1,63 @@
-//! The relays' side of a probe.
+//! A probe tests a route and holds nothing. The node carries it; each relay's router judges its own hop.
 
-use meshpay_protocol::{Amount, ReleaseCause};
+use meshpay_base::Address;
+use meshpay_protocol::{Amount, FeePolicy, Hop, ReleaseCause};
+use serde::{Deserialize, Serialize};
 
 use crate::context::Shared;
-use crate::wire::{Message, Probe, RelayReport};
-use crate::{ChannelInfo, Radio};
+use crate::{ChannelInfo, Radio, SearchId};
+
+/// What a probe asks of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeTerms {
+    /// What a lock would hold.
+    pub amount: Amount,
+    /// Whether somebody waits for the payment.
+    pub is_interactive: bool,
+    /// Whether the payer wants each [`RelayReport`].
+    pub is_survey: bool,
+}
+
+/// A probe that a search wants to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeRequest {
+    /// The payment.
+    pub search: SearchId,
+    /// From the first hop to the payee, with the relays' fees.
+    pub route: Vec<Hop>,
+    /// With the amount that the payee would get.
+    pub terms: ProbeTerms,
+}
+
+/// What a probe has found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeResult {
+    /// The probe.
+    pub request: ProbeRequest,
+    /// The index in the route that a lock would not reach, and why.
+    pub failed_hop: Option<(usize, ReleaseCause)>,
+    /// In a survey, those of the relays before the one that refused.
+    pub reports: Vec<RelayReport>,
+}
+
+/// What a relay tells a payer that has to size the parts of a split payment exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayReport {
+    /// What the relay can lock toward the next node.
+    pub outbound: Amount,
+    /// What the relay keeps.
+    pub fees: FeePolicy,
+}
 
 /// Whether `channel` could take a lock now.
 fn check_channel(
-    channel: Option<&ChannelInfo>,
+    channel: &ChannelInfo,
     amount: Amount,
     radio: &dyn Radio,
 ) -> Result<(), ReleaseCause> {
-    let channel = channel.filter(|channel| channel.is_open()).ok_or(ReleaseCause::UnknownPeer)?;
+    if !channel.is_open() {
+        return Err(ReleaseCause::UnknownPeer);
+    }
     if channel.outbound < amount {
         return Err(ReleaseCause::NoLiquidity);
     }
@@ -20,38 +65,15 @@ fn check_channel(
     if is_live { Ok(()) } else { Err(ReleaseCause::Unreachable) }
 }
 
-fn send_result(shared: &mut Shared, probe: &Probe, failed_hop: Option<(u8, ReleaseCause)>) {
-    if let [payer, route @ ..] = probe.path.as_slice() {
-        let result = Message::ProbeResult {
-            search: probe.search,
-            route: route.to_vec(),
-            failed_hop,
-            reports: probe.reports.clone(),
-        };
-        shared.send_message(*payer, &result);
-    }
-}
+/// Judges a probe that continues to `next`.
+pub fn check_hop(
+    shared: &Shared,
+    next: Address,
+    terms: ProbeTerms,
+    radio: &dyn Radio,
+) -> Result<RelayReport, ReleaseCause> {
+    let channel = shared.table.get_own_channels().get(&next).ok_or(ReleaseCause::UnknownPeer)?;
+    check_channel(channel, terms.amount, radio)?;
 
-/// Passes `probe` to the next node of its path, or tells the payer the result.
-pub fn forward_probe(shared: &mut Shared, mut probe: Probe, radio: &dyn Radio) {
-    let position = probe.path.iter().position(|&address| address == shared.config.address);
-    let is_too_long = probe.path.len() > usize::from(shared.config.max_hop_count) + 1;
-    // Only the last occurrence counts, so a path with a cycle cannot keep a probe alive.
-    let Some(position) = position.filter(|&position| {
-        !is_too_long && !probe.path[position + 1..].contains(&shared.config.address)
-    }) else {
-        return;
-    };
-    let Some(&next) = probe.path.get(position + 1) else {
-        return send_result(shared, &probe, None);
-    };
-    let channel = shared.table.get_own_channels().get(&next);
-    if let Some((reports, channel)) = probe.reports.as_mut().zip(channel) {
-        reports.truncate(position.saturating_sub(1));
-        reports.push(RelayReport { outbound: channel.outbound, fees: shared.config.fees });
-    }
-    match check_channel(channel, probe.amount, radio) {
-        Ok(()) => shared.send_message(next, &Message::Probe(probe)),
-        Err(cause) => send_result(shared, &probe, Some((position as u8, cause))),
-    }
+    Ok(RelayReport { outbound: channel.outbound, fees: shared.config.fees })
 }

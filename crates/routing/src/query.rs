@@ -1,23 +1,45 @@
 //! Hints, and answers to the queries of payers whose own tables do not suffice.
 
+use std::collections::VecDeque;
+
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_PART_COUNT;
 
-use crate::Radio;
 use crate::bridges::estimate_phone_delays;
+use crate::concealment::{PAYEE, PAYER};
 use crate::context::Shared;
 use crate::cost::find_diverse_edges;
 use crate::graph::Graph;
 use crate::path::BLOCKED;
 use crate::selection::select_vicinity;
 use crate::wire::{DecodeError, Message, Query, encode_value};
+use crate::{MessageKind, Radio, SearchId};
 
 /// The most edges in a payee's hints.
 const MAX_HINT_EDGE_COUNT: usize = 12;
 /// The outbound edges, and the inbound edges, that a query names or a responder adds of its own.
 pub const QUERY_EDGE_COUNT: usize = 8;
 pub const MAX_EXCLUDED_HOP_COUNT: usize = MAX_PART_COUNT;
+
+const SMALL_CHANNEL_PENALTY_MS: u32 = 4000;
+const MAX_OPEN_QUERY_COUNT: usize = 1024;
+
+/// The searches of the unanswered queries. A search's id would tell how often its payer has paid.
+#[derive(Default)]
+pub struct QueryTokens(VecDeque<(u32, SearchId)>);
+
+impl QueryTokens {
+    pub fn insert_token(&mut self, token: u32, search: SearchId) {
+        self.0.truncate(MAX_OPEN_QUERY_COUNT - 1);
+        self.0.push_front((token, search));
+    }
+
+    pub fn take_search(&mut self, token: u32) -> Option<SearchId> {
+        let index = self.0.iter().position(|(other, _)| *other == token)?;
+        self.0.remove(index).map(|(_, search)| search)
+    }
+}
 
 /// Whether a payment ends or starts at a node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +71,7 @@ pub fn encode_hints(
     amount: Amount,
     radio: &dyn Radio,
 ) -> Vec<u8> {
-    let graph = shared.create_snapshot(&Graph::default(), now, radio);
+    let graph = shared.create_public_snapshot(&Graph::default(), now, radio);
     let address = shared.config.address;
     // An amount that fits no channel arrives in parts, on any of them.
     let fits = shared.table.get_own_channels().values().any(|own| own.inbound >= amount);
@@ -67,24 +89,36 @@ pub fn encode_hints(
         .unwrap_or_default()
 }
 
-/// Answers with the best paths from `payer` to the payee over this node's table and the query.
+/// Answers the alias `source` with the best paths over this node's table and the query.
 pub fn answer_query(
     shared: &mut Shared,
     now: Instant,
-    payer: Address,
+    source: Address,
     query: &Query,
     radio: &dyn Radio,
 ) -> Result<(), DecodeError> {
     let tick = shared.get_tick(now);
+    let address = shared.config.address;
+    let payee = if query.is_responder_payee { address } else { PAYEE };
     let known = query.graph.to_graph(tick)?;
     let path_count = MAX_PART_COUNT.min(query.path_count.into());
-    let mut graph = shared.create_snapshot(&known, now, radio);
-    if shared.config.kind == NodeKind::Kiosk && radio.estimate_path(payer).is_nearby() {
-        estimate_phone_delays(&mut graph, [shared.config.address, payer], tick, radio);
+    let mut graph = shared.create_public_snapshot(&known, now, radio);
+    if shared.config.kind == NodeKind::Kiosk
+        && let Some(access) = query.access_delay
+    {
+        estimate_phone_delays(&mut graph, [address, PAYER], access, tick, radio);
     }
-    let ends = graph.find_vertex(payer).zip(graph.find_vertex(query.payee)).map(Into::into);
+    let ends = graph.find_vertex(PAYER).zip(graph.find_vertex(payee)).map(Into::into);
     let model = shared.create_cost_model(&graph, ends, now, radio);
-    let mut costs = model.compute_payment_costs(&graph, query.payee, query.amount);
+    let bounds = query.amount.to_bounds();
+    let [mut costs, max_costs] = bounds.map(|it| model.compute_payment_costs(&graph, payee, it));
+    // A hop that can carry only some amounts of the range is a last resort.
+    for (cost, max_cost) in costs.iter_mut().flatten().zip(max_costs.into_iter().flatten()) {
+        match max_cost {
+            BLOCKED => model.add_penalty(cost, SMALL_CHANNEL_PENALTY_MS),
+            _ => *cost = cost.midpoint(max_cost),
+        }
+    }
     for &[from, to] in query.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT) {
         if let Some((edge, side)) = graph.find_edge(from, to) {
             costs[edge][side] = BLOCKED;
@@ -94,16 +128,18 @@ pub fn answer_query(
     let mut edges = ends.map_or_else(Vec::new, |ends| {
         find_diverse_edges(&graph, costs, &model, ends, max_hop_count, path_count)
     });
-    let address = shared.config.address;
-    let direction = if address == query.payee { Direction::Inbound } else { Direction::Outbound };
+    let direction = if address == payee { Direction::Inbound } else { Direction::Outbound };
     if edges.is_empty() {
         let count = QUERY_EDGE_COUNT;
-        edges.extend(select_access_edges(&graph, address, direction, query.amount, count));
+        edges.extend(select_access_edges(&graph, address, direction, bounds[0], count));
     }
-    let graph = shared.encode_graph(&graph.select_edges(edges), now);
-    shared.send_message(
-        payer,
-        &Message::Answer { search: query.search, graph, is_congested: radio.is_congested() },
-    );
+    let graph = graph.select_edges(edges);
+    // A table soon holds every kiosk that its routes pass.
+    let phones = graph.get_vertices().iter().filter(|vertex| !vertex.is_kiosk());
+    let kind =
+        MessageKind::Answer(phones.map(|it| it.address).filter(|it| *it != address).collect());
+    let graph = shared.encode_graph(&graph, now);
+    let answer = Message::Answer { token: query.token, graph, is_congested: radio.is_congested() };
+    shared.send_as(source, &answer, query.get_class(), kind);
     Ok(())
 }

@@ -14,12 +14,12 @@ use crate::context::Shared;
 use crate::fees::{FeeDemands, sum_fees};
 use crate::graph::Graph;
 use crate::neighbors::Neighbors;
-use crate::probe::forward_probe;
-use crate::query::{answer_query, encode_hints};
+use crate::probe::{ProbeResult, ProbeTerms, RelayReport, check_hop};
+use crate::query::{QueryTokens, answer_query, encode_hints};
 use crate::search::{Event, Search, estimate_max_sendable};
 use crate::search_set::SearchSet;
 use crate::table::Table;
-use crate::units::Tick;
+use crate::units::{Delay, Tick};
 use crate::upkeep::Upkeep;
 use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
 use crate::{ChannelInfo, Output, Radio, RouterConfig, SearchId, SearchRequest};
@@ -54,6 +54,7 @@ impl Router {
             table: Table::new(&config),
             cache: Cache::default(),
             fee_demands: FeeDemands::default(),
+            query_tokens: QueryTokens::default(),
             random: ChaCha8Rng::from_seed(seed),
             outputs: VecDeque::new(),
             config,
@@ -127,9 +128,58 @@ impl Router {
         payload: &[u8],
         radio: &dyn Radio,
     ) -> Result<(), DecodeError> {
+        self.dispatch_message(now, source, decode_value(payload)?, radio)
+    }
+
+    /// As [`Self::handle_message`], for a sender that only `alias` names. Only a query has an effect.
+    pub fn handle_anonymous_message(
+        &mut self,
+        now: Instant,
+        alias: Address,
+        payload: &[u8],
+        radio: &dyn Radio,
+    ) -> Result<(), DecodeError> {
+        match decode_value(payload)? {
+            query @ Message::Query(_) => self.dispatch_message(now, alias, query, radio),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether to handle a probe from `source` now.
+    pub fn admit_probe(&mut self, now: Instant, source: Address) -> bool {
+        self.shared.table.get_own_channels().contains_key(&source)
+            && self.probe_limit.try_consume(now, PROBE_RATE, 1)
+    }
+
+    /// Whether this node, as a relay, would pass a lock with `terms` to `next`.
+    pub fn check_probe(
+        &self,
+        next: Address,
+        terms: ProbeTerms,
+        radio: &dyn Radio,
+    ) -> Result<RelayReport, ReleaseCause> {
+        check_hop(&self.shared, next, terms, radio)
+    }
+
+    /// Handles the end of an [`Output::Probe`].
+    pub fn handle_probe_result(&mut self, now: Instant, result: &ProbeResult, radio: &dyn Radio) {
+        let ProbeResult { request, failed_hop, reports } = result;
+        let route = Vec::from_iter(request.route.iter().map(|hop| hop.node));
+        let reports = request.terms.is_survey.then_some(&reports[..]);
+        let event = Event::ProbeResult { route: &route, failure: *failed_hop, reports };
+        self.update_search(now, request.search, radio, event);
+    }
+
+    fn dispatch_message(
+        &mut self,
+        now: Instant,
+        source: Address,
+        message: Message,
+        radio: &dyn Radio,
+    ) -> Result<(), DecodeError> {
         let tick = self.shared.get_tick(now);
         let is_peer = self.shared.table.get_own_channels().contains_key(&source);
-        match decode_value(payload)? {
+        match message {
             Message::TableRequest { scope, max_age_seconds } => {
                 let since = max_age_seconds.map_or(Tick::MIN, |age| tick.subtract_seconds(age));
                 self.answer_table_request(now, source, scope, since, radio);
@@ -142,26 +192,17 @@ impl Router {
             Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
                 answer_query(&mut self.shared, now, source, &query, radio)?;
             }
-            Message::Answer { search, graph, is_congested } => {
+            Message::Answer { token, graph, is_congested } => {
                 let graph = graph.to_graph(tick)?;
                 let event = Event::Answer { graph: &graph, is_congested };
-                self.update_search(now, SearchId(search), radio, event);
-            }
-            Message::Probe(probe)
-                if is_peer && self.probe_limit.try_consume(now, PROBE_RATE, 1) =>
-            {
-                forward_probe(&mut self.shared, probe, radio);
-            }
-            Message::ProbeResult { search, route, failed_hop, reports } => {
-                let failure = failed_hop.map(|(index, cause)| (index.into(), cause));
-                let event =
-                    Event::ProbeResult { route: &route, failure, reports: reports.as_deref() };
-                self.update_search(now, SearchId(search), radio, event);
+                if let Some(search) = self.shared.query_tokens.take_search(token) {
+                    self.update_search(now, search, radio, event);
+                }
             }
             Message::Sketch(sketch) if is_peer => {
                 self.upkeep.handle_sketch(&mut self.shared, now, &sketch)
             }
-            Message::Sketch(_) | Message::Report(_) | Message::Query(_) | Message::Probe(_) => {}
+            Message::Sketch(_) | Message::Report(_) | Message::Query(_) => {}
         }
         Ok(())
     }
@@ -209,6 +250,7 @@ impl Router {
         {
             self.upkeep.handle_table(&mut self.shared, now, source, &graph);
         }
+        self.announce_relays(source, &graph);
         Ok(())
     }
 
@@ -224,9 +266,25 @@ impl Router {
         let mut report = report.filter_edges(|index, edge| {
             index < MAX_REPORT_EDGE_COUNT && edge.find_side(vertex).is_some()
         });
-        estimate_phone_delays(&mut report, [self.shared.config.address, phone], now, radio);
+        let access = Delay::from_estimate(radio.estimate_path(phone));
+        estimate_phone_delays(&mut report, [self.shared.config.address, phone], access, now, radio);
         self.prepare_import(now, radio);
         self.shared.table.import_bridges(&report, now, radio);
+        self.announce_relays(phone, &report);
+    }
+
+    /// Tells the node of the relays in `graph`, from `source`, that the table has taken.
+    fn announce_relays(&mut self, source: Address, graph: &Graph) {
+        let vertices = graph.get_vertices().iter().filter(|vertex| vertex.degree != 1);
+        let relays = Vec::from_iter(vertices.map(|it| it.address).filter(|it| self.has_node(*it)));
+        if !relays.is_empty() {
+            self.shared.outputs.push_back(Output::LearnRelays { source, relays });
+        }
+    }
+
+    /// Whether the table, which this node shows to others, names `address`.
+    pub fn has_node(&self, address: Address) -> bool {
+        self.shared.table.has_node(address)
     }
 
     /// Runs the timers that are due.

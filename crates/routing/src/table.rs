@@ -84,6 +84,11 @@ impl Table {
         self.unpublished_peers.extend(self.own_channels.values().map(|it| (it.peer, it.peer_kind)));
     }
 
+    pub fn has_node(&self, address: Address) -> bool {
+        [&self.graph, self.bridges.get_graph()].iter().any(|it| it.find_vertex(address).is_some())
+            || self.get_own_channels().contains_key(&address)
+    }
+
     pub fn get_own_channels(&self) -> &BTreeMap<Address, ChannelInfo> {
         &self.own_channels
     }

@@ -1,13 +1,14 @@
 //! The encoding of routing messages and hints: one version byte, then postcard.
 
 use meshpay_base::{Address, NodeKind};
-use meshpay_protocol::{Amount, FeePolicy, ReleaseCause};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::TrafficClass;
+use crate::concealment::RoughAmount;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
 use crate::sketch::Sketch;
-use crate::units::{AdvertisedFees, Tick};
+use crate::units::{AdvertisedFees, Delay, Tick};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -47,12 +48,15 @@ pub enum Scope {
     Full,
 }
 
-/// Asks for the best paths from the sender to `payee`.
+/// Asks anonymously for the best paths between the placeholders of [`Concealment`](crate::concealment::Concealment).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    pub search: u64,
-    pub payee: Address,
-    pub amount: Amount,
+    /// A random value, which the answer repeats.
+    pub token: u32,
+    pub is_responder_payee: bool,
+    pub amount: RoughAmount,
+    /// Between the payer and the responder, if they are near each other.
+    pub access_delay: Option<Delay>,
     pub is_interactive: bool,
     /// The number of paths that the payer asks for.
     pub path_count: u8,
@@ -62,24 +66,11 @@ pub struct Query {
     pub excluded_hops: Vec<[Address; 2]>,
 }
 
-/// Travels from a payer along channels and holds nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probe {
-    pub search: u64,
-    pub amount: Amount,
-    pub is_interactive: bool,
-    /// From the payer to the payee.
-    pub path: Vec<Address>,
-    /// Present if the payer wants to split: what each relay so far has reported.
-    pub reports: Option<Vec<RelayReport>>,
-}
-
-/// What a relay tells a payer that has to size the parts of a split payment exactly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayReport {
-    /// What the relay can lock toward the next node.
-    pub outbound: Amount,
-    pub fees: FeePolicy,
+impl Query {
+    /// The class of the query and of its answer.
+    pub fn get_class(&self) -> TrafficClass {
+        if self.is_interactive { TrafficClass::Interactive } else { TrafficClass::Background }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,17 +88,9 @@ pub enum Message {
     Report(WireGraph),
     Query(Query),
     Answer {
-        search: u64,
+        token: u32,
         graph: WireGraph,
         is_congested: bool,
-    },
-    Probe(Probe),
-    /// Ends a `Probe`. `failed_hop` holds the index in `route` that a lock would not reach.
-    ProbeResult {
-        search: u64,
-        route: Vec<Address>,
-        failed_hop: Option<(u8, ReleaseCause)>,
-        reports: Option<Vec<RelayReport>>,
     },
     /// What a channel peer knows about the size of the town.
     Sketch(Sketch),

@@ -26,6 +26,9 @@ impl Mesh {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
             self.links.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+            if !packet.is_for_store() {
+                self.return_paths.record_packet(now, link, &packet);
+            }
             if packet.is_for_store() && !self.is_destination(&packet) {
                 self.accept_replica(now, link, packet);
             } else if self.is_destination(&packet)
@@ -48,7 +51,7 @@ impl Mesh {
     }
 
     fn is_source(&self, packet: &Packet) -> bool {
-        packet.source.address == Some(self.config.address)
+        packet.is_local || packet.source.address == Some(self.config.address)
     }
 
     pub(super) fn route_packet(
@@ -57,6 +60,9 @@ impl Mesh {
         ingress: Option<LinkId>,
         mut packet: Packet,
     ) {
+        if let Some(alias) = packet.destination.get_alias() {
+            return self.route_to_alias(now, ingress, alias, packet);
+        }
         if self.is_destination(&packet) {
             return self.deliver(now, packet);
         }
@@ -64,7 +70,10 @@ impl Mesh {
             self.statistics.hop_limit_drop_count += 1;
             return;
         }
-        if self.is_source(&packet) && packet.replica.is_none() {
+        if self.is_source(&packet)
+            && packet.replica.is_none()
+            && packet.source.get_alias().is_none()
+        {
             packet.source = self.get_endpoint();
         }
         let direct_link = self.find_direct_link(packet.destination, self.is_source(&packet));
@@ -138,9 +147,12 @@ impl Mesh {
             return self.handle_control(now, &packet);
         }
         let Some(source) = packet.source.address else { return };
-        self.peers.record_claim(now, source, packet.source.kiosk);
+        let is_named = packet.source.get_alias().is_none();
+        if is_named {
+            self.peers.record_claim(now, source, packet.source.kiosk);
+        }
         let arrival = Arrival {
-            locator: packet.source.kiosk.map(|kiosk| Locator { kiosk }),
+            locator: packet.source.kiosk.filter(|_| is_named).map(|kiosk| Locator { kiosk }),
             progress: packet.progress,
             spread: packet.spread,
             replica_age_s: packet.replica.map(|tag| tag.age_s),

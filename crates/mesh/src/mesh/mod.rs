@@ -12,6 +12,7 @@ pub mod interception;
 mod location;
 mod lookup;
 mod presence;
+mod return_paths;
 mod search;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use rand::{RngExt, SeedableRng};
 use self::authentication::Authenticator;
 use self::bypass::BypassState;
 use self::presence::Presence;
+use self::return_paths::ReturnPaths;
 use self::search::Search;
 use crate::delivery::DeliveryTracker;
 use crate::handshake::FRAME_TAG_BYTES;
@@ -40,7 +42,7 @@ use crate::wire::control::{Control, LinkMessage};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::wire::{WireError, encode};
 use crate::{
-    Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
+    Alias, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
     PurgeToken,
 };
 
@@ -64,6 +66,7 @@ pub struct Mesh {
     bypass: BypassState,
     role: Role,
     search: Search,
+    return_paths: ReturnPaths,
     held: HoldBuffer,
     replicator: Replicator,
     peers: Peers,
@@ -98,6 +101,7 @@ impl Mesh {
             bypass: BypassState::default(),
             role,
             search: Search::default(),
+            return_paths: ReturnPaths::default(),
             held: HoldBuffer::default(),
             peers: Peers::default(),
             presence: Presence::default(),
@@ -195,6 +199,11 @@ impl Mesh {
 
     /// Sends `message` with best effort. It may be lost, duplicated or reordered.
     pub fn send(&mut self, now: Instant, message: Message) {
+        self.send_from(now, None, message);
+    }
+
+    /// As [`send`](Self::send). With `alias`, no header names this node.
+    pub fn send_from(&mut self, now: Instant, alias: Option<Alias>, message: Message) {
         let Message { destination, locator, priority, lifetime, carry, topic, payload } = message;
         if payload.len() > MAX_PAYLOAD_BYTES {
             return self.events.push_back(Event::Undeliverable { destination });
@@ -209,8 +218,13 @@ impl Mesh {
             Packet::new(priority, self.get_endpoint(), destination, now + lifetime, payload);
         let is_urgent = carry.is_some_and(|carry| carry.is_urgent);
         let commitment = purge_token.map(Into::into);
-        let packet =
+        let mut packet =
             Packet { is_urgent, commitment, purge_token, spread, topic, is_local: true, ..packet };
+        if let Some((alias, destination)) = alias.zip(destination.address) {
+            packet.source = Endpoint::from_alias(alias.address);
+            packet.progress.hop_count = alias.initial_hop_count;
+            self.return_paths.add_own_alias(now, alias.address, destination);
+        }
         if topic.is_some() {
             self.links.remove_superseded(&packet);
             self.held.take_matching(|held| packet.supersedes(held));
@@ -410,7 +424,9 @@ impl Mesh {
         destination: Address,
         locator: Option<Locator>,
     ) -> Endpoint {
-        let kiosk = if self.peers.is_kiosk(destination) {
+        let kiosk = if locator == Some(Locator::RETURN_PATH) {
+            Some(KioskId::ALIAS)
+        } else if self.peers.is_kiosk(destination) {
             Some(destination.into())
         } else {
             let location = self.peers.get(now, destination);

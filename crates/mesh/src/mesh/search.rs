@@ -171,8 +171,8 @@ impl Mesh {
             Role::Phone(_) => PHONE_HOP_LIMITS,
         };
         let id = QueryId(self.rng.random());
-        let query =
-            Query { bypass, ..Query::new(id, self.config.address, target, hop_limits[round] - 1) };
+        let origin = self.return_paths.find_own_alias(now, target).unwrap_or(self.config.address);
+        let query = Query { bypass, ..Query::new(id, origin, target, hop_limits[round] - 1) };
         self.search.seen_queries.insert(
             now,
             id,

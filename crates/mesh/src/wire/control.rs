@@ -124,6 +124,7 @@ pub struct QueryId(#[serde(with = "postcard::fixint::le")] pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub id: QueryId,
+    /// An alias, if the node writes to `target` under one.
     pub origin: Address,
     pub target: Address,
     /// How often the query may still be repeated to all neighbors.

@@ -51,9 +51,20 @@ impl Endpoint {
         Self { address: Some(address), kiosk }
     }
 
-    /// The address, unless the endpoint is known to be a kiosk.
+    pub fn from_alias(alias: Address) -> Self {
+        Self::new(alias, Some(KioskId::ALIAS))
+    }
+
+    /// The address, if it is an alias.
+    pub fn get_alias(self) -> Option<Address> {
+        self.address.filter(|_| self.kiosk == Some(KioskId::ALIAS))
+    }
+
+    /// The address, unless the endpoint is known to be a kiosk or is an alias.
     pub fn get_phone(self) -> Option<Address> {
-        self.address.filter(|address| self.kiosk != Some(KioskId::from(*address)))
+        self.address.filter(|address| {
+            self.kiosk != Some(KioskId::from(*address)) && self.get_alias().is_none()
+        })
     }
 
     /// Appends the fields that the reader cannot derive, and returns the two-bit form.
@@ -235,7 +246,6 @@ impl Packet {
     pub fn supersedes(&self, queued: &Packet) -> bool {
         self.topic.is_some()
             && self.topic == queued.topic
-            && self.source.address == queued.source.address
             && self.destination.address == queued.destination.address
     }
 

@@ -1,9 +1,12 @@
 //! Carries out the engine's effects and the router's steps.
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_protocol::{ChannelPhase, Effect, Payment, PaymentStatus, ReleaseCause, Store};
+use meshpay_protocol::{
+    ChannelPhase, Effect, Payment, PaymentStatus, ReleaseCause, RouteHop, Store,
+};
 
 use super::Node;
+use crate::advice::Advice;
 use crate::api::{Response, WalletEvent};
 use crate::io::Output;
 use crate::pathfinding::{MeshRadio, SearchSubject, Step};
@@ -27,12 +30,49 @@ impl Node {
     }
 
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
+        let mut key_waiters = std::mem::take(&mut self.key_waiters);
+        let due = key_waiters.take_due_tasks(now.monotonic, |it| self.find_key(it).is_some());
+        self.key_waiters = key_waiters;
+        for (step, has_keys) in due {
+            if has_keys {
+                self.take_step(now, store, step)
+            } else {
+                self.abandon_step(now.monotonic, step)
+            }
+        }
         while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
             self.take_step(now, store, step);
         }
     }
 
+    /// Tells the router that the first node of `step` whose key is unknown cannot be reached.
+    pub(super) fn abandon_step(&mut self, now: Instant, step: Step) {
+        let nodes = Vec::from_iter(step.get_route().iter().map(|hop| hop.node));
+        let index = nodes.iter().position(|node| self.find_key(*node).is_none()).unwrap_or(0);
+        let cause = ReleaseCause::Unreachable;
+        match step {
+            Step::Attempt(subject, _) => {
+                self.report_failed_route(now, subject, (&nodes, index), cause)
+            }
+            Step::Part(id, _, amount) => {
+                let radio = MeshRadio { mesh: &self.mesh, now };
+                self.pathfinder.handle_part_failed(&radio, id, (&nodes, amount), (index, cause));
+            }
+            _ => {}
+        }
+    }
+
     fn take_step(&mut self, now: Now, store: &dyn Store, step: Step) {
+        let (mut route, mut missing) = (Vec::new(), Vec::new());
+        for hop in step.get_route() {
+            match self.find_key(hop.node) {
+                Some(key) => route.push(RouteHop { key, fee: hop.fee }),
+                None => missing.push(hop.node),
+            }
+        }
+        if !missing.is_empty() {
+            return self.wait_for_keys(now.monotonic, missing, step);
+        }
         match step {
             Step::Attempt(SearchSubject::Reservation(id), hops) => {
                 self.start_funding_lock(now, store, id, &hops)
@@ -60,9 +100,26 @@ impl Node {
                     .push_back(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
             }
             Step::Attempt(SearchSubject::Quote(..), _) => unreachable!("a quote locks nothing"),
-            Step::StoreTable(bytes) => self.engine.store_routing_table(&bytes),
+            Step::StoreTable(table) => {
+                let is_needed = |address| self.pathfinder.router.has_node(address);
+                self.engine.store_routing_table(&self.keys.encode_with_table(&table, is_needed))
+            }
             Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
-            Step::Send(message) => self.mesh.send(now.monotonic, message),
+            Step::Probe(request) => {
+                if let Some(step) = self.probes.start_probe(request, &route) {
+                    self.take_probe_step(now.monotonic, step);
+                }
+            }
+            Step::Send(outgoing) => self.send_advice(now.monotonic, outgoing),
+            Step::Answer(mut outgoing, relays) => {
+                if let Advice::Routing(_, keys) = &mut outgoing.advice {
+                    *keys = self.list_public_keys(&relays);
+                }
+                self.send_advice(now.monotonic, outgoing)
+            }
+            Step::LearnRelays(source, relays) => {
+                self.request_table_keys(now.monotonic, source, relays)
+            }
         }
     }
 

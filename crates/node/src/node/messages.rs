@@ -1,13 +1,24 @@
 //! Passes messages between the mesh and the engine or the router.
 
+use std::borrow::Cow;
+
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::PathEstimate;
+use meshpay_protocol::envelope::ANONYMOUS_KIND;
 use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError, Topic};
 
 use super::Node;
-use crate::pathfinding::MeshRadio;
+use crate::pseudonyms::HiddenSource;
 use crate::retransmit::Path;
-use crate::transport::{Received, decode_locator, is_encrypted};
+use crate::transport::{Packed, Received, Revealed, decode_locator, is_channel_message};
+
+/// Who has authenticated a payload.
+#[derive(Clone, Copy)]
+enum Sender {
+    OfMessage(NodeKey),
+    OfAdvice(NodeKey),
+    Unproven,
+}
 
 impl Node {
     pub(super) fn handle_mesh_event(
@@ -25,21 +36,40 @@ impl Node {
                 is_replicated,
                 arrival,
             } => {
-                let sender = self.handle_payload(now, store, source, &payload, is_detoured)?;
-                if !is_replicated && sender.is_some() {
+                let (mut source, mut arrival, mut envelope) =
+                    (source, arrival, Cow::from(&payload));
+                if payload.starts_with(&[ANONYMOUS_KIND]) {
+                    let Some((hidden, inner)) = self.reveal_sender(instant, source, &payload)
+                    else {
+                        return Ok(());
+                    };
+                    arrival = arrival.resolve_alias(hidden.locator, hidden.initial_hop_count);
+                    (source, envelope) = (hidden.address, inner.into());
+                }
+                let sender = self.handle_payload(now, store, source, &envelope, is_detoured)?;
+                if !is_replicated && matches!(sender, Sender::OfMessage(_)) {
                     self.retransmitter.handle_live_message(instant, source);
                 }
-                // A channel peer's message has arrived even if it belongs to another session.
-                if let Some(key) = sender.or_else(|| self.engine.get_peer_key(source))
-                    && let Some(token) = self.transport.derive_purge_token(&key, &payload)
-                {
-                    match sender {
-                        Some(_) => {
-                            self.mesh.confirm_delivery(instant, arrival, source, Some(token))
+                let derive_token = |key| self.transport.derive_purge_token(&key, &payload);
+                match sender {
+                    Sender::OfAdvice(key) if !is_replicated => {
+                        self.mesh.confirm_delivery(instant, arrival, key.to_address(), None)
+                    }
+                    Sender::OfAdvice(key) | Sender::OfMessage(key) => {
+                        self.mesh.confirm_delivery(instant, arrival, source, derive_token(key))
+                    }
+                    // A channel peer's message has arrived even if it belongs to another session.
+                    Sender::Unproven => {
+                        if let Some(token) = self.engine.get_peer_key(source).and_then(derive_token)
+                        {
+                            self.mesh.prove_delivery(instant, arrival, token);
                         }
-                        None => self.mesh.prove_delivery(instant, arrival, token),
                     }
                 }
+            }
+            meshpay_mesh::Event::Replied { source, payload } => {
+                let is_valid = self.handle_reply(instant, source, &payload);
+                self.counters.rejected_message_count += u64::from(!is_valid);
             }
             meshpay_mesh::Event::Reachable(address) => {
                 self.pathfinder.router.handle_reachability_changed(instant);
@@ -61,7 +91,36 @@ impl Node {
         Ok(())
     }
 
-    /// Returns the sender of a protocol message.
+    /// The sender and the envelope in a `payload` from `alias`. One without a sender is handled here.
+    fn reveal_sender(
+        &mut self,
+        now: Instant,
+        alias: Address,
+        payload: &[u8],
+    ) -> Option<(HiddenSource, Vec<u8>)> {
+        let is_valid = match self.transport.reveal_sender(alias, payload) {
+            Some(Revealed::Envelope(source, envelope)) => return Some((source, envelope)),
+            Some(Revealed::Anonymous(advice)) => self.handle_anonymous_advice(now, alias, advice),
+            None => false,
+        };
+        self.counters.rejected_message_count += u64::from(!is_valid);
+        None
+    }
+
+    /// Handles a `payload` that the channel peer `peer` has passed on from the other end of a reservation.
+    pub(super) fn handle_tunneled_payload(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        peer: Address,
+        payload: &[u8],
+    ) -> Result<(), StoreError> {
+        if let Some((source, envelope)) = self.reveal_sender(now.monotonic, peer, payload) {
+            self.handle_payload(now, store, source.address, &envelope, false)?;
+        }
+        Ok(())
+    }
+
     fn handle_payload(
         &mut self,
         now: Now,
@@ -69,17 +128,17 @@ impl Node {
         source: Address,
         payload: &[u8],
         is_detoured: bool,
-    ) -> Result<Option<NodeKey>, StoreError> {
+    ) -> Result<Sender, StoreError> {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
         let received = self.transport.unpack(instant, source, known_key, session, payload);
         let sender = match &received {
-            // A channel query is not authenticated.
-            Some(Received::Protocol { message: Message::ChannelQuery, .. }) => None,
-            Some(Received::Protocol { sender, .. }) => Some(*sender),
-            _ => None,
+            Some(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
+            Some(Received::Protocol { sender, .. }) => Sender::OfMessage(*sender),
+            Some(Received::Advice { sender, .. }) => Sender::OfAdvice(*sender),
+            _ => Sender::Unproven,
         };
         let is_valid = match received {
             Some(Received::Protocol { message, .. })
@@ -98,15 +157,11 @@ impl Node {
                 })?;
                 true
             }
-            Some(Received::Routing(body)) => {
-                let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                self.pathfinder.router.handle_message(instant, source, body, &radio).is_ok()
+            Some(Received::Advice { sender, advice }) => {
+                self.handle_advice(now, store, sender, advice)?
             }
-            Some(Received::Reservation(message)) => {
-                let tunneled = self.handle_reservation_message(now, store, source, message);
-                if let Some((sender, payload)) = tunneled.filter(|it| is_encrypted(&it.1)) {
-                    self.handle_payload(now, store, sender, &payload, false)?;
-                }
+            Some(Received::KeyQuery) => {
+                self.transport.pack_own_key(source).send(instant, &mut self.mesh);
                 true
             }
             Some(Received::Duplicate) => true,
@@ -131,12 +186,19 @@ impl Node {
             self.transport.remember_key(receiver, key);
         }
         self.transport.record_urgency(now, receiver, &outgoing.message);
-        if let Some(message) = self.transport.pack(now, outgoing, retry_count, spread) {
-            self.counters.payment_message_count += 1;
-            self.counters.payment_message_bytes += message.payload.len() as u64;
-            if !self.tunnel_message(now, &outgoing.message, &message) || retry_count > 0 {
-                self.mesh.send(now, message);
-            }
+        let Some(message) = self.transport.pack(now, outgoing, retry_count, spread) else { return };
+        let (is_tunneled, packed) = match outgoing.receiver_key {
+            Some(key) if !is_channel_message(&outgoing.message) => (
+                self.tunnel_message(now, (&outgoing.message, &key), &message),
+                self.transport.hide_sender(now, message, &key, self.mesh.get_locator()),
+            ),
+            _ => (false, Some(Packed(message, None))),
+        };
+        let Some(packed) = packed else { return };
+        self.counters.payment_message_count += 1;
+        self.counters.payment_message_bytes += packed.0.payload.len() as u64;
+        if !is_tunneled || retry_count > 0 {
+            packed.send(now, &mut self.mesh);
         }
     }
 }

@@ -262,15 +262,14 @@ impl Node {
         }
     }
 
-    /// Handles `message` from `source`. Returns the sender and the payload of a protocol message that
-    /// it has brought.
+    /// Handles `message` from `source`. Returns the protocol message that it has brought.
     pub(crate) fn handle_reservation_message(
         &mut self,
         now: Now,
         store: &dyn Store,
         source: Address,
         message: ReservationMessage,
-    ) -> Option<(Address, Vec<u8>)> {
+    ) -> Option<Vec<u8>> {
         let times @ (instant, time) = self.get_times(now);
         match message {
             ReservationMessage::Advert(advert) => {
@@ -291,9 +290,9 @@ impl Node {
                 }
             }
             ReservationMessage::Tunnel(packet) => {
-                let (sender, packet) = self.forward_tunnel_packet(instant, source, packet)?;
+                let packet = self.forward_tunnel_packet(instant, source, packet)?;
                 if !packet.payload.is_empty() {
-                    return Some((sender, packet.payload));
+                    return Some(packet.payload);
                 } else if packet.is_for_beneficiary {
                     self.start_tunnel_packet(instant, packet.id, false, Vec::new());
                 } else {

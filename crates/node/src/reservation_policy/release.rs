@@ -207,15 +207,23 @@ impl Node {
         let (policy, releaser) = (&self.policy_driver.policy, &self.policy_driver.releaser);
         let best_ids = policy.plan_release(funds, needed, |view| self.may_return_money(now, view));
         let ids = policy.plan_release(funds, needed, |view| {
-            [EchoTarget::Payee(request.payee), EchoTarget::Path(view.id)]
+            [EchoTarget::Payee(request.payee.to_address()), EchoTarget::Path(view.id)]
                 .into_iter()
                 .all(|target| releaser.is_answered(target))
         });
         if best_ids.is_empty() || ids == best_ids || echo_deadline <= now {
             return Some(ids);
         }
-        if self.policy_driver.releaser.start_echo(now, EchoTarget::Payee(request.payee)) {
-            self.send_reservation_message(now, request.payee, &ReservationMessage::EchoRequest);
+        if self
+            .policy_driver
+            .releaser
+            .start_echo(now, EchoTarget::Payee(request.payee.to_address()))
+        {
+            self.send_reservation_message(
+                now,
+                request.payee.to_address(),
+                &ReservationMessage::EchoRequest,
+            );
         }
         for view in funds.iter_automatic() {
             if self.may_return_money(now, view)

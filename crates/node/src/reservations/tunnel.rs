@@ -4,13 +4,13 @@
 //! over the internet. A relay needs no state for it, and learns nothing that its locks do not show.
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::PathEstimate;
+use meshpay_mesh::{PathEstimate, Priority};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
-use meshpay_protocol::{FundingHop, Message, ReservationId};
+use meshpay_protocol::{FundingHop, Message, NodeKey, ReservationId};
 
 use super::message::{ReservationMessage, TunnelPacket};
+use crate::advice::{Advice, Disclosure, OutgoingAdvice};
 use crate::node::Node;
-use crate::transport::pack_reservation_message;
 
 impl Node {
     pub(crate) fn has_internet_link(&self, now: Instant, peer: Address) -> bool {
@@ -27,7 +27,7 @@ impl Node {
     pub(crate) fn tunnel_message(
         &mut self,
         now: Instant,
-        message: &Message,
+        (message, receiver): (&Message, &NodeKey),
         packed: &meshpay_mesh::Message,
     ) -> bool {
         let (id, is_for_beneficiary) = match message {
@@ -38,8 +38,10 @@ impl Node {
         let hop = self.engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
         let is_useful = matches!(hop, Some(FundingHop::Peer(peer))
             if peer != packed.destination && self.has_internet_link(now, peer));
-        if is_useful {
-            self.start_tunnel_packet(now, id, is_for_beneficiary, packed.payload.clone());
+        if is_useful
+            && let Some(payload) = self.transport.hide_tunneled_sender(&packed.payload, receiver)
+        {
+            self.start_tunnel_packet(now, id, is_for_beneficiary, payload);
         }
         is_useful && self.mesh.iter_neighbors().next().is_none()
     }
@@ -54,28 +56,29 @@ impl Node {
     ) {
         let hop = self.engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
         if let Some(FundingHop::Peer(peer)) = hop {
-            let hop_limit = MAX_HOP_COUNT as u8;
+            // A fixed limit would tell each relay its position.
+            let hop_limit = MAX_HOP_COUNT as u8 + self.transport.draw_random_byte() / 2;
             let packet = TunnelPacket { id, is_for_beneficiary, hop_limit, payload };
             self.send_reservation_message(now, peer, &ReservationMessage::Tunnel(packet));
         }
     }
 
-    /// Passes on `packet` from `source`. If it is for this node, returns it with its original sender.
+    /// Passes on `packet` from `source`. If it is for this node, returns it.
     pub(crate) fn forward_tunnel_packet(
         &mut self,
         now: Instant,
         source: Address,
         packet: TunnelPacket,
-    ) -> Option<(Address, TunnelPacket)> {
+    ) -> Option<TunnelPacket> {
         let hops = self.engine.find_funding_hops(packet.id);
         let next_index = usize::from(packet.is_for_beneficiary);
         if hops[1 - next_index] != Some(FundingHop::Peer(source)) {
             return None;
         }
         match hops[next_index]? {
-            FundingHop::End { other_end } => Some((other_end, packet)),
+            FundingHop::End => Some(packet),
             FundingHop::Peer(peer) => {
-                let hop_limit = packet.hop_limit.min(MAX_HOP_COUNT as u8).checked_sub(1)?;
+                let hop_limit = packet.hop_limit.checked_sub(1)?;
                 let message = ReservationMessage::Tunnel(TunnelPacket { hop_limit, ..packet });
                 self.send_reservation_message(now, peer, &message);
                 None
@@ -89,6 +92,14 @@ impl Node {
         receiver: Address,
         message: &ReservationMessage,
     ) {
-        self.mesh.send(now, pack_reservation_message(receiver, message));
+        let (priority, disclosure) = match message {
+            ReservationMessage::Advert(_) => (Priority::Upkeep, Disclosure::Public),
+            ReservationMessage::Vendors(_) | ReservationMessage::Tunnel(_) => {
+                (Priority::Discovery, Disclosure::Public)
+            }
+            _ => (Priority::Discovery, Disclosure::Private),
+        };
+        let advice = Advice::Reservation(message.clone());
+        self.send_advice(now, OutgoingAdvice::new(receiver, priority, disclosure, advice));
     }
 }

@@ -5,11 +5,15 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_PART_COUNT;
+use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::plan::{ALTERNATIVE_PATH_COUNT, Plan};
 use super::step::{Route, Step, iter_hops};
+use crate::MessageKind;
+use crate::concealment::{Concealment, RoughAmount};
 use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, QUERY_EDGE_COUNT, select_access_edges};
+use crate::units::Delay;
 use crate::wire::{Message, Query};
 
 /// The delay between two rounds grows by this factor, up to the maximum.
@@ -200,16 +204,27 @@ impl Discovery {
             true => ALTERNATIVE_PATH_COUNT,
             false => ANSWER_PATH_COUNT,
         };
+        let payee = Some(step.order.payee).filter(|payee| *payee != responder);
+        let concealment = Concealment::new(step.get_payer(), payee);
+        let graph =
+            concealment.conceal_graph(&question.plan.graph.select_edges(edges), question.amount);
+        let excluded_hops = question.list_excluded_hops(step).into_iter();
+        let access = step.radio.estimate_path(responder);
         let query = Query {
-            search: step.order.id.0,
-            payee: step.order.payee,
-            amount: question.amount,
+            token: step.shared.random.random(),
+            is_responder_payee: payee.is_none(),
+            amount: RoughAmount::new(question.amount),
+            access_delay: access.is_nearby().then(|| Delay::from_estimate(access)),
             is_interactive: step.schedule.is_interactive,
             path_count: path_count as u8,
-            graph: step.shared.encode_graph(&question.plan.graph.select_edges(edges), step.now),
-            excluded_hops: question.list_excluded_hops(step),
+            graph: step.shared.encode_graph(&graph, step.now),
+            excluded_hops: excluded_hops
+                .map(|hop| hop.map(|it| concealment.conceal_address(it)))
+                .collect(),
         };
-        step.shared.send_message(responder, &Message::Query(query));
+        step.shared.query_tokens.insert_token(query.token, step.order.id);
+        let class = query.get_class();
+        step.shared.send_as(responder, &Message::Query(query), class, MessageKind::Query);
         step.expect_reply(step.now + 5 * NEIGHBOR_ANSWER_TIMEOUT);
     }
 

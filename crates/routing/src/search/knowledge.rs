@@ -11,6 +11,7 @@ use super::plan::Plan;
 use super::probing::Probes;
 use super::schedule::INTERACTIVE_DURATION;
 use super::step::Step;
+use crate::concealment::Concealment;
 use crate::context::Shared;
 use crate::graph::Graph;
 use crate::query::{Direction, select_access_edges};
@@ -62,8 +63,9 @@ impl Knowledge {
         }
     }
 
-    pub fn handle_answer(&mut self, answer: &Graph) {
-        self.overlay.merge(answer);
+    pub fn handle_answer(&mut self, step: &Step<'_>, answer: &Graph) {
+        let concealment = Concealment::new(step.get_payer(), Some(step.order.payee));
+        self.overlay.merge(&concealment.reveal_graph(answer, &self.create_snapshot(step)));
         self.discovery.handle_answer();
     }
 

@@ -37,7 +37,7 @@ use self::whole::WholePayment;
 use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
-use crate::wire::RelayReport;
+use crate::probe::RelayReport;
 use crate::{Radio, SearchId, SearchRequest};
 
 /// A deadline that another node finds expired this long before its time shows a wrong clock.
@@ -214,7 +214,7 @@ impl Strategy {
                 if is_congested {
                     self.whole.handle_congestion(step);
                 }
-                self.knowledge.handle_answer(graph);
+                self.knowledge.handle_answer(step, graph);
             }
             Event::ProbeResult { route, failure, reports } => {
                 self.handle_probe_result(step, route, failure, reports);

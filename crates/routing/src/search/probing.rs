@@ -10,7 +10,7 @@ use meshpay_protocol::{Amount, Hop};
 
 use super::step::{Route, Step};
 use crate::fees::list_nodes;
-use crate::wire::{Message, Probe};
+use crate::{Output, ProbeRequest, ProbeTerms};
 
 /// Added to twice a route's expected delay, for the lookups of its phones.
 const PROBE_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
@@ -62,14 +62,13 @@ impl Probes {
         amount: Option<Amount>,
     ) {
         let (route, now) = (list_nodes(&hops), step.now);
-        let probe = Probe {
-            search: step.order.id.0,
+        let terms = ProbeTerms {
             amount: amount.unwrap_or_default(),
             is_interactive: step.schedule.is_interactive,
-            path: [&[step.get_payer()], &route[..]].concat(),
-            reports: amount.is_none().then(Vec::new),
+            is_survey: amount.is_none(),
         };
-        step.shared.send_message(route[0], &Message::Probe(probe));
+        let request = ProbeRequest { search: step.order.id, route: hops.clone(), terms };
+        step.shared.outputs.push_back(Output::Probe(request));
         self.entries.retain(|probe| {
             probe.route != route && (probe.is_current(now) || probe.round_trip.is_none())
         });

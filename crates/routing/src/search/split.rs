@@ -17,7 +17,7 @@ use super::plan::Plan;
 use super::schedule::ANSWER_TIMEOUT;
 use super::step::{Step, iter_hops};
 use crate::fees::{Part, sum_fees};
-use crate::wire::RelayReport;
+use crate::probe::RelayReport;
 use crate::{Output, Quote};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

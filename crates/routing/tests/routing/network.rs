@@ -6,8 +6,8 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::{Amount, FailureReason, FeePolicy, Hop, ReleaseCause};
 use meshpay_routing::{
-    ChannelInfo, Output, PathEstimate, Radio, Router, RouterConfig, RouterOptions, SearchId,
-    SearchRequest,
+    ChannelInfo, Output, PathEstimate, ProbeResult, Radio, Router, RouterConfig, RouterOptions,
+    SearchId, SearchRequest,
 };
 
 pub const MAX_HOP_COUNT: u8 = 6;
@@ -59,6 +59,7 @@ impl Radio for NodeRadio<'_> {
         let (mesh, source, target) = (self.0, self.1, get_node(destination));
         let latency = mesh.delays.get(&[source.min(target), source.max(target)]);
         match mesh.has_internet {
+            _ if target >= mesh.kinds.len() => PathEstimate::Unknown,
             _ if mesh.flat_nodes.contains(&target) => PathEstimate::Unreachable,
             _ if mesh.carry_delay.is_some() => {
                 PathEstimate::Carried { delay: latency.copied().or(mesh.carry_delay).unwrap() }
@@ -89,6 +90,9 @@ impl Radio for NodeRadio<'_> {
 enum Event {
     Timeout,
     Message(usize, Vec<u8>),
+    /// With its payer, and the index of the receiver in its route.
+    Probe(usize, usize, ProbeResult),
+    ProbeEnded(ProbeResult),
     AttemptEnded(SearchId, Vec<Address>, Option<(usize, ReleaseCause)>),
 }
 
@@ -353,6 +357,8 @@ impl Network {
             Event::Message(source, payload) => {
                 router.handle_message(now, get_address(source), &payload, &radio).unwrap();
             }
+            Event::Probe(payer, index, result) => self.forward_probe(node, payer, index, result),
+            Event::ProbeEnded(result) => router.handle_probe_result(now, &result, &radio),
             Event::AttemptEnded(search, route, Some((index, cause))) => {
                 router.handle_attempt_failed(now, search, &route, index, cause, &radio);
             }
@@ -379,25 +385,58 @@ impl Network {
         self.mesh.flat_nodes.contains(&node) || self.mesh.silent_nodes.contains(&node)
     }
 
+    fn send_event(&mut self, [node, target]: [usize; 2], is_upkeep: bool, event: Event) {
+        let is_adjacent = self.mesh.are_neighbors(node, target);
+        self.payment.discovery_message_count +=
+            usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
+        let has_path =
+            self.mesh.carry_delay.is_none() || (is_adjacent && self.mesh.has_live_neighbors);
+        if has_path && !self.is_deaf(node) && !self.is_deaf(target) {
+            let delay = if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY };
+            self.schedule_event(self.now + delay, target, event);
+        }
+    }
+
+    /// Does for a probe at `node` what a real node does, without the onion.
+    fn forward_probe(&mut self, node: usize, payer: usize, index: usize, mut result: ProbeResult) {
+        let route = &result.request.route;
+        let previous = index.checked_sub(1).map_or(get_address(payer), |index| route[index].node);
+        if !self.routers[node].admit_probe(self.now, previous) {
+            return;
+        }
+        if let Some(next) = route.get(index + 1).map(|hop| hop.node) {
+            let radio = NodeRadio(&self.mesh, node);
+            match self.routers[node].check_probe(next, result.request.terms, &radio) {
+                Ok(report) => {
+                    result.reports.push(report);
+                    return self.send_event(
+                        [node, get_node(next)],
+                        false,
+                        Event::Probe(payer, index + 1, result),
+                    );
+                }
+                Err(cause) => result.failed_hop = Some((index + 1, cause)),
+            }
+        }
+        self.send_event([node, payer], false, Event::ProbeEnded(result));
+    }
+
     fn drain_outputs(&mut self, node: usize) {
         while let Some(output) = self.routers[node].poll_output() {
             match output {
                 Output::Send { destination, class, payload, .. } => {
                     let is_upkeep = class == meshpay_routing::TrafficClass::Upkeep;
                     self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
-                    let target = get_node(destination);
-                    let is_adjacent = self.mesh.are_neighbors(node, target);
-                    self.payment.discovery_message_count +=
-                        usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
-                    let has_path = self.mesh.carry_delay.is_none()
-                        || (is_adjacent && self.mesh.has_live_neighbors);
-                    if has_path && !self.is_deaf(node) && !self.is_deaf(target) {
-                        self.schedule_event(
-                            self.now + if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY },
-                            target,
-                            Event::Message(node, payload),
-                        );
-                    }
+                    self.send_event(
+                        [node, get_node(destination)],
+                        is_upkeep,
+                        Event::Message(node, payload),
+                    );
+                }
+                Output::Probe(request) => {
+                    let target = get_node(request.route[0].node);
+                    let result = ProbeResult { request, failed_hop: None, reports: Vec::new() };
+                    self.send_event([node, target], false, Event::Probe(node, 0, result));
                 }
                 Output::Attempt { search, route } if search == self.search => {
                     self.send_lock(node, search, route)
@@ -407,7 +446,7 @@ impl Network {
                     self.attempted_idle_searches.insert(search);
                 }
                 Output::Quote { .. } => {}
-                Output::AnnounceLocation => {}
+                Output::AnnounceLocation | Output::LearnRelays { .. } => {}
                 Output::StoreTable(bytes) => {
                     self.stored_tables.insert(node, bytes);
                 }

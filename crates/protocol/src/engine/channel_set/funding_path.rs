@@ -10,8 +10,8 @@ use crate::reservation::ReservationId;
 pub enum FundingHop {
     /// The channel peer that shares the next funding lock.
     Peer(Address),
-    /// Nothing: this node is an end of the reservation, and `other_end` is the other.
-    End { other_end: Address },
+    /// Nothing: this node is an end of the reservation.
+    End,
 }
 
 impl Engine {
@@ -29,18 +29,16 @@ impl Engine {
         let [mut upstream, mut downstream] = [None; 2];
         for (entry, is_outgoing, channel) in locks {
             let peer = channel.peer_address;
-            let (lock, condition) = (&entry.lock, &entry.lock.condition);
+            let lock = &entry.lock;
             if is_outgoing {
                 downstream = Some(FundingHop::Peer(peer));
                 if lock.get_reference(&channel.identity).is_none() {
-                    let other_end = condition.beneficiary.to_address();
-                    upstream = Some(FundingHop::End { other_end });
+                    upstream = Some(FundingHop::End);
                 }
             } else {
                 upstream = Some(FundingHop::Peer(peer));
                 if lock.get_next_hop(&channel.identity).is_none() {
-                    let other_end = condition.funder.to_address();
-                    downstream = Some(FundingHop::End { other_end });
+                    downstream = Some(FundingHop::End);
                 }
             }
         }

@@ -1,0 +1,89 @@
+//! The messages that move no money, and what their packets may reveal.
+
+use meshpay_base::Address;
+use meshpay_mesh::{Locator, Priority};
+use meshpay_protocol::NodeKey;
+use serde::{Deserialize, Serialize};
+
+use crate::key_directory::MAX_KEY_COUNT;
+use crate::probes::ProbeMessage;
+use crate::reservations::ReservationMessage;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Advice {
+    /// A router's message, with the keys of relays that it names.
+    Routing(Vec<u8>, Vec<NodeKey>),
+    Probe(ProbeMessage),
+    Reservation(ReservationMessage),
+    /// Asks for the keys of nodes in the receiver's table.
+    KeyRequest(KeyUse, Vec<Address>),
+    Keys(Vec<NodeKey>),
+}
+
+impl Advice {
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Routing(_, keys) | Self::Keys(keys) => keys.len() <= MAX_KEY_COUNT,
+            Self::KeyRequest(_, addresses) => addresses.len() <= MAX_KEY_COUNT,
+            Self::Reservation(message) => message.is_well_formed(),
+            Self::Probe(_) => true,
+        }
+    }
+}
+
+/// What keys are requested for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum KeyUse {
+    Table,
+    /// A payer asks its payee.
+    LiveRoute,
+    CarriedRoute,
+}
+
+impl KeyUse {
+    /// Addresses a request for keys, or its reply.
+    pub fn address_advice(self, receiver: Address, advice: Advice) -> OutgoingAdvice {
+        let outgoing = match self {
+            Self::Table => {
+                OutgoingAdvice::new(receiver, Priority::Upkeep, Disclosure::Public, advice)
+            }
+            _ => OutgoingAdvice::new(receiver, Priority::Discovery, Disclosure::Private, advice),
+        };
+        OutgoingAdvice { is_carried: self == Self::CarriedRoute, ..outgoing }
+    }
+}
+
+/// Who learns the sender of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disclosure {
+    /// The receiver, and every carrier.
+    Public,
+    /// Only the receiver.
+    Private,
+    /// Nobody.
+    Anonymous,
+    /// The message answers an anonymous one, so its receiver is an alias.
+    Reply,
+}
+
+#[derive(Debug)]
+pub(crate) struct OutgoingAdvice {
+    pub receiver: Address,
+    pub locator: Option<Locator>,
+    pub priority: Priority,
+    pub disclosure: Disclosure,
+    /// Whether nodes store and carry the message if it has no live route.
+    pub is_carried: bool,
+    pub advice: Advice,
+}
+
+impl OutgoingAdvice {
+    pub fn new(
+        receiver: Address,
+        priority: Priority,
+        disclosure: Disclosure,
+        advice: Advice,
+    ) -> Self {
+        Self { receiver, locator: None, priority, disclosure, is_carried: false, advice }
+    }
+}

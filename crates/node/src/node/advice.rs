@@ -1,0 +1,124 @@
+//! Sends and handles [`Advice`].
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_mesh::Priority;
+use meshpay_protocol::{NodeKey, Store, StoreError};
+
+use super::Node;
+use crate::advice::{Advice, Disclosure, OutgoingAdvice};
+use crate::pathfinding::{MeshRadio, Step};
+use crate::probes::{ProbeMessage, ProbeStep};
+
+impl Node {
+    /// Sends `outgoing` once its receiver's key is known.
+    pub(crate) fn send_advice(&mut self, now: Instant, outgoing: OutgoingAdvice) {
+        let packed = match (outgoing.disclosure, self.find_key(outgoing.receiver)) {
+            (Disclosure::Reply, _) => self.transport.pack_reply(&outgoing),
+            (_, Some(key)) => {
+                let is_peer = self.engine.get_peer_key(outgoing.receiver).is_some();
+                self.transport.pack_advice(now, &outgoing, (&key, is_peer), self.mesh.get_locator())
+            }
+            (_, None) => {
+                return self.wait_for_keys(now, vec![outgoing.receiver], Step::Send(outgoing));
+            }
+        };
+        if let Some(packed) = packed {
+            packed.send(now, &mut self.mesh);
+        }
+    }
+
+    /// Handles `advice` from the authenticated `sender`. Returns whether it is valid.
+    pub(super) fn handle_advice(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        sender: NodeKey,
+        advice: Advice,
+    ) -> Result<bool, StoreError> {
+        let (instant, source) = (now.monotonic, sender.to_address());
+        // A reply needs the sender's key.
+        self.learn_keys([sender]);
+        match advice {
+            Advice::Routing(body, _) => return Ok(self.handle_routing(instant, source, &body)),
+            Advice::Probe(message) => self.handle_probe(instant, source, message),
+            Advice::Reservation(message) => {
+                if let Some(payload) = self.handle_reservation_message(now, store, source, message)
+                {
+                    self.handle_tunneled_payload(now, store, source, &payload)?;
+                }
+            }
+            Advice::KeyRequest(key_use, addresses) => {
+                let reply = Advice::Keys(self.list_public_keys(&addresses));
+                self.send_advice(instant, key_use.address_advice(source, reply))
+            }
+            Advice::Keys(keys) => self.learn_keys(keys),
+        }
+        Ok(true)
+    }
+
+    /// Handles `advice` from a sender that only `alias` names. Returns whether it is valid.
+    pub(super) fn handle_anonymous_advice(
+        &mut self,
+        now: Instant,
+        alias: Address,
+        advice: Advice,
+    ) -> bool {
+        let Advice::Routing(body, _) = advice else { return false };
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        self.pathfinder.router.handle_anonymous_message(now, alias, &body, &radio).is_ok()
+    }
+
+    /// Handles the reply of `source` to an anonymous message. Returns whether it is valid.
+    pub(super) fn handle_reply(&mut self, now: Instant, source: Address, payload: &[u8]) -> bool {
+        match self.transport.unpack_reply(source, payload) {
+            Some(Advice::Routing(body, keys)) => {
+                self.learn_keys(keys);
+                self.handle_routing(now, source, &body)
+            }
+            Some(Advice::Keys(keys)) => {
+                self.learn_keys(keys);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn handle_routing(&mut self, now: Instant, source: Address, body: &[u8]) -> bool {
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        self.pathfinder.router.handle_message(now, source, body, &radio).is_ok()
+    }
+
+    fn handle_probe(&mut self, now: Instant, source: Address, message: ProbeMessage) {
+        let router = &mut self.pathfinder.router;
+        if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source) {
+            return;
+        }
+        let radio = MeshRadio { mesh: &self.mesh, now };
+        let check_hop = |next, terms| router.check_probe(next, terms, &radio);
+        if let Some(step) = self.probes.handle_message(source, message, check_hop) {
+            self.take_probe_step(now, step);
+        }
+    }
+
+    pub(super) fn take_probe_step(&mut self, now: Instant, step: ProbeStep) {
+        let (receiver, disclosure, message) = match step {
+            ProbeStep::SendToPeer(peer, message) => (peer, Disclosure::Public, message),
+            ProbeStep::SendToPayer(payer, message) => {
+                self.learn_keys([payer]);
+                (payer.to_address(), Disclosure::Private, message)
+            }
+            ProbeStep::Finish(result) => {
+                let radio = MeshRadio { mesh: &self.mesh, now };
+                return self.pathfinder.router.handle_probe_result(now, &result, &radio);
+            }
+        };
+        let priority = match message {
+            ProbeMessage::Probe(_, terms) if !terms.is_interactive => Priority::Background,
+            _ => Priority::Discovery,
+        };
+        self.send_advice(
+            now,
+            OutgoingAdvice::new(receiver, priority, disclosure, Advice::Probe(message)),
+        );
+    }
+}
