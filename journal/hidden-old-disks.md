@@ -1,0 +1,30 @@
+# Why the checks missed hidden old disks
+
+An outside check found six ways in which one old disk gave a wrong final answer or lost money in cdf1f41. The fault search (4.7 million
+faults) and the audit (792 faults) had passed on that commit.
+
+| fault | why no check saw it |
+| --- | --- |
+| a repeated `pay --id` said "Nothing was paid" | Our clients always marked a repeat. The audit sent an unmarked copy only to nodes that keep their disk. |
+| a batch paid twice | No client ran a batch or a refund. |
+| `paid` became `expired`; `not_found` and `history: complete` for a paid invoice | Invoices were read once and at the end, when later faults had long marked the history as lost. Errors were not recorded. |
+| a saved voucher was refunded | Every run ended with everybody in contact, closing the reservations by hand. |
+| a sale on a closed reservation | Two nodes that pay each other never both lost a disk. |
+
+The common cause: under load an old disk never stays hidden. The audit copied a store only at a restart, and every boot signs a fence, so the
+first resume always showed the newer signature. More faults made the check weaker, since a node that has once lost history stays cautious.
+
+## Options
+
+- **More clients under load.** Added (unmarked repeats, later readings, `not_found` as an answer), but it cannot hide a disk.
+- **Sequential episodes** of three nodes, with backups of running nodes and a few faults each. Chosen. They use only the command line, so
+  one test binary runs against any release. Every answer is reduced to a claim (paid, never paid, not yet, unknown, open), and one rule
+  compares the claims with each other and with the ledger's accounts.
+
+Four of the six fixed episodes failed on cdf1f41 at the first attempt. The batch needed the kiosk off, or its failed attempt touched the second channel
+and exposed the disk. The unconfirmed funding lock needed the kiosk to live for 2 s, not 0.7 s, after the vendor was paused.
+
+One exception is deliberate. Only its payer knows of a failure, so after a disk loss an unmarked copy of a failed request is a new request, and may pay.
+`--repeat` never does.
+
+The load audit had a fault of its own: it took the channels for healed while a payment without a lock was still searching. It now waits for those.
