@@ -9,20 +9,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use meshpay_cluster::{
-    Cluster, Directories, Options, Outcome, PROCESS_DIRECTORY_NAME, Placement, Share,
-    claim_output_directory,
+    Cluster, Directories, Options, Outcome, PROCESS_DIRECTORY_NAME, PROGRESS_INTERVAL_US,
+    Placement, Worker, claim_output_directory,
 };
 use meshpay_emulator::process::LATE_FRAME_LAG_US;
 use meshpay_history::Time;
 use meshpay_report::RESULT_NAMES;
 use meshpay_scenario::StagedOutput;
-use meshpay_scenario::{NodeId, SECOND_US, Scenario};
+use meshpay_scenario::{NodeId, Scenario};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::console::{print_diagnostic, print_line};
 
-const PROGRESS_INTERVAL_US: u64 = 10 * SECOND_US;
 /// The shell's convention for a command that SIGINT ended.
 const INTERRUPTED_EXIT_CODE: u8 = 130;
 /// The time that an interrupted run has to reap its processes.
@@ -41,8 +40,9 @@ enum Command {
     Run(RunArgs),
     /// Keep a town running for use with the wallet commands, until Ctrl-C
     Up(UpArgs),
-    /// Run this machine's part of the nodes for a `cluster run --share` on another machine
-    Share(ShareArgs),
+    /// Run this machine's part of the nodes for a `cluster run --worker` on another machine
+    #[command(alias = "share")]
+    Worker(WorkerArgs),
 }
 
 #[derive(clap::Args)]
@@ -61,16 +61,22 @@ struct RunArgs {
     /// Keep the processes' homes and logs after a successful run too
     #[arg(long)]
     keep: bool,
-    /// Run the nodes in these `cluster share` processes instead of on this machine
-    #[arg(long = "share", value_name = "HOST:PORT", value_delimiter = ',', requires = "host")]
-    share_addresses: Vec<String>,
-    /// The name or IPv4 address under which the shares reach this machine
-    #[arg(long, requires = "share_addresses")]
+    /// Run the nodes in these `cluster worker` processes instead of on this machine
+    #[arg(
+        long = "worker",
+        alias = "share",
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        requires = "host"
+    )]
+    worker_addresses: Vec<String>,
+    /// The name or IPv4 address under which the workers reach this machine
+    #[arg(long, requires = "worker_addresses")]
     host: Option<String>,
-    /// The emulator's UDP port for the shares [default: a free one]
+    /// The emulator's UDP port for the workers [default: a free one]
     #[arg(long, value_name = "PORT", requires = "host")]
     emulator_port: Option<u16>,
-    /// The ledger's TCP port for the shares [default: a free one]
+    /// The ledger's TCP port for the workers [default: a free one]
     #[arg(long, value_name = "PORT", requires = "host")]
     ledger_port: Option<u16>,
 }
@@ -88,10 +94,10 @@ struct UpArgs {
 }
 
 #[derive(clap::Args)]
-struct ShareArgs {
+struct WorkerArgs {
     /// The scenario directory, with the same content as the coordinator's
     scenario: PathBuf,
-    /// The TCP address for the coordinator and the other shares; it has no authentication
+    /// The TCP address for the coordinator and the other workers; it has no authentication
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7420")]
     listen: SocketAddr,
     /// The directory for the nodes' homes; a run that was interrupted in it is resumed
@@ -107,7 +113,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Run(args) => run_scenario(args),
         Command::Up(args) => keep_town_running(args),
-        Command::Share(args) => run_in_runtime(serve_share(args)),
+        Command::Worker(args) => run_in_runtime(serve_worker(args)),
     }
 }
 
@@ -149,7 +155,7 @@ pub fn drive_cluster(
             result = steps(&mut cluster) => result,
             () = &mut interrupt => interrupted,
         };
-        cluster.release_shares().await;
+        cluster.release_workers().await;
         result
     })
 }
@@ -157,7 +163,7 @@ pub fn drive_cluster(
 fn run_scenario(args: RunArgs) -> Result<ExitCode> {
     let scenario = Arc::new(load_scenario(&args.scenario)?);
     let placement = args.host.map_or(Placement::Local, |host| Placement::Remote {
-        share_addresses: args.share_addresses,
+        worker_addresses: args.worker_addresses,
         host,
         emulator_port: args.emulator_port.unwrap_or(0),
         ledger_port: args.ledger_port.unwrap_or(0),
@@ -177,7 +183,11 @@ fn run_scenario(args: RunArgs) -> Result<ExitCode> {
         start_town(cluster, &scenario).await?;
         cluster.start_storm().await?;
         follow_storm(cluster, &scenario).await?;
-        drain_town(cluster).await?;
+        cluster.set_progress_handler(|time, text| {
+            print_diagnostic(format!("{:>10}  {text}", format_time(time)));
+        });
+        cluster.start_drain().await?;
+        cluster.finish_drain().await?;
         print_diagnostic(format!(
             "{:>10}  closing {} channels",
             format_time(cluster.get_time()),
@@ -241,7 +251,7 @@ async fn follow_storm(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> 
     while cluster.wait_in_storm(cluster.get_time().add_us(PROGRESS_INTERVAL_US)).await? {
         let time = format_time(cluster.get_time());
         let (progress, missing_count) = cluster.get_progress().await;
-        let missing = format!("; {missing_count} shares do not answer");
+        let missing = format!("; {missing_count} workers do not answer");
         print_diagnostic(format!(
             "{time:>10}  {} saved, {} failed and {} open of {} payments{}",
             progress.saved_count,
@@ -260,21 +270,6 @@ async fn follow_storm(cluster: &mut Cluster, scenario: &Scenario) -> Result<()> 
         }
     }
     Ok(())
-}
-
-async fn drain_town(cluster: &mut Cluster) -> Result<()> {
-    cluster.start_drain().await?;
-    let mut next_report = Time(0);
-    let report = |time: Time, payment_count, busy_count| {
-        if time >= next_report {
-            next_report = time.add_us(PROGRESS_INTERVAL_US);
-            let time = format_time(time);
-            print_diagnostic(format!(
-                "{time:>10}  drain: {payment_count} open payments, {busy_count} busy channel ends"
-            ));
-        }
-    };
-    cluster.finish_drain(report).await
 }
 
 /// Prints what the report of a simulation lacks, and returns the run's exit code.
@@ -347,15 +342,15 @@ fn describe_town(cluster: &Cluster, scenario: &Scenario, first_home: &Path) -> S
     text
 }
 
-async fn serve_share(args: ShareArgs) -> Result<ExitCode> {
+async fn serve_worker(args: WorkerArgs) -> Result<ExitCode> {
     let interrupt = listen_for_interrupt()?;
     let scenario = Arc::new(load_scenario(&args.scenario)?);
     let logs = args.log_directory.unwrap_or_else(|| args.data_directory.clone());
     let listener = TcpListener::bind(args.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
-    let share = Share::open(scenario, Directories { data: args.data_directory, logs }).await?;
+    let worker = Worker::open(scenario, Directories { data: args.data_directory, logs }).await?;
     print_line(format!("Listening on {}", listener.local_addr()?))?;
-    share.serve_requests(listener, interrupt).await;
+    worker.serve_requests(listener, interrupt).await;
     Ok(ExitCode::SUCCESS)
 }
 

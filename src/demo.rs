@@ -75,7 +75,7 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
         narrator.print_new_events(cluster.get_time(), &history)?;
     }
     cluster.start_drain().await?;
-    cluster.finish_drain(|_, _, _| {}).await?;
+    cluster.finish_drain().await?;
     cluster.close_channels().await?;
     let history = cluster.read_history().await?;
     narrator.print_new_events(cluster.get_time(), &history)?;

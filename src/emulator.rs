@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use meshpay_emulator::process::{Command, Emulator, get_unix_us};
+use meshpay_runner::truncate_scenario;
 use meshpay_scenario::Scenario;
-use meshpay_sim::plan::truncate_scenario;
 
 use crate::console::print_line;
 

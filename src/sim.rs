@@ -14,10 +14,10 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use meshpay_history::Record;
 use meshpay_report::{HistoryFormat, Recorder, Report, RunMeasurements, RunOptions};
+use meshpay_runner::{Setting, build_node_config};
 use meshpay_scenario::{SECOND_US, Scenario, convert_seconds};
 use meshpay_sim::engine::EngineOptions;
 use meshpay_sim::fuzz::{self, Case};
-use meshpay_sim::plan::{Setting, build_node_config};
 use meshpay_sim::town::{Observer, Phase, TownOptions, TownResult, run_town};
 
 use crate::console::{print_diagnostic, print_line};
@@ -102,7 +102,7 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
     rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
     let mut scenario = Scenario::load(path)?;
     if let Some(until_us) = args.until_us {
-        meshpay_sim::plan::truncate_scenario(&mut scenario, until_us);
+        meshpay_runner::truncate_scenario(&mut scenario, until_us);
     }
     crate::scenario::state_cost(&scenario);
     let options = TownOptions {

@@ -184,7 +184,7 @@ fn killed_runner_leaves_no_process() {
 fn node_that_dies_without_a_fault_fails_the_run() {
     let town = Town::create(5, "", "");
     let mut runner = town.start_command(RUN);
-    town.wait_for_text("out/processes/share.jsonl", "\"start\"");
+    town.wait_for_text("out/processes/worker.jsonl", "\"start\"");
     kill_process(town.list_processes("homes/3")[0], Signal::KILL).unwrap();
     assert!(runner.expect_exit(1).contains("node 3 ended with signal: 9"));
 }
@@ -211,34 +211,34 @@ fn town_that_is_up_takes_wallet_commands_and_locks_its_directory() {
     assert_eq!(town.list_processes(""), []);
 }
 
-/// Starts a share, and returns it with its address.
-fn start_share(town: &Town, name: &str, address: &str) -> (Runner, String) {
-    let arguments = format!("cluster share scenario --data-dir {name} --listen {address}");
-    let mut share = town.start_command(&arguments);
-    let address = share.read_line("Listening on ");
-    (share, address)
+/// Starts a worker, and returns it with its address.
+fn start_worker(town: &Town, name: &str, address: &str) -> (Runner, String) {
+    let arguments = format!("cluster worker scenario --data-dir {name} --listen {address}");
+    let mut worker = town.start_command(&arguments);
+    let address = worker.read_line("Listening on ");
+    (worker, address)
 }
 
 #[test]
-fn killed_share_resumes_its_run() {
-    // The first share has the even nodes. The frozen relay keeps the second payment open.
+fn killed_worker_resumes_its_run() {
+    // The first worker has the even nodes. The frozen relay keeps the second payment open.
     let town =
         Town::create(20, "0.5,0,4,100,60,invoice\n6,0,3,100,60,invoice\n", "5,1,pause,10,\n");
-    // The share restarts on its port, so it uses an address on which nothing else takes ports.
-    let (mut even_share, even_address) = start_share(&town, "even", "127.0.0.2:0");
-    let (mut odd_share, odd_address) = start_share(&town, "odd", "127.0.0.1:0");
-    let arguments = format!("{RUN} --host 127.0.0.1 --share {even_address},{odd_address}");
+    // The worker restarts on its port, so it uses an address on which nothing else takes ports.
+    let (mut even_worker, even_address) = start_worker(&town, "even", "127.0.0.2:0");
+    let (mut odd_worker, odd_address) = start_worker(&town, "odd", "127.0.0.1:0");
+    let arguments = format!("{RUN} --host 127.0.0.1 --worker {even_address},{odd_address}");
     let mut runner = town.start_command(&arguments);
-    town.wait_for_text("even/share.jsonl", r#""type":"request","index":1"#);
-    even_share.send_signal(Signal::KILL);
-    even_share.wait_for_exit();
-    wait_until("the share's nodes have ended", || {
+    town.wait_for_text("even/worker.jsonl", r#""type":"request","index":1"#);
+    even_worker.send_signal(Signal::KILL);
+    even_worker.wait_for_exit();
+    wait_until("the worker's nodes have ended", || {
         ["0", "2", "4"].iter().all(|id| town.list_processes(&format!("homes/{id}")).is_empty())
     });
-    let (mut even_share, _) = start_share(&town, "even", &even_address);
+    let (mut even_worker, _) = start_worker(&town, "even", &even_address);
     runner.expect_exit(0);
-    even_share.expect_exit(0);
-    odd_share.expect_exit(0);
+    even_worker.expect_exit(0);
+    odd_worker.expect_exit(0);
     assert_eq!(town.list_processes(""), []);
     let history = town.read_history();
     assert!([0, 2, 4].iter().all(|&node| history.contains(&Entry::Restart { node })));
@@ -248,11 +248,11 @@ fn killed_share_resumes_its_run() {
 }
 
 #[test]
-fn share_with_another_scenario_is_refused() {
+fn worker_with_another_scenario_is_refused() {
     let (town, other_town) = (Town::create(5, "", ""), Town::create(6, "", ""));
-    let (_share, address) = start_share(&other_town, "share", "127.0.0.1:0");
+    let (_worker, address) = start_worker(&other_town, "worker", "127.0.0.1:0");
     let output =
-        town.start_command(&format!("{RUN} --host 127.0.0.1 --share {address}")).expect_exit(1);
+        town.start_command(&format!("{RUN} --host 127.0.0.1 --worker {address}")).expect_exit(1);
     assert!(output.contains("differs from the run's"), "{output}");
 }
 

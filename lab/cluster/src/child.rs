@@ -133,7 +133,7 @@ impl Drop for Process {
     }
 }
 
-/// Returns the resident memory that process `pid` shares with no other, on Linux.
+/// Returns the resident memory that process `pid` workers with no other, on Linux.
 pub(crate) fn read_private_bytes(pid: u32) -> Option<u64> {
     let text = std::fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
     let private_lines = text.lines().filter(|line| line.starts_with("Private_"));

@@ -1,4 +1,4 @@
-//! The steps of a run that a share accepts, from the coordinator and from other shares.
+//! The steps of a run that a worker accepts, from the coordinator and from other workers.
 //!
 //! One call is one TCP connection: a JSON request up to the end of the stream, then a JSON
 //! `Result`. No request names a program, a path or a process.
@@ -25,26 +25,26 @@ const MAX_RESPONSE_BYTES: u64 = 2 << 30;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A share's part in one run.
+/// A worker's part in one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Assignment {
-    /// Tells this run from others that name the same share.
+    /// Tells this run from others that name the same worker.
     pub run_id: i64,
-    /// Detects a share that was given another scenario.
+    /// Detects a worker that was given another scenario.
     pub scenario_digest: String,
-    /// The length of the storm, to which the share truncates its scenario.
+    /// The length of the storm, to which the worker truncates its scenario.
     pub duration_us: u64,
     pub seed: u64,
-    /// The position of this share in `share_addresses`.
-    pub share_index: usize,
-    pub share_addresses: Vec<String>,
+    /// The position of this worker in `worker_addresses`.
+    pub worker_index: usize,
+    pub worker_addresses: Vec<String>,
     pub emulator_address: String,
     pub ledger_address: String,
     /// Whether clients offer the scenario's payments.
     pub has_clients: bool,
 }
 
-/// Returns a digest of the parts of `scenario` that a share acts on.
+/// Returns a digest of the parts of `scenario` that a worker acts on.
 pub(crate) fn compute_digest(scenario: &Scenario) -> String {
     let Scenario { settings, channels, payments, faults, past_purchases, .. } = scenario;
     let kinds: Vec<_> = scenario.nodes.iter().map(|node| node.kind).collect();
@@ -52,16 +52,16 @@ pub(crate) fn compute_digest(scenario: &Scenario) -> String {
     meshpay_protocol::codec::hash("cluster-scenario", &text).to_string()
 }
 
-/// Returns the index of the share that runs `node`.
-pub(crate) fn get_share_index(node: NodeId, share_count: usize) -> usize {
-    node as usize % share_count
+/// Returns the index of the worker that runs `node`.
+pub(crate) fn get_worker_index(node: NodeId, worker_count: usize) -> usize {
+    node as usize % worker_count
 }
 
 /// Each variant names the value that it returns. All but `Prepare` may be repeated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Request {
-    /// `i64`: the share's system time in microseconds since the Unix epoch.
+    /// `i64`: the worker's system time in microseconds since the Unix epoch.
     GetTime,
     /// Creates the homes and starts the nodes. `()`.
     Prepare { assignment: Assignment, channel_lists: BTreeMap<NodeId, ChannelList> },
@@ -77,7 +77,7 @@ pub(crate) enum Request {
     CrashNode { node: NodeId, downtime_ms: u64 },
     /// [`Progress`].
     GetProgress,
-    /// `bool`: whether threads queue up for the processors or the disk of the share's machine.
+    /// `bool`: whether threads queue up for the processors or the disk of the worker's machine.
     IsSaturated,
     /// `Vec<u32>`: the payments that have an open lock at their payer, whatever their status.
     ListLockedPayments,
@@ -92,17 +92,17 @@ pub(crate) enum Request {
     StartCloses,
     /// Visits the ledger for closing channels. `usize`: the nodes that had a channel left.
     SubmitCloses,
-    /// `Vec<Record>`: the events of `node`, or with none the share's own records.
+    /// `Vec<Record>`: the events of `node`, or with none the worker's own records.
     ReadRecords { node: Option<NodeId> },
     /// `Vec<(NodeId, u64)>`: the originated payment bytes of each boot, as of its last sample.
     ListOriginatedBytes,
     /// Kills the nodes. `()`.
     StopNodes,
-    /// Ends the share, unless it belongs to another run. `()`.
+    /// Ends the worker, unless it belongs to another run. `()`.
     Exit { run_id: i64 },
 }
 
-/// What a share knows without asking its nodes.
+/// What a worker knows without asking its nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The payments whose client holds the receipt.
@@ -127,7 +127,7 @@ impl std::iter::Sum for Progress {
     }
 }
 
-/// Sums over a share's nodes.
+/// Sums over a worker's nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Activity {
     /// Nodes that did not answer, and channel ends that are unresumed, pending or locked.
@@ -141,7 +141,7 @@ struct Envelope<T> {
     request: T,
 }
 
-/// The error of a request that the share received and refused.
+/// The error of a request that the worker received and refused.
 #[derive(Debug)]
 pub(crate) struct Refusal(String);
 
@@ -153,8 +153,11 @@ impl std::fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
-/// Sends `request` to the share at `address` and waits for its answer, without a time limit.
-pub(crate) async fn call_share<T: DeserializeOwned>(address: &str, request: &Request) -> Result<T> {
+/// Sends `request` to the worker at `address` and waits for its answer, without a time limit.
+pub(crate) async fn call_worker<T: DeserializeOwned>(
+    address: &str,
+    request: &Request,
+) -> Result<T> {
     let call = async {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         stream.write_all(&serde_json::to_vec(&Envelope { version: VERSION, request })?).await?;
@@ -162,7 +165,7 @@ pub(crate) async fn call_share<T: DeserializeOwned>(address: &str, request: &Req
         let response = read_message(&mut stream, MAX_RESPONSE_BYTES).await?;
         serde_json::from_slice::<Result<T, String>>(&response)?.map_err(|it| anyhow!(Refusal(it)))
     };
-    call.await.with_context(|| format!("share at {address}"))
+    call.await.with_context(|| format!("worker at {address}"))
 }
 
 async fn read_message(stream: &mut TcpStream, max_byte_count: u64) -> Result<Vec<u8>> {

@@ -11,21 +11,21 @@ use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use meshpay_emulator::process::{Command, get_unix_us};
 use meshpay_history::{Entry, Record, Time};
+use meshpay_runner::DrainPairs;
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
-use meshpay_sim::plan::DrainPairs;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::Clock;
-use crate::control::{self, Assignment, Progress, Refusal, Request, call_share};
+use crate::control::{self, Assignment, Progress, Refusal, Request, call_worker};
 use crate::services::{Emulator, Ledger};
-use crate::share::{Directories, Share, lock_directory, remove_path};
+use crate::worker::{Directories, Worker, lock_directory, remove_path};
 
 /// The time that `Start` has to reach every process.
 const START_DELAY_US: u64 = SECOND_US / 2;
-/// How long a share may be unreachable when the run needs its answer.
-const SHARE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a worker may be unreachable when the run needs its answer.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this long without an answer, a request is sent again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,8 +38,8 @@ const CLOCK_SAMPLE_COUNT: usize = 8;
 pub enum Placement {
     /// On this machine, with every socket on the loopback interface.
     Local,
-    /// In running shares, which reach this machine's ports under the name `host`.
-    Remote { share_addresses: Vec<String>, host: String, emulator_port: u16, ledger_port: u16 },
+    /// In running workers, which reach this machine's ports under the name `host`.
+    Remote { worker_addresses: Vec<String>, host: String, emulator_port: u16, ledger_port: u16 },
 }
 
 /// The parameters of a run.
@@ -59,18 +59,18 @@ pub struct Options {
     pub until_us: Option<u64>,
 }
 
-/// The shares of one run.
+/// The workers of one run.
 #[derive(Clone, Default)]
-pub(crate) struct Shares {
+pub(crate) struct Workers {
     pub addresses: Vec<String>,
 }
 
-/// Calls the share at `address` until it answers or [`SHARE_TIMEOUT`] has passed.
+/// Calls the worker at `address` until it answers or [`WORKER_TIMEOUT`] has passed.
 async fn call_with_retries<T: DeserializeOwned>(address: &str, request: &Request) -> Result<T> {
-    let deadline = Instant::now() + SHARE_TIMEOUT;
+    let deadline = Instant::now() + WORKER_TIMEOUT;
     loop {
-        let result = timeout(CALL_TIMEOUT, call_share(address, request)).await;
-        match result.with_context(|| format!("share at {address}")).flatten() {
+        let result = timeout(CALL_TIMEOUT, call_worker(address, request)).await;
+        match result.with_context(|| format!("worker at {address}")).flatten() {
             Err(error) if !error.is::<Refusal>() && Instant::now() < deadline => {
                 sleep(RETRY_INTERVAL).await;
             }
@@ -79,7 +79,7 @@ async fn call_with_retries<T: DeserializeOwned>(address: &str, request: &Request
     }
 }
 
-impl Shares {
+impl Workers {
     pub async fn call_all<T: DeserializeOwned>(&self, request: &Request) -> Result<Vec<T>> {
         try_join_all(self.addresses.iter().map(|it| call_with_retries(it, request))).await
     }
@@ -89,14 +89,16 @@ impl Shares {
         node: NodeId,
         request: &Request,
     ) -> Result<T> {
-        let address = &self.addresses[control::get_share_index(node, self.addresses.len())];
+        let address = &self.addresses[control::get_worker_index(node, self.addresses.len())];
         call_with_retries(address, request).await
     }
 
     /// Returns the answers that arrive soon.
     async fn call_reachable<T: DeserializeOwned>(&self, request: &Request) -> Vec<T> {
-        let calls =
-            self.addresses.iter().map(|it| timeout(OPTIONAL_CALL_TIMEOUT, call_share(it, request)));
+        let calls = self
+            .addresses
+            .iter()
+            .map(|it| timeout(OPTIONAL_CALL_TIMEOUT, call_worker(it, request)));
         join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 
@@ -108,31 +110,33 @@ impl Shares {
     }
 }
 
-/// Returns how far the share's clock is ahead of this machine's, by the shortest round trip.
+/// Returns how far the worker's clock is ahead of this machine's, by the shortest round trip.
 async fn measure_clock_offset_us(address: &str) -> Result<i64> {
     let mut best = (i64::MAX, 0);
     for _ in 0..CLOCK_SAMPLE_COUNT {
         let sent_us = get_unix_us();
-        let share_us: i64 = call_with_retries(address, &Request::GetTime).await?;
+        let worker_us: i64 = call_with_retries(address, &Request::GetTime).await?;
         let received_us = get_unix_us();
-        best = best.min((received_us - sent_us, share_us - sent_us.midpoint(received_us)));
+        best = best.min((received_us - sent_us, worker_us - sent_us.midpoint(received_us)));
     }
     Ok(best.1)
 }
 
 /// The coordinator of one run. Call the steps in the order of their definition, and
-/// [`release_shares`](Self::release_shares) after the last or after an error. Dropping the value
+/// [`release_workers`](Self::release_workers) after the last or after an error. Dropping the value
 /// and its runtime kills every process on this machine.
 pub struct Cluster {
     pub(crate) scenario: Arc<Scenario>,
     pub(crate) options: Options,
-    pub(crate) shares: Shares,
+    pub(crate) workers: Workers,
     pub(crate) ledger: Ledger,
     pub(crate) emulator: Emulator,
     pub(crate) clock: Clock,
     /// The coordinator's own records.
     pub(crate) records: Vec<Record>,
     pub(crate) drain_pairs: DrainPairs,
+    /// With the time of its next call.
+    pub(crate) progress_handler: Option<(crate::drain::ProgressHandler, Time)>,
     run_id: i64,
     /// Of the whole scenario, before `until_us` is applied.
     scenario_digest: String,
@@ -152,7 +156,7 @@ pub fn claim_output_directory(output_directory: &Path) -> Result<File> {
 }
 
 impl Options {
-    /// Returns where the ledger, the emulator and the local share keep their files.
+    /// Returns where the ledger, the emulator and the local worker keep their files.
     pub fn get_directories(&self) -> Directories {
         let directory = self.output_directory.join(PROCESS_DIRECTORY_NAME);
         Directories { data: directory.clone(), logs: directory }
@@ -163,7 +167,7 @@ impl Cluster {
     /// Starts the ledger and the emulator, in place of an earlier run in the output directory.
     pub async fn start_services(scenario: Arc<Scenario>, options: Options) -> Result<Self> {
         let mut truncated = Scenario::clone(&scenario);
-        meshpay_sim::plan::truncate_scenario(&mut truncated, options.until_us.unwrap_or(u64::MAX));
+        meshpay_runner::truncate_scenario(&mut truncated, options.until_us.unwrap_or(u64::MAX));
         let _lock = claim_output_directory(&options.output_directory)?;
         let directory = options.get_directories().data;
         remove_path(fs::remove_dir_all, &directory)?;
@@ -186,21 +190,22 @@ impl Cluster {
             Ledger::start(&scenario, options.seed, (ip, ledger_port).into(), &directory),
         )?;
         let addresses = match &options.placement {
-            Placement::Local => vec![start_local_share(&scenario, &options).await?.to_string()],
-            Placement::Remote { share_addresses, .. } => share_addresses.clone(),
+            Placement::Local => vec![start_local_worker(&scenario, &options).await?.to_string()],
+            Placement::Remote { worker_addresses, .. } => worker_addresses.clone(),
         };
-        let (shares, run_id) = (Shares { addresses }, get_unix_us());
+        let (workers, run_id) = (Workers { addresses }, get_unix_us());
         let clock = Clock { storm_start_unix_us: i64::MAX };
         Ok(Self {
             scenario_digest: control::compute_digest(&scenario),
             scenario: Arc::new(truncated),
             options,
-            shares,
+            workers,
             ledger,
             emulator,
             clock,
             records: Vec::new(),
             drain_pairs: DrainPairs::default(),
+            progress_handler: None,
             run_id,
             _lock,
         })
@@ -208,21 +213,21 @@ impl Cluster {
 
     /// Opens the channels, starts every node, and starts the clock at the pre-storm period.
     pub async fn start_nodes(&mut self) -> Result<()> {
-        let addresses = &self.shares.addresses;
+        let addresses = &self.workers.addresses;
         let offsets_us =
             try_join_all(addresses.iter().map(|it| measure_clock_offset_us(it))).await?;
         let mut lists = vec![BTreeMap::new(); addresses.len()];
         for (node, list) in (0..).zip(self.ledger.open_channels().await?) {
-            lists[control::get_share_index(node, addresses.len())].insert(node, list);
+            lists[control::get_worker_index(node, addresses.len())].insert(node, list);
         }
         let assignment = self.build_assignment();
-        let prepare_share = |(share_index, channel_lists): (usize, _)| {
-            let assignment = Assignment { share_index, ..assignment.clone() };
+        let prepare_worker = |(worker_index, channel_lists): (usize, _)| {
+            let assignment = Assignment { worker_index, ..assignment.clone() };
             let request = Request::Prepare { assignment, channel_lists };
-            async move { call_share::<()>(&addresses[share_index], &request).await }
+            async move { call_worker::<()>(&addresses[worker_index], &request).await }
         };
-        try_join_all(lists.into_iter().enumerate().map(prepare_share)).await?;
-        self.shares.exchange_addresses().await?;
+        try_join_all(lists.into_iter().enumerate().map(prepare_worker)).await?;
+        self.workers.exchange_addresses().await?;
 
         let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
         let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);
@@ -246,8 +251,8 @@ impl Cluster {
             scenario_digest: self.scenario_digest.clone(),
             duration_us: self.scenario.settings.duration_us,
             seed: self.options.seed,
-            share_index: 0,
-            share_addresses: self.shares.addresses.clone(),
+            worker_index: 0,
+            worker_addresses: self.workers.addresses.clone(),
             emulator_address: format!("{host}:{}", self.emulator.address.port()),
             ledger_address: format!("{host}:{}", self.ledger.address.port()),
             has_clients: self.options.has_clients,
@@ -260,7 +265,7 @@ impl Cluster {
         let pre_storm_us = self.scenario.settings.pre_storm_us;
         let refresh_addresses = async {
             self.clock.sleep_until(Time(0).subtract_us(pre_storm_us / 20)).await;
-            if pre_storm_us > 0 { self.shares.exchange_addresses().await } else { Ok(()) }
+            if pre_storm_us > 0 { self.workers.exchange_addresses().await } else { Ok(()) }
         };
         let cut_off_ledger = async {
             self.clock.sleep_until(Time(0)).await;
@@ -296,10 +301,10 @@ impl Cluster {
         self.ledger.address.port()
     }
 
-    /// Returns the sum over the shares that answer soon, and how many do not.
+    /// Returns the sum over the workers that answer soon, and how many do not.
     pub async fn get_progress(&self) -> (Progress, usize) {
-        let answers: Vec<Progress> = self.shares.call_reachable(&Request::GetProgress).await;
-        let missing_count = self.shares.addresses.len() - answers.len();
+        let answers: Vec<Progress> = self.workers.call_reachable(&Request::GetProgress).await;
+        let missing_count = self.workers.addresses.len() - answers.len();
         (answers.into_iter().sum(), missing_count)
     }
 
@@ -307,23 +312,23 @@ impl Cluster {
     pub async fn crash_node(&mut self, node: NodeId, downtime: Duration) -> Result<()> {
         self.emulator.send_command(&Command::PowerOff { node })?;
         let request = Request::CrashNode { node, downtime_ms: downtime.as_millis() as u64 };
-        self.shares.call_owner(node, &request).await
+        self.workers.call_owner(node, &request).await
     }
 
     pub(crate) fn record_entry(&mut self, entry: Entry) {
         self.records.push(Record { time: self.clock.get_time(), entry });
     }
 
-    /// Makes every reachable share kill its nodes and end.
-    pub async fn release_shares(&self) {
-        self.shares.call_reachable::<()>(&Request::Exit { run_id: self.run_id }).await;
+    /// Makes every reachable worker kill its nodes and end.
+    pub async fn release_workers(&self) {
+        self.workers.call_reachable::<()>(&Request::Exit { run_id: self.run_id }).await;
     }
 }
 
-async fn start_local_share(scenario: &Arc<Scenario>, options: &Options) -> Result<SocketAddr> {
+async fn start_local_worker(scenario: &Arc<Scenario>, options: &Options) -> Result<SocketAddr> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let address = listener.local_addr()?;
-    let share = Share::open(scenario.clone(), options.get_directories()).await?;
-    tokio::spawn(share.serve_requests(listener, std::future::pending::<()>()));
+    let worker = Worker::open(scenario.clone(), options.get_directories()).await?;
+    tokio::spawn(worker.serve_requests(listener, std::future::pending::<()>()));
     Ok(address)
 }

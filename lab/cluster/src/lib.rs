@@ -1,8 +1,8 @@
 //! Runs a scenario as real processes: a ledger, a link emulator and one process per node.
 //!
 //! A [`Cluster`] is the coordinator. It starts the ledger and the emulator, and assigns the nodes
-//! to one or more [`Share`]s, which start them, apply their faults and act as their clients. On one
-//! machine the only share runs inside the coordinator's process. `docs/planning.md` is the manual.
+//! to one or more [`Worker`]s, which start them, apply their faults and act as their clients. On one
+//! machine the only worker runs inside the coordinator's process. `docs/planning.md` is the manual.
 
 mod child;
 mod clock;
@@ -11,12 +11,13 @@ mod coordinator;
 mod drain;
 mod results;
 mod services;
-mod share;
+mod worker;
 
 pub use child::bind_to_runner;
 pub use control::Progress;
 pub use coordinator::{
     Cluster, Options, PROCESS_DIRECTORY_NAME, Placement, claim_output_directory,
 };
+pub use drain::{PROGRESS_INTERVAL_US, ProgressHandler};
 pub use results::Outcome;
-pub use share::{Directories, Share};
+pub use worker::{Directories, Worker};

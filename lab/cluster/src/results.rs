@@ -33,7 +33,7 @@ impl Outcome {
     }
 }
 
-/// The emulator cannot tell a partition from a power loss, and one outage may hold both. The share
+/// The emulator cannot tell a partition from a power loss, and one outage may hold both. The worker
 /// adds the record of a power loss when it restarts.
 fn build_partition_record(&Outage { node, start_us, end_us }: &Outage) -> Record {
     let duration_s = Time(end_us - start_us).to_seconds();
@@ -48,11 +48,11 @@ impl Cluster {
     pub async fn read_history(&self) -> Result<Vec<Record>> {
         let mut records = self.records.clone();
         let lists: Vec<Vec<Record>> =
-            self.shares.call_all(&Request::ReadRecords { node: None }).await?;
+            self.workers.call_all(&Request::ReadRecords { node: None }).await?;
         records.extend(lists.into_iter().flatten());
         let read_node = |node| async move {
             let request = Request::ReadRecords { node: Some(node) };
-            self.shares.call_owner::<Vec<Record>>(node, &request).await
+            self.workers.call_owner::<Vec<Record>>(node, &request).await
         };
         let nodes = stream::iter(0..self.scenario.nodes.len() as NodeId);
         let mut lists = nodes.map(read_node).buffered(READ_CONCURRENCY);
@@ -65,11 +65,11 @@ impl Cluster {
 
     /// Kills the nodes, checks the history and writes the result files.
     pub async fn write_results(&mut self) -> Result<Outcome> {
-        self.shares.call_all::<()>(&Request::StopNodes).await?;
+        self.workers.call_all::<()>(&Request::StopNodes).await?;
         let mut summary = self.emulator.stop_process().await?;
         self.records.extend(summary.outages.iter().map(build_partition_record));
         let lists: Vec<Vec<(NodeId, u64)>> =
-            self.shares.call_all(&Request::ListOriginatedBytes).await?;
+            self.workers.call_all(&Request::ListOriginatedBytes).await?;
         for (node, byte_count) in lists.into_iter().flatten() {
             if let Some(traffic) = summary.traffic.nodes.get_mut(node as usize) {
                 traffic.originated_payment_bytes += byte_count;
@@ -78,7 +78,7 @@ impl Cluster {
         let failures = self.get_full_progress().await?.failures;
         let extra = BTreeMap::from([
             ("emulator".into(), serde_json::to_value(&summary.performance)?),
-            ("share_count".into(), self.shares.addresses.len().into()),
+            ("worker_count".into(), self.workers.addresses.len().into()),
             ("process_failures".into(), failures.clone().into()),
         ]);
         let history = self.read_history().await?;

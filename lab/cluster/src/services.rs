@@ -147,7 +147,7 @@ impl Ledger {
         reads.buffered(VISIT_CONCURRENCY).try_concat().await
     }
 
-    /// Visits the account of the first node of `plans`, which they share.
+    /// Visits the account of the first node of `plans`, which they worker.
     async fn read_payouts(&self, plans: &[ChannelPlan]) -> Result<Vec<Entry>> {
         let identity = &self.town.nodes[plans[0].nodes[0]].0;
         let visit = Visit::new(VisitNonce([0; 16]), Vec::new());

@@ -9,9 +9,9 @@ use meshpay_history::Record;
 use meshpay_report::{
     Distribution, GroupFigures, HistoryFormat, Recorder, Report, RunMeasurements, RunOptions,
 };
+use meshpay_runner::build_node_config;
 use meshpay_scenario::{Method, SECOND_US, Scenario};
 use meshpay_sim::engine::EngineOptions;
-use meshpay_sim::plan::build_node_config;
 use meshpay_sim::town::{Observer, Phase, TownOptions, run_town};
 use serde::Deserialize;
 

@@ -15,9 +15,9 @@ use anyhow::Context;
 use meshpay_emulator::time_queue::TimeQueue;
 use meshpay_history::{Entry, PublicKey, Record, Time, Traffic};
 use meshpay_report::{HistoryFormat, Recorder, Report, RunMeasurements, RunOptions};
+use meshpay_runner::{self as runner, DRAIN_QUIET_US, DRAIN_TIMEOUT_US};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use meshpay_sim::engine::{Engine, EngineOptions, Event, EventKind};
-use meshpay_sim::plan::{self, DRAIN_QUIET_US, DRAIN_TIMEOUT_US};
 
 use self::machine::Machine;
 pub use self::options::Tuning;
@@ -111,7 +111,7 @@ impl Town<'_> {
     fn run_drain(&mut self) -> anyhow::Result<()> {
         self.push_record(Entry::Drain);
         let start_us = self.engine.get_now_us();
-        for (node_a, node_b) in plan::DrainPairs::default().add_first_pairs(self.scenario, []) {
+        for (node_a, node_b) in runner::DrainPairs::default().add_first_pairs(self.scenario, []) {
             self.engine.get_link_model().add_permanent_contact(start_us, node_a, node_b);
         }
         for elapsed_us in (0..DRAIN_TIMEOUT_US).step_by(DRAIN_QUIET_US as usize) {
@@ -165,7 +165,7 @@ impl Town<'_> {
         let Event { time_us, node, kind } = event;
         match kind {
             EventKind::Fault(fault) => {
-                self.push_record_at(time_us, plan::build_fault_entry(&fault))
+                self.push_record_at(time_us, runner::build_fault_entry(&fault))
             }
             EventKind::Restart => self.push_record_at(time_us, Entry::Restart { node }),
             EventKind::Report(result) => {

@@ -15,9 +15,9 @@ use std::sync::Mutex;
 use meshpay_checker::Verdict;
 use meshpay_history::{Entry, PaymentStatus, Record};
 use meshpay_report::{RunChecker, RunOptions};
+use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{Case, generate_case};
-use crate::plan::{Setting, SettingError};
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
 /// Why a seed failed.

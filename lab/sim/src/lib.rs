@@ -4,5 +4,4 @@
 
 pub mod engine;
 pub mod fuzz;
-pub mod plan;
 pub mod town;

@@ -30,6 +30,7 @@ use meshpay_node::{Input, NodeConfig};
 use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Identity, NodeKey, ReservationId};
+use meshpay_runner::{self as runner, DrainPairs, SAMPLE_INTERVAL_US};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -44,7 +45,6 @@ pub use self::reservations::ReservationRequest;
 use self::tasks::Task;
 use self::till::Invoices;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
-use crate::plan::{self, DrainPairs, SAMPLE_INTERVAL_US};
 
 /// From a node's ledger request to the answer.
 const LEDGER_ROUND_TRIP_US: i64 = 100_000;
@@ -57,7 +57,7 @@ const PROGRESS_INTERVAL_US: i64 = 5 * SECOND_US.cast_signed();
 pub struct TownOptions {
     /// The seed, which also decides keys and node randomness, and the threads.
     pub engine: EngineOptions,
-    /// The configuration of every node; see [`plan::build_node_config`].
+    /// The configuration of every node; see [`runner::build_node_config`].
     pub config: NodeConfig,
     /// The disk of every node.
     pub disk: DiskOptions,
@@ -344,7 +344,7 @@ impl<'a> Town<'a> {
         let Event { time_us, node, kind } = event;
         match kind {
             EventKind::Fault(fault) => {
-                self.push_record_at(time_us, plan::build_fault_entry(&fault));
+                self.push_record_at(time_us, runner::build_fault_entry(&fault));
                 if fault.kind.is_power_loss() {
                     self.handle_power_loss(time_us, node);
                 }

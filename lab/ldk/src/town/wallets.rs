@@ -8,8 +8,8 @@ use lightning::types::payment::PaymentHash;
 use meshpay_history::{Entry, Fingerprint, NodeEvent, PaymentName, PaymentStatus};
 use meshpay_node::MAX_URGENT_TIME_LEFT;
 use meshpay_routing::MAX_INTERACTIVE_TIMEOUT;
+use meshpay_runner as runner;
 use meshpay_scenario::{Method, NodeId, Payment};
-use meshpay_sim::plan;
 
 use super::machine::Command;
 use super::routes::Query;
@@ -57,7 +57,7 @@ impl Wallets {
 /// Returns the names of an attempt in the history.
 fn name_attempt(id: AttemptId) -> (PaymentName, Fingerprint) {
     let number = u64::from(id.payment_index) << 32 | u64::from(id.attempt_index);
-    (PaymentName(plan::build_payment_id(id.payment_index).0), Fingerprint(number.to_be_bytes()))
+    (PaymentName(runner::build_payment_id(id.payment_index).0), Fingerprint(number.to_be_bytes()))
 }
 
 impl Town<'_> {
@@ -67,7 +67,7 @@ impl Town<'_> {
         if !self.engine.is_running(payment.payer)
             || (is_counter && !self.engine.is_running(payment.payee))
         {
-            self.push_record(plan::build_failure_entry(index, "node_down"));
+            self.push_record(runner::build_failure_entry(index, "node_down"));
             return Ok(());
         }
         let mut order = Order::default();
@@ -80,7 +80,7 @@ impl Town<'_> {
             self.engine.schedule_command(now_us, payment.payee, Command::Poll);
         }
         self.wallets.orders.insert(index, order);
-        self.push_record(plan::build_request_entry(index, &payment, false));
+        self.push_record(runner::build_request_entry(index, &payment, false));
         self.tasks.push(payment.get_deadline_us().cast_signed(), Task::Expire { index });
         self.start_attempt(index)
     }
@@ -182,7 +182,7 @@ impl Town<'_> {
     fn fail_payment(&mut self, index: u32) {
         if let Some(order) = self.wallets.orders.remove(&index) {
             let reason = if order.attempt_count == 0 { "no_route" } else { "timeout" };
-            self.push_record(plan::build_failure_entry(index, reason));
+            self.push_record(runner::build_failure_entry(index, reason));
         }
     }
 
@@ -205,7 +205,7 @@ impl Town<'_> {
     }
 
     fn build_hops(&self, route: &[NodeId], amount_cents: u64) -> Vec<Hop> {
-        let fees = plan::build_fee_policy(self.scenario);
+        let fees = runner::build_fee_policy(self.scenario);
         let (mut kept_cents, mut sent_cents) = (amount_cents, 0);
         let mut hops = Vec::new();
         for ends in route.array_windows::<2>().rev() {

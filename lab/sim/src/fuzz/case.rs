@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use meshpay_emulator::model::Impairments;
+use meshpay_runner::{Setting, SettingError, build_node_config};
 use meshpay_scenario::{
     Channel, Contact, Contacts, Fault, FaultKind, FeeSettings, LinkSettings, Method, Node, NodeId,
     NodeKind, Payment, SECOND_US, Scenario, Settings, merge_contacts,
@@ -14,7 +15,6 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::engine::EngineOptions;
-use crate::plan::{Setting, SettingError, build_node_config};
 use crate::town::{CrashPlan, DiskOptions, TownOptions, draw_log_uniform};
 
 const MAX_TIMEOUT_US: u64 = 90 * SECOND_US;

@@ -10,13 +10,13 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{
     Activity, Amount, IdUse, InvoiceStatus, Payment, PaymentStatus, Receipt, SecretHash,
 };
+use meshpay_runner::{self as runner, OpenAttempts, build_payment_id, parse_payment_id};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
 use super::preparation::build_requests;
 use super::tasks::{Purpose, Task};
 use super::{Cancellation, Town, TownError};
-use crate::plan::{self, OpenAttempts, build_payment_id, parse_payment_id};
 
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
@@ -220,7 +220,7 @@ impl Town<'_> {
     /// Fails a payment that no node was asked to make. It has no effect after the first request.
     fn abandon_payment(&mut self, time_us: i64, index: u32, reason: &str) {
         if self.clients.preparations.remove(&index).is_some() {
-            self.push_record_at(time_us, plan::build_failure_entry(index, reason));
+            self.push_record_at(time_us, runner::build_failure_entry(index, reason));
         }
     }
 
@@ -241,14 +241,14 @@ impl Town<'_> {
             id: build_payment_id(index),
             target: self.clients.orders[&index].target.clone(),
             amount: Some(Amount(payment.amount_cents)),
-            max_fee: Some(plan::compute_max_fee(self.scenario, &payment)),
+            max_fee: Some(runner::compute_max_fee(self.scenario, &payment)),
             timeout: self.get_remaining_time(index),
             memo: None,
             id_use: if is_repeat { IdUse::Repeat } else { IdUse::First },
             skips_reservations: false,
             wait: Wait::Decided,
         };
-        self.push_record(plan::build_request_entry(index, &payment, is_repeat));
+        self.push_record(runner::build_request_entry(index, &payment, is_repeat));
         let purpose = if is_repeat { Purpose::Repeat { index } } else { Purpose::Pay { index } };
         self.send_request(payment.payer, Request::Pay(request), purpose);
     }
@@ -325,7 +325,7 @@ impl Town<'_> {
                 let reason = if is_late { "timeout" } else { "refused" };
                 self.clients.unfinished.remove(&(node, index));
                 self.clients.orders.remove(&index);
-                self.push_record_at(time_us, plan::build_failure_entry(index, reason));
+                self.push_record_at(time_us, runner::build_failure_entry(index, reason));
             }
             (Purpose::Repeat { index }, Err(_)) => {
                 self.tasks.push(time_us + SECOND_US.cast_signed(), Task::Repeat { index });

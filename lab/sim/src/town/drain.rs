@@ -2,11 +2,11 @@
 
 use meshpay_history::Entry;
 use meshpay_node::api::Statistics;
+use meshpay_runner::{DRAIN_QUIET_US, DRAIN_TIMEOUT_US};
 use meshpay_scenario::NodeId;
 
 use super::tasks::Task;
 use super::{Phase, Town, TownError};
-use crate::plan::{DRAIN_QUIET_US, DRAIN_TIMEOUT_US};
 
 /// A drain whose channels keep changing ends this long after the last deadline.
 const MAX_DRAIN_US: u64 = 4 * DRAIN_TIMEOUT_US;

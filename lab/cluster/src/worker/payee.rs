@@ -7,9 +7,9 @@ use anyhow::{Context, Result};
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, Time};
 use meshpay_protocol::PaymentId;
+use meshpay_runner::parse_payment_id;
 use meshpay_runtime::model::{Event, HistoryKind, HistoryQuery, InvoiceRequest};
 use meshpay_scenario::SECOND_US;
-use meshpay_sim::plan::parse_payment_id;
 use tokio::task::JoinSet;
 
 use super::Run;

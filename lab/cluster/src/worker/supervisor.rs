@@ -122,7 +122,7 @@ impl Supervisor {
             self.node.kill_process().await;
             time = self.run.clock.get_time();
         }
-        self.run.record_entry_at(time, meshpay_sim::plan::build_fault_entry(&fault));
+        self.run.record_entry_at(time, meshpay_runner::build_fault_entry(&fault));
         match fault.kind {
             FaultKind::StaleDisk { .. } => {
                 self.node

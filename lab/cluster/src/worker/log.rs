@@ -1,4 +1,4 @@
-//! A share's append-only log: its history records, and what it needs to resume after a crash.
+//! A worker's append-only log: its history records, and what it needs to resume after a crash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, OpenOptions};
@@ -176,7 +176,7 @@ mod tests {
     #[test]
     fn log_resumes_after_a_write_that_was_torn_at_any_byte() {
         let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("share.jsonl");
+        let path = directory.path().join("worker.jsonl");
         let build_line = |index| {
             Line::Record(Record { time: Time(-1_500), entry: Entry::Paid { index, amount: 9 } })
         };
@@ -193,8 +193,8 @@ mod tests {
     #[test]
     fn corrupt_line_is_reported_with_its_number() {
         let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("share.jsonl");
+        let path = directory.path().join("worker.jsonl");
         std::fs::write(&path, "\"exit\"\nnot json\n").unwrap();
-        assert!(Log::open(&path).err().unwrap().to_string().ends_with("share.jsonl, line 2"));
+        assert!(Log::open(&path).err().unwrap().to_string().ends_with("worker.jsonl, line 2"));
     }
 }

@@ -1,4 +1,4 @@
-//! Calls that go to every node of a share.
+//! Calls that go to every node of a worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use futures_util::{StreamExt, stream};
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, Time};
 use meshpay_protocol::NodeKey;
+use meshpay_runner::SAMPLE_INTERVAL_US;
 use meshpay_runtime::model::{Channel, ChannelPhase, ReservationPhase};
 use meshpay_scenario::{Method, NodeId};
-use meshpay_sim::plan::SAMPLE_INTERVAL_US;
 
 use super::log::Line;
 use super::node::{Node, Phase};

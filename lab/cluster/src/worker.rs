@@ -1,7 +1,7 @@
 //! One machine's part of a run: its node processes, their faults and their clients.
 //!
-//! After `Start` a share follows the scenario by its own clock, so a partition between machines
-//! stops frames but neither faults nor clients. A share that is started again on the same
+//! After `Start` a worker follows the scenario by its own clock, so a partition between machines
+//! stops frames but neither faults nor clients. A worker that is started again on the same
 //! directories resumes its run.
 
 mod log;
@@ -45,7 +45,7 @@ const NODES_PER_GATEWAY: usize = 800;
 /// How many nodes start at one time.
 const START_CONCURRENCY: usize = 16;
 
-/// Where a share keeps its files.
+/// Where a worker keeps its files.
 #[derive(Clone, Debug)]
 pub struct Directories {
     /// Holds the nodes' homes: the disks that are under test.
@@ -70,7 +70,7 @@ impl Directories {
     }
 
     fn get_log_path(&self) -> PathBuf {
-        self.logs.join("share.jsonl")
+        self.logs.join("worker.jsonl")
     }
 }
 
@@ -83,7 +83,7 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
     Ok(file)
 }
 
-/// A share that has its assignment.
+/// A worker that has its assignment.
 struct Site {
     scenario: Scenario,
     directories: Directories,
@@ -107,14 +107,14 @@ impl Site {
         assignment: Assignment,
         log: Log,
     ) -> Result<Arc<Self>> {
-        let share_count = assignment.share_addresses.len();
+        let worker_count = assignment.worker_addresses.len();
         let build_node = |id: NodeId| {
             let kind = scenario.nodes[id as usize].kind;
-            let niceness = compute_node_niceness(kind, scenario.nodes.len() / share_count);
+            let niceness = compute_node_niceness(kind, scenario.nodes.len() / worker_count);
             (id, Arc::new(Node::new(id, &directories, niceness)))
         };
         let nodes: BTreeMap<_, _> = (0..scenario.nodes.len() as NodeId)
-            .filter(|id| control::get_share_index(*id, share_count) == assignment.share_index)
+            .filter(|id| control::get_worker_index(*id, worker_count) == assignment.worker_index)
             .map(build_node)
             .collect();
         let emulator_address = resolve_address(&assignment.emulator_address).await?;
@@ -135,12 +135,12 @@ impl Site {
     }
 
     fn get_node(&self, id: NodeId) -> Result<&Arc<Node>> {
-        self.nodes.get(&id).with_context(|| format!("node {id} is not in this share"))
+        self.nodes.get(&id).with_context(|| format!("node {id} is not in this worker"))
     }
 
     fn build_config(&self, node: &Node) -> Result<Config> {
-        let shared = meshpay_sim::plan::build_node_config(&self.scenario, &[])?;
-        let position = node.id as usize / self.assignment.share_addresses.len();
+        let shared = meshpay_runner::build_node_config(&self.scenario, &[])?;
+        let position = node.id as usize / self.assignment.worker_addresses.len();
         let address = self.gateways[position % self.gateways.len()].get_address();
         Ok(Config {
             kind: self.scenario.nodes[node.id as usize].kind,
@@ -178,7 +178,7 @@ impl Site {
 }
 
 /// Runs the nodes that a coordinator assigns to this machine.
-pub struct Share {
+pub struct Worker {
     scenario: Arc<Scenario>,
     directories: Directories,
     site: OnceLock<Arc<Site>>,
@@ -189,7 +189,7 @@ pub struct Share {
     _lock: File,
 }
 
-impl Share {
+impl Worker {
     /// Opens `directories`. If they hold a run that was interrupted, restarts its nodes.
     pub async fn open(scenario: Arc<Scenario>, directories: Directories) -> Result<Arc<Self>> {
         crate::child::raise_file_limit();
@@ -199,25 +199,25 @@ impl Share {
         let last_alive_unix_us = run::read_last_alive_unix_us(&directories);
         let log = Log::open(&directories.get_log_path())?;
         let (site, run, tasks, exit) = Default::default();
-        let share = Self { scenario, directories, site, run, tasks, exit, _lock };
+        let worker = Self { scenario, directories, site, run, tasks, exit, _lock };
         let interrupted = {
             let state = log.lock_state();
             state.assignment.clone().zip(state.clock).filter(|_| !state.has_exited)
         };
         if let Some((assignment, clock)) = interrupted {
-            let scenario = share.build_assigned_scenario(&assignment)?;
-            let site = Site::new(scenario, share.directories.clone(), assignment, log).await?;
-            let site = share.site.get_or_init(|| site);
+            let scenario = worker.build_assigned_scenario(&assignment)?;
+            let site = Site::new(scenario, worker.directories.clone(), assignment, log).await?;
+            let site = worker.site.get_or_init(|| site);
             site.for_each_node(|node| async move { site.write_home(&node, None).await }).await?;
             let run = Run::start(
                 site.clone(),
                 clock,
                 Some(last_alive_unix_us),
-                &mut *share.tasks.lock().await,
+                &mut *worker.tasks.lock().await,
             );
-            share.run.get_or_init(|| run);
+            worker.run.get_or_init(|| run);
         }
-        Ok(Arc::new(share))
+        Ok(Arc::new(worker))
     }
 
     /// Answers requests until the coordinator ends the run or `interrupt` completes, and then kills
@@ -254,8 +254,8 @@ impl Share {
     }
 
     async fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
-        let site = self.site.get().context("the share has no assignment");
-        let run = self.run.get().context("the share's run has not started");
+        let site = self.site.get().context("the worker has no assignment");
+        let run = self.run.get().context("the worker's run has not started");
         Ok(match request {
             Request::GetTime => encode_response(Ok(get_unix_us())),
             Request::Prepare { assignment, channel_lists } => {
@@ -291,7 +291,7 @@ impl Share {
             }
             Request::Exit { run_id } => {
                 if let Ok(site) = site {
-                    ensure!(site.assignment.run_id == run_id, "the share belongs to another run");
+                    ensure!(site.assignment.run_id == run_id, "the worker belongs to another run");
                     site.log.append_line(Line::Exit);
                 }
                 self.stop_nodes().await;
@@ -304,13 +304,13 @@ impl Share {
     fn build_assigned_scenario(&self, assignment: &Assignment) -> Result<Scenario> {
         ensure!(
             assignment.scenario_digest == control::compute_digest(&self.scenario),
-            "the share's scenario {:?} differs from the run's",
+            "the worker's scenario {:?} differs from the run's",
             self.scenario.settings.name
         );
-        let (index, count) = (assignment.share_index, assignment.share_addresses.len());
-        ensure!(index < count, "share_index is {index}; expected less than {count}");
+        let (index, count) = (assignment.worker_index, assignment.worker_addresses.len());
+        ensure!(index < count, "worker_index is {index}; expected less than {count}");
         let mut scenario = Scenario::clone(&self.scenario);
-        meshpay_sim::plan::truncate_scenario(&mut scenario, assignment.duration_us);
+        meshpay_runner::truncate_scenario(&mut scenario, assignment.duration_us);
         Ok(scenario)
     }
 
@@ -322,7 +322,7 @@ impl Share {
         let _tasks = self.tasks.lock().await;
         ensure!(
             self.site.get().is_none(),
-            "the share belongs to another run; to abandon that, delete {} and restart the share",
+            "the worker belongs to another run; to abandon that, delete {} and restart the worker",
             self.directories.get_log_path().display()
         );
         let scenario = self.build_assigned_scenario(&assignment)?;

@@ -1,4 +1,4 @@
-//! A share whose clock runs: its tasks and its records.
+//! A worker whose clock runs: its tasks and its records.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -9,9 +9,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use meshpay_history::{Entry, PaymentStatus, Record, Time};
+use meshpay_runner::OpenAttempts;
 use meshpay_runtime::HistoryLine;
 use meshpay_scenario::{FaultTimeline, NodeId};
-use meshpay_sim::plan::OpenAttempts;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::task::JoinSet;
@@ -23,7 +23,7 @@ use super::{Directories, START_CONCURRENCY, Site};
 use crate::clock::Clock;
 use crate::control::Progress;
 
-/// How often the log's modification time is renewed, which dates a later crash of the share.
+/// How often the log's modification time is renewed, which dates a later crash of the worker.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(super) struct Run {
@@ -49,7 +49,7 @@ fn read_modified_unix_us(path: &Path) -> i64 {
         as i64
 }
 
-/// Returns about when the previous share on `directories` died.
+/// Returns about when the previous worker on `directories` died.
 pub(super) fn read_last_alive_unix_us(directories: &Directories) -> i64 {
     read_modified_unix_us(&directories.get_log_path())
 }
@@ -75,7 +75,7 @@ impl Run {
         }
         let crash_time = last_alive_unix_us.map(|unix_us| clock.convert_unix_us(unix_us));
         for (node, crashes) in run.nodes.values().zip(crash_receivers) {
-            crash_time.inspect(|time| run.record_share_crash(node, *time));
+            crash_time.inspect(|time| run.record_worker_crash(node, *time));
             let steps =
                 plan_steps(&node_faults[node.id as usize], run.scenario.settings.duration_us);
             let offset_s = crash_time.is_none().then_some(0);
@@ -92,10 +92,10 @@ impl Run {
         run
     }
 
-    fn record_share_crash(&self, node: &Node, share_crash_time: Time) {
+    fn record_worker_crash(&self, node: &Node, worker_crash_time: Time) {
         let last_event_time = self.clock.convert_unix_us(read_modified_unix_us(&node.history_path));
         let now = self.clock.get_time();
-        let time = share_crash_time.max(last_event_time).min(now);
+        let time = worker_crash_time.max(last_event_time).min(now);
         let downtime = Duration::from_micros(now.get_elapsed_us(time));
         self.record_entry_at(time, build_crash_entry(node.id, downtime));
     }
@@ -151,7 +151,7 @@ impl Run {
         Ok(attempts.iter_indices().collect())
     }
 
-    /// Returns the events of `node`, or with none the share's own records.
+    /// Returns the events of `node`, or with none the worker's own records.
     pub fn read_records(&self, node: Option<NodeId>) -> Result<Vec<Record>> {
         let Some(node) = node else { return Ok(self.log.lock_state().records.clone()) };
         let lines = read_lines::<HistoryLine>(&self.get_node(node)?.history_path)?;

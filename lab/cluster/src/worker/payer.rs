@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, PaymentStatus, Time};
+use meshpay_runner as runner;
 use meshpay_runtime::model::{self, ErrorBody, ErrorCode, PayRequest, Wait};
 use meshpay_scenario::{Method, Payment};
-use meshpay_sim::plan;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Run;
 use super::log::Line;
 use super::node::{Node, Phase};
-use crate::control::{Request, call_share, get_share_index};
+use crate::control::{Request, call_worker, get_worker_index};
 
 /// The wait before a request is repeated to a node that is running.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +24,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Run {
-    /// Iterates over the payments whose payer is in this share.
+    /// Iterates over the payments whose payer is in this worker.
     pub(super) fn iter_own_payments(&self) -> impl Iterator<Item = (u32, &Payment)> {
         (0..).zip(&self.scenario.payments).filter(|(_, it)| self.nodes.contains_key(&it.payer))
     }
@@ -76,7 +76,7 @@ impl PayerClient {
         self.run.clock.get_remaining(Time::from_us(self.payment.get_deadline_us()))
     }
 
-    /// `sent_target` is what an earlier process of this share may have asked the node to pay.
+    /// `sent_target` is what an earlier process of this worker may have asked the node to pay.
     async fn offer_payment(mut self, sent_target: Option<String>, crash_time: Option<Time>) {
         if let Some(target) = sent_target {
             return self.follow_payment(target, true).await;
@@ -84,7 +84,7 @@ impl PayerClient {
         let time = Time::from_us(self.payment.time_us);
         if let Some(crash_time) = crash_time.filter(|_| time < self.run.clock.get_time()) {
             let reason = if time < crash_time { "interrupted" } else { "node_down" };
-            let entry = plan::build_failure_entry(self.index, reason);
+            let entry = runner::build_failure_entry(self.index, reason);
             return self.run.record_entry_at(time.max(crash_time), entry);
         }
         self.run.clock.sleep_until(time).await;
@@ -94,7 +94,7 @@ impl PayerClient {
                 self.run.log.append_line(Line::Target { index: self.index, text: target.clone() });
                 self.follow_payment(target, false).await;
             }
-            Err(reason) => self.run.record_entry(plan::build_failure_entry(self.index, reason)),
+            Err(reason) => self.run.record_entry(runner::build_failure_entry(self.index, reason)),
         }
     }
 
@@ -109,11 +109,11 @@ impl PayerClient {
                 state.addresses.get(&self.payment.payee).cloned().ok_or("unreachable")?
             }
             Method::Invoice => {
-                let addresses = &self.run.assignment.share_addresses;
-                let address = &addresses[get_share_index(self.payment.payee, addresses.len())];
+                let addresses = &self.run.assignment.worker_addresses;
+                let address = &addresses[get_worker_index(self.payment.payee, addresses.len())];
                 let request = Request::CreateInvoice { index: self.index };
                 let invoice: Option<String> =
-                    call_share(address, &request).await.map_err(|_| "unreachable")?;
+                    call_worker(address, &request).await.map_err(|_| "unreachable")?;
                 invoice.ok_or("node_down")?
             }
         };
@@ -125,16 +125,16 @@ impl PayerClient {
     async fn follow_payment(&mut self, target: String, is_repeat: bool) {
         let mut request = PayRequest {
             amount_cents: Some(self.payment.amount_cents),
-            max_fee_cents: Some(plan::compute_max_fee(&self.run.scenario, &self.payment).0),
+            max_fee_cents: Some(runner::compute_max_fee(&self.run.scenario, &self.payment).0),
             is_repeat,
             is_first: !is_repeat,
-            ..PayRequest::new(plan::build_payment_id(self.index), target)
+            ..PayRequest::new(runner::build_payment_id(self.index), target)
         };
         while !self.is_final() {
             self.node.wait_for_phase(&[Phase::Running]).await;
             request.timeout_ms = Some(self.get_remaining().as_millis() as u64);
             request.wait = Some(if request.is_repeat { Wait::None } else { Wait::Decided });
-            self.run.record_entry(plan::build_request_entry(
+            self.run.record_entry(runner::build_request_entry(
                 self.index,
                 &self.payment,
                 request.is_repeat,
@@ -142,7 +142,7 @@ impl PayerClient {
             match self.node.client.pay(&request).await {
                 Ok(answer) => self.poll_status(answer).await,
                 Err(error) if !request.is_repeat && !error.is_ambiguous() => {
-                    let entry = plan::build_failure_entry(self.index, get_failure_reason(&error));
+                    let entry = runner::build_failure_entry(self.index, get_failure_reason(&error));
                     return self.run.record_entry(entry);
                 }
                 Err(_) => {}
