@@ -73,7 +73,8 @@ pub struct TownOptions {
     /// Whether nodes read the monotonic clock, which stands still in a suspend. It is a deliberate
     /// defect, which shows that the checker notices a timeout that ignores a suspend.
     pub ignores_suspend: bool,
-    /// Whether clients repeat every finished payment after the drain, which must change nothing.
+    /// Whether clients repeat finished payments after each restart and after the drain, which must
+    /// change nothing.
     pub repeats_finished_payments: bool,
     /// Whether every channel is closed unilaterally instead of cooperatively.
     pub forces_closes: bool,
@@ -261,7 +262,7 @@ impl<'a> Town<'a> {
             keys,
             openings,
             ledger,
-            clients: Clients::new(scenario),
+            clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),
             drain_pairs: DrainPairs::default(),
             drained_reservations: HashSet::new(),

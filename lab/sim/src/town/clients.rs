@@ -31,6 +31,9 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(600);
 /// durable just before the power loss.
 const RECONNECT_ENTRY_COUNT: usize = 256;
 
+/// How many finished payments a client of the fault search asks about after a restart.
+const REPEATED_PAYMENT_COUNT: usize = 6;
+
 /// A payment between its start and its first request.
 enum Preparation {
     AwaitsInvoice,
@@ -54,10 +57,11 @@ pub(super) struct Clients {
     /// By node id, the requests without a reply.
     requests: Vec<BTreeMap<RequestId, Purpose>>,
     next_request_id: u64,
+    repeats_finished_payments: bool,
 }
 
 impl Clients {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, repeats_finished_payments: bool) -> Self {
         Self {
             addresses: HashMap::new(),
             preparations: BTreeMap::new(),
@@ -67,6 +71,7 @@ impl Clients {
             paid_hashes: HashSet::new(),
             requests: vec![BTreeMap::new(); scenario.nodes.len()],
             next_request_id: 0,
+            repeats_finished_payments,
         }
     }
 
@@ -107,7 +112,7 @@ impl Town<'_> {
                 let now_us = self.engine.get_now_us();
                 let (node_a, node_b) = (payment.payer, payment.payee);
                 self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
-                self.send_payment(index, true);
+                self.send_payment(index, IdUse::Repeat);
             }
         }
         self.run_until_quiet().map(drop)
@@ -137,7 +142,7 @@ impl Town<'_> {
                 };
                 self.send_request(self.get_payment(index).payer, request, Purpose::Poll { index });
             }
-            Task::Repeat { index } => self.send_payment(index, true),
+            Task::Repeat { index } => self.send_payment(index, IdUse::Repeat),
             Task::Reconnect { node } => self.reconnect_client(node),
             Task::Cancel(Cancellation::Invoice { index }) => self.cancel_invoice(index),
             Task::Cancel(Cancellation::Payment { index }) => {
@@ -213,7 +218,7 @@ impl Town<'_> {
         {
             self.clients.orders.insert(index, Order { target, status: None });
             self.clients.unfinished.insert((payer, index));
-            self.send_payment(index, false);
+            self.send_payment(index, IdUse::First);
         }
     }
 
@@ -230,8 +235,8 @@ impl Town<'_> {
             .min(MAX_TIMEOUT)
     }
 
-    fn send_payment(&mut self, index: u32, is_repeat: bool) {
-        let payment = self.get_payment(index);
+    fn send_payment(&mut self, index: u32, id_use: IdUse) {
+        let (payment, is_repeat) = (self.get_payment(index), id_use != IdUse::First);
         if !self.engine.is_running(payment.payer)
             || !self.clients.unfinished.contains(&(payment.payer, index))
         {
@@ -244,7 +249,7 @@ impl Town<'_> {
             max_fee: Some(runner::compute_max_fee(self.scenario, &payment)),
             timeout: self.get_remaining_time(index),
             memo: None,
-            id_use: if is_repeat { IdUse::Repeat } else { IdUse::First },
+            id_use,
             skips_reservations: false,
             wait: Wait::Decided,
         };
@@ -264,12 +269,40 @@ impl Town<'_> {
     fn reconnect_client(&mut self, node: NodeId) {
         let unfinished = self.clients.unfinished.range((node, 0)..=(node, u32::MAX));
         for (_, index) in unfinished.copied().collect::<Vec<_>>() {
-            self.send_payment(index, true);
+            self.send_payment(index, IdUse::Repeat);
+        }
+        if self.clients.repeats_finished_payments {
+            self.ask_again(node);
         }
         let request = Request::ListHistory { before: None, limit: RECONNECT_ENTRY_COUNT };
         self.send_request(node, request, Purpose::History);
         let request = Request::ListInvoices { before: None, limit: RECONNECT_ENTRY_COUNT };
         self.send_request(node, request, Purpose::Invoices);
+    }
+
+    /// Repeats the newest finished payments of the restarted `node`, and reads its newest invoices,
+    /// whoever is in range. A saved payment's request is sometimes sent without its mark.
+    fn ask_again(&mut self, node: NodeId) {
+        let now_us = self.engine.get_now_us();
+        let mut payments = Vec::from_iter((0..).zip(&self.scenario.payments));
+        payments.retain(|(_, it)| {
+            [it.payer, it.payee].contains(&node) && it.time_us.cast_signed() < now_us
+        });
+        payments.sort_by_key(|(_, it)| std::cmp::Reverse(it.time_us));
+        for (index, payment) in payments.into_iter().take(REPEATED_PAYMENT_COUNT) {
+            if payment.payee == node {
+                self.read_payment_invoice(index);
+            } else if let Some(order) = self.clients.orders.get(&index)
+                && self.clients.unfinished.insert((node, index))
+            {
+                let is_saved = order.status == Some(meshpay_history::PaymentStatus::Saved);
+                let is_unmarked = is_saved && index % 4 != 0;
+                self.send_payment(
+                    index,
+                    if is_unmarked { IdUse::Unspecified } else { IdUse::Repeat },
+                );
+            }
+        }
     }
 
     pub(super) fn handle_reply(
