@@ -15,7 +15,7 @@ use super::payee::Payees;
 use super::{Context, Outcome, create_seconds_parser, parse_amount};
 
 const CHECKING_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const CHECKING_TEXT: &str = "A payment may be under way. Do not ask for another yet.";
+const CHECKING_TEXT: &str = "A payment may be under way, or may have arrived before a restart.";
 
 #[derive(clap::Args)]
 pub struct InvoiceArgs {
@@ -28,6 +28,9 @@ pub struct InvoiceArgs {
     /// Seconds until the invoice expires
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = create_seconds_parser())]
     lifetime: u64,
+    /// Finish the sale of this invoice, as after a restart. No wallet pays both
+    #[arg(long, value_name = "ID")]
+    replaces: Option<InvoiceId>,
     /// Also print a QR code
     #[arg(long, conflicts_with = "json")]
     qr: bool,
@@ -41,10 +44,14 @@ pub(super) async fn create_invoice(
     args: InvoiceArgs,
 ) -> anyhow::Result<Outcome> {
     let (memo, lifetime_s) = (args.memo.unwrap_or_default(), Some(args.lifetime));
-    let request = InvoiceRequest { amount_cents: args.amount, memo, lifetime_s, replaces: None };
+    let request =
+        InvoiceRequest { amount_cents: args.amount, memo, lifetime_s, replaces: args.replaces };
     let client = context.create_client(Duration::ZERO)?;
     let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
     let invoice = client.create_invoice(&request).await?;
+    if invoice.status == InvoiceStatus::Paid {
+        return report_invoice(context, &invoice);
+    }
     let limit_cents = info.balance.max_receivable_cents;
     let limit_warning = (args.amount > limit_cents).then(|| {
         let has_reservations = info.balance.reserved_by_payers_cents > 0;
@@ -88,24 +95,39 @@ async fn announce_checking(
     loop {
         tokio::time::sleep(CHECKING_POLL_INTERVAL).await;
         let invoice = client.wait_for_invoice(id, Duration::ZERO).await;
-        if invoice.is_ok_and(|invoice| invoice.status == InvoiceStatus::Checking) {
-            context.printer.print_note(&format!("Checking. {CHECKING_TEXT}"));
+        if let Ok(invoice @ Invoice { status: InvoiceStatus::Checking, .. }) = invoice {
+            context.printer.print_note(&format!(
+                "Checking. {CHECKING_TEXT} {}",
+                describe_replacement(&invoice)
+            ));
             return std::future::pending().await;
         }
+    }
+}
+
+fn describe_replacement(invoice: &Invoice) -> String {
+    match invoice.replacement {
+        Some(id) => format!("Invoice {id} replaces it."),
+        None => format!(
+            "To finish the sale without a second payment, run `meshpay invoice {} --replaces {}`.",
+            format_amount(invoice.amount_cents),
+            invoice.id
+        ),
     }
 }
 
 pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Result<Outcome> {
     let (outcome, advice) = match invoice.status {
         InvoiceStatus::Paid => (Outcome::Success, None),
+        _ if invoice.sale_receipt.is_some() => {
+            (Outcome::Success, Some("The sale is paid, by its earlier invoice."))
+        }
         InvoiceStatus::Expired | InvoiceStatus::Cancelled => (Outcome::Negative, None),
         InvoiceStatus::Open => (Outcome::Undecided, None),
         InvoiceStatus::Checking => (Outcome::Undecided, Some(CHECKING_TEXT)),
         InvoiceStatus::Unknown => (
             Outcome::Undecided,
-            Some(
-                "This wallet cannot tell whether it was paid before a restart. Ask for the receipt.",
-            ),
+            Some("This wallet cannot tell whether it was paid before a restart."),
         ),
     };
     let payees = Payees::load(context)?;
@@ -114,7 +136,12 @@ pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Re
             (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
         let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
         lines.extend(advice.map(str::to_owned).into_iter().chain(describe_memo(&invoice.memo)));
-        if let Some(receipt) = &invoice.receipt {
+        let is_undecided =
+            matches!(invoice.status, InvoiceStatus::Checking | InvoiceStatus::Unknown);
+        lines.extend(
+            (is_undecided || invoice.replacement.is_some()).then(|| describe_replacement(invoice)),
+        );
+        if let Some(receipt) = invoice.receipt.as_ref().or(invoice.sale_receipt.as_ref()) {
             lines.push(format_field("Payer", payees.format_node(receipt.payer_key)));
             lines.push(format_field("Receipt", &receipt.text));
         }

@@ -4,6 +4,7 @@ use rustix::process::Signal;
 
 use crate::browser::Browser;
 use crate::funds::{get_figures, stop_kiosk};
+use crate::network::Node;
 use crate::process::assert_contains;
 use crate::reservations::{start_town_of, trigger_automatic_reservation};
 
@@ -168,4 +169,25 @@ async fn till_keeps_its_sales_through_refunds_reloads_and_other_payments() {
     resident.capture_view("history-refunds").await;
     resident.click_label("Receive").await;
     resident.wait_for_row("0 sales", "0.00").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn restarted_till_says_what_it_waits_for_and_finishes_its_sale() {
+    let mut network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+    let vendor = Browser::open_wallet(&network.nodes[2]).await;
+    vendor.request_payment("3").await;
+    network.nodes[1..].iter_mut().for_each(Node::kill);
+    network.nodes[2].start();
+    vendor.wait_for_text("Checking").await;
+    vendor.capture_view("till-checking").await;
+    vendor.click_label("Show a new code for this sale").await;
+    vendor.wait_for_text("This device has restarted, and waits for channel peer").await;
+    vendor.capture_view("till-waiting").await;
+    network.nodes[1].start();
+    vendor.find_element("//main[.//img][not(.//*[@class='card warning'])]").await;
+    network.nodes[0].run_json(&["pay", &vendor.scan_code("till-replacement").await]);
+    vendor.wait_for_text("The money is yours").await;
+    assert_eq!(get_figures(&network.nodes[2], ["owned_cents"]), [10_300]);
 }

@@ -9,6 +9,7 @@ use meshpay_protocol::FundingLimits;
 use meshpay_runtime::model::{Invoice, InvoiceRequest, InvoiceStatus};
 use serde_json::Value;
 
+use crate::browser::Browser;
 use crate::network::{DEPOSIT_CENTS, Network, Node, get_text};
 use crate::process::{Process, wait_until};
 use crate::reservations::{VENDOR, start_town};
@@ -151,9 +152,37 @@ fn vendor_with_an_old_disk_asks_its_funders_and_no_sale_is_paid_twice() {
     let vendor = &network.nodes[VENDOR];
     invoices.iter().for_each(|(id, _)| vendor.wait_for_payment_status(id, "paid"));
     assert_eq!(get_status(vendor, &replacement.id.to_string()), "cancelled");
+    let shown = vendor.run_json(&["status", &replacement.id.to_string()]);
+    assert_eq!(shown["sale_receipt"]["invoice_id"], invoices[0].0);
+    assert_eq!(
+        vendor.run_json(&["invoice", "3.00", "--replaces", &invoices[0].0])["status"],
+        "paid"
+    );
     wait_for_history(vendor, "lost");
     start_relays(&mut network);
     wait_for_gain(&network.nodes[VENDOR], 700);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn till_with_an_old_disk_learns_from_the_new_code_that_its_sale_is_paid() {
+    let (mut network, _) = start_reserved_town();
+    back_up_store(&mut network.nodes[VENDOR]);
+    wait_for_last_hop(&network.nodes[VENDOR]);
+    kill_relays(&mut network);
+    let till = Browser::open_wallet(&network.nodes[VENDOR]).await;
+    let invoice = till.request_payment("3").await;
+    till.click_label("Channels").await;
+    network.nodes[CUSTOMER].run_json(&["pay", &invoice]);
+    network.nodes[CUSTOMER].kill();
+    restore_store(&mut network.nodes[VENDOR]);
+    network.nodes[VENDOR].start();
+    till.click_label("Receive").await;
+    till.click_label("Show a new code for this sale").await;
+    let replacement = till.scan_code("till-old-disk").await;
+    network.nodes[CUSTOMER].start();
+    network.nodes[CUSTOMER].run(&["pay", &replacement]).expect_error(1, "You paid this");
+    till.wait_for_text("The money is yours").await;
 }
 
 fn wait_for_last_hop(vendor: &Node) {

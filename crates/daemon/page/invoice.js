@@ -1,8 +1,8 @@
 // Shows one invoice at the till, from its QR code to its result.
 
-import { callApi, retryCall, WAIT_QUERY } from "./api.js";
+import { ApiError, callApi, retryCall, WAIT_QUERY } from "./api.js";
 import { createCopyableText, createQrCode } from "./codes.js";
-import { createButton } from "./controls.js";
+import { createButton, createForm } from "./controls.js";
 import {
   createCard,
   createElement,
@@ -17,22 +17,29 @@ import { createBadge } from "./payees.js";
 import { showScreen } from "./screen.js";
 
 const INVOICE_KEY = "invoice";
+/** The last answer for that invoice, for a node that returns with an older store. */
+const COPY_KEY = "invoice-copy";
 /** The invoice whose final status was shown last. */
 const SHOWN_KEY = "shown-invoice";
 export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
+const UNDECIDED_STATUSES = ["checking", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
   open: ["", "", "Waiting for the payment…"],
-  checking: ["pending", "Checking…", "A payment may be under way. Do not ask for another yet."],
+  checking: [
+    "pending",
+    "Checking…",
+    "A payment may be under way, or may have arrived before a restart.",
+  ],
   cancelled: ["failure", "Cancelled", "This request can no longer be paid."],
   unknown: [
     "unknown",
     "Not known",
-    "This wallet cannot tell whether it was paid before a restart. Ask for the receipt.",
+    "This wallet cannot tell whether it was paid before a restart.",
   ],
   paid: ["success", "Paid", "The money is yours."],
-  expired: ["failure", "Expired", "It was not paid, and can no longer be. Make a new one."],
+  expired: ["failure", "Expired", "It was not paid, and can no longer be."],
 };
 
 /**
@@ -79,9 +86,36 @@ function createInvoiceCard(invoice, details) {
     receipt && createRow("From", createBadge(receipt.payer_key, receipt.payer)),
     !invoice.text && createRow("Time", formatTime(invoice.created_at)),
     createText(explanation),
+    UNDECIDED_STATUSES.includes(invoice.status) &&
+      createText("Finish the sale with a new code: a customer who has paid will not pay it again."),
     invoice.text && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
     invoice.text && createCopyableText(invoice.text),
   );
+}
+
+/**
+ * Returns the invoice, with the status `paid` if an earlier invoice has paid its sale.
+ * @param {string} id
+ * @param {string} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<Invoice>}
+ */
+async function loadInvoice(id, query, signal) {
+  try {
+    /** @type {Invoice} */
+    const invoice = await callApi(`/v1/invoices/${id}${query}`, signal);
+    sessionStorage.setItem(COPY_KEY, JSON.stringify(invoice));
+    const receipt = invoice.sale_receipt;
+    return receipt ? { ...invoice, status: "paid", receipt } : invoice;
+  } catch (error) {
+    /** @type {Invoice | null} */
+    const copy = JSON.parse(sessionStorage.getItem(COPY_KEY) ?? "null");
+    const isMissing = error instanceof ApiError && ["unrecorded", "not_found"].includes(error.code);
+    if (!isMissing || copy?.id !== id) {
+      throw error;
+    }
+    return FINAL_STATUSES.includes(copy.status) ? copy : { ...copy, status: "unknown", text: null };
+  }
 }
 
 /**
@@ -98,6 +132,19 @@ export async function followInvoice(root, signal, id, showForm) {
   const leave = () => {
     sessionStorage.removeItem(INVOICE_KEY);
     showForm();
+  };
+  /** @param {string} nextId */
+  const follow = (nextId) =>
+    showScreen((nextRoot, nextSignal) => followInvoice(nextRoot, nextSignal, nextId, showForm));
+  /** @param {Invoice} invoice */
+  const replaceInvoice = async ({ amount_cents, memo, original }) => {
+    /** @type {Invoice} */
+    const next = await callApi("/v1/invoices", signal, {
+      amount_cents,
+      memo,
+      replaces: original ?? id,
+    });
+    follow(next.id);
   };
   let shown = "";
   let isAbandoned = false;
@@ -119,15 +166,19 @@ export async function followInvoice(root, signal, id, showForm) {
     /** @type {Invoice} */
     const invoice = await retryCall(() => callApi(`/v1/invoices/${id}/cancel`, null, {}), signal);
     signal.throwIfAborted();
-    if (["cancelled", "expired", shownStatus].includes(invoice.status)) {
+    if (!invoice.sale_receipt && ["cancelled", "expired", shownStatus].includes(invoice.status)) {
       leave();
     } else {
-      showScreen((nextRoot, nextSignal) => followInvoice(nextRoot, nextSignal, id, showForm));
+      follow(id);
     }
   };
   const refreshInvoice = async () => {
-    /** @type {Invoice} */
-    const invoice = await callApi(`/v1/invoices/${id}${shown && `?${WAIT_QUERY}`}`, signal);
+    const invoice = await loadInvoice(id, shown && `?${WAIT_QUERY}`, signal);
+    // Another tab or the command line has replaced it, so its own status is not the sale's.
+    if (invoice.replacement && invoice.status !== "paid") {
+      follow(invoice.replacement);
+      return "cancelled";
+    }
     /** @type {Info | null} */
     const info = invoice.text ? await callApi("/v1/info", signal) : null;
     const warnings = info ? listWarnings(invoice, info) : [];
@@ -142,6 +193,8 @@ export async function followInvoice(root, signal, id, showForm) {
         setChildren(
           slot,
           card,
+          [...UNDECIDED_STATUSES, "expired"].includes(invoice.status) &&
+            createForm("Show a new code for this sale", () => replaceInvoice(invoice)),
           createButton("New request", isFinal ? leave : () => abandon(invoice.status)),
         );
       }

@@ -66,7 +66,7 @@ async function loadTill(signal) {
     warnings: [...warnings, ...takings.warnings],
     takings,
     invoices: invoices
-      .filter(({ status }) => !FINAL_STATUSES.includes(status))
+      .filter(({ status, replacement }) => !FINAL_STATUSES.includes(status) && !replacement)
       .map(({ id, status, amount_cents, created_at }) => ({
         id,
         status,

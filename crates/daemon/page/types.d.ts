@@ -127,6 +127,9 @@ interface Invoice {
   expires_at: number;
   text: string | null;
   receipt: { payer: string; payer_key: string } | null;
+  sale_receipt: Invoice["receipt"];
+  original: string | null;
+  replacement: string | null;
 }
 
 interface Refund {

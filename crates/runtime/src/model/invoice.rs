@@ -83,6 +83,9 @@ pub struct Invoice {
     /// The invoice that replaces this one.
     #[schema(value_type = Option<String>)]
     pub replacement: Option<InvoiceId>,
+    /// If this replacement is cancelled because an earlier invoice of its sale is paid, the receipt
+    /// of that one. Null in lists.
+    pub sale_receipt: Option<Receipt>,
 }
 
 impl From<api::InvoiceView> for Invoice {
@@ -108,6 +111,7 @@ impl From<api::InvoiceView> for Invoice {
             receipt,
             original: view.links.original,
             replacement: view.links.replacement,
+            sale_receipt: None,
         }
     }
 }

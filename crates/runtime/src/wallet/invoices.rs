@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use meshpay_node::api::{Request, Response, WalletEvent};
-use meshpay_protocol::InvoiceId;
+use meshpay_protocol::{Activity, InvoiceId};
 
 use super::{Answer, Wallet, call_node, check_page_limit};
-use crate::model::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus, WaitQuery};
+use crate::model::{
+    ErrorCode, HistoryQuery, Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus,
+    WaitQuery,
+};
 
 /// How often a waiting request reads its invoice, because not every change has an event.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +32,7 @@ impl Wallet {
             if !matches!(invoice.status, InvoiceStatus::Open | InvoiceStatus::Checking)
                 || deadline <= now
             {
-                return Ok(invoice);
+                return self.add_sale_receipt(invoice).await;
             }
             let wait_for_change = async {
                 while let Some(event) = events.recv().await {
@@ -40,6 +43,36 @@ impl Wallet {
             };
             tokio::time::timeout(POLL_INTERVAL.min(deadline - now), wait_for_change).await.ok();
         }
+    }
+
+    /// Adds to a cancelled replacement the receipt of the invoice that paid its sale, if there is one.
+    async fn add_sale_receipt(&self, mut invoice: Invoice) -> Answer<Invoice> {
+        let mut next = invoice.original.filter(|_| invoice.status == InvoiceStatus::Cancelled);
+        while let Some(id) = next.take().filter(|_| invoice.sale_receipt.is_none()) {
+            match self.handle.call_node(Request::GetInvoice { id }).await {
+                Ok(Response::Invoice(view)) => {
+                    let other = Invoice::from(*view);
+                    (invoice.sale_receipt, next) = (other.receipt, other.replacement);
+                }
+                Ok(other) => unreachable!("expected an invoice, got {other:?}"),
+                // An old store lacks the invoice, but has recorded the receipt that the payer returned.
+                Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
+                    let request =
+                        Request::ListHistory { before: None, limit: HistoryQuery::MAX_LIMIT };
+                    let entries = call_node!(self, request, Response::History);
+                    invoice.sale_receipt = entries.iter().find_map(|entry| match &entry.activity {
+                        Activity::Received { receipt, .. }
+                            if receipt.terms.invoice_id == Some(id) =>
+                        {
+                            Some((&**receipt).into())
+                        }
+                        _ => None,
+                    });
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(invoice)
     }
 
     /// Returns one page of the invoices, newest first.
@@ -58,6 +91,7 @@ impl Wallet {
     /// The answer is `checking` while a payment is under way, which may still pay it. A final status
     /// stays as it is.
     pub async fn cancel_invoice(&self, id: InvoiceId) -> Answer<Invoice> {
-        Ok((*call_node!(self, Request::CancelInvoice { id }, Response::Invoice)).into())
+        let view = call_node!(self, Request::CancelInvoice { id }, Response::Invoice);
+        self.add_sale_receipt((*view).into()).await
     }
 }
