@@ -19,6 +19,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+FUNDS = "100000.00"
 TIMEOUT_S = 150
 
 
@@ -61,8 +62,12 @@ def measure_burst(binary, funder_count, reservation_count, stack):
         processes[home] = start_process("node", "--home", home)
         wait_until(lambda: run_command("status", "--home", home, check=False).returncode == 0)
         address = run_command("address", "--home", home).stdout.strip()
-        run_command("ledger", "fund", *ledger, address, "100000.00")
+        run_command("ledger", "fund", *ledger, address, FUNDS)
         return address
+
+    def open_channel(sender, receiver):
+        run_command("channel", "open", "--home", receiver, addresses[sender], "0.00", "--peer-deposit", FUNDS)
+        run_command("channel", "open", "--home", sender, addresses[receiver], FUNDS)
 
     def send_burst(requests):
         """Makes the API calls while the relay is paused, so that all their messages reach it at once."""
@@ -79,11 +84,9 @@ def measure_burst(binary, funder_count, reservation_count, stack):
     wait_until(lambda: run_command("ledger", "audit", *ledger, check=False).returncode == 0)
     funders = [f"funder{index}" for index in range(funder_count)]
     homes = ["relay", "vendor", *funders]
-    relay, vendor, *_ = pool.map(start_node, range(len(homes)), homes)
-    for home, peer in [("relay", vendor), *((it, relay) for it in funders)]:
-        run_command("channel", "open", "--home", home, peer, "100000.00")
-    for home in ["vendor", "relay", *funders]:
-        run_command("channel", "sync", "--home", home)
+    addresses = dict(zip(homes, pool.map(start_node, range(len(homes)), homes)))
+    open_channel("relay", "vendor")
+    list(pool.map(open_channel, funders, ["relay"] * funder_count))
     wait_until(lambda: sum(it["phase"] == "open" for it in call_api("relay", "channels")) > funder_count)
 
     request = {"target": run_command("address", "--home", "vendor").stdout.strip(), "amount_cents": 100}

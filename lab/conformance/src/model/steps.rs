@@ -146,7 +146,10 @@ impl Search {
         steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
         let visitors = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
         steps.extend(visitors.copied().map(Step::DueVisit));
-        if state.damaged_node.is_some() {
+        // Each refused repeat returns a receipt, so the messages in flight would have no bound.
+        let has_receipt =
+            world.get_packets().iter().any(|it| it.get_kind() == crate::Kind::ReturnedReceipt);
+        if state.damaged_node.is_some() && !has_receipt {
             steps.extend(world.iter_payments().map(Step::Repeat));
         }
     }

@@ -1,5 +1,7 @@
 //! The models of virtual channels. Node 0 funds, node 1 relays and node 2 is the beneficiary.
 
+use meshpay_protocol::state::Operation;
+
 use super::Model;
 use super::steps::Fault::{
     self, Clock, DiskLoss, ForgedAnswers, ForgedPayment, ForgedVouchers, Forgery, Network, Reboot,
@@ -207,7 +209,7 @@ fn list_recovery_models() -> Vec<Model> {
             world.send(answer);
         }),
         // The two ends may have no contact until the beneficiary ends the lock unasked.
-        Model::new("filed-by-funder", 3, 0, &[Reboot, DiskLoss(&[2])])
+        Model::new("filed-by-funder", 3, 1, &[Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {
                 open_and_pay(world);
                 world.pay_by_voucher([0, 2], 7, None);
@@ -247,7 +249,7 @@ fn list_top_up_models() -> Vec<Model> {
                 open_scattered(world);
             })
             .with_script(&[BOTH]),
-        create_model("top-up-dishonest-beneficiary", 2, &[ForgedAnswers(&[0, 2]), Forgery])
+        create_model("top-up-dishonest-beneficiary", 1, &[ForgedAnswers(&[0, 2]), Forgery])
             .with_preparation(|world| {
                 top_up(world);
                 world.set_reachable(2, true);
@@ -255,6 +257,9 @@ fn list_top_up_models() -> Vec<Model> {
                 world.deliver_one(0, Kind::Funder);
                 world.deliver_one(2, Kind::Beneficiary);
                 world.make_dishonest(2);
+                // It ends the second draw's lock without the claim, and may still redeem the first.
+                let end = Operation::End { index: 0, claim: None, reason: None };
+                world.deliver_forged_list([2, 0], crate::Forgery::Concurrent, &[end]);
             }),
     ]
 }
