@@ -32,6 +32,8 @@ use crate::{Frame, Priority};
 pub const MIN_MTU_BYTES: usize = 16;
 /// Larger frames would delay urgent ones for too long.
 const MAX_MTU_BYTES: usize = 2048;
+/// Bounds the estimate from a first, small frame that had to wait.
+const MAX_FRAME_AIRTIME: Duration = Duration::from_millis(200);
 /// A session restarts after every acknowledgement has been outside the window for this long. A
 /// delayed frame must not restart it, because the frames in flight would then restart the next one.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -119,6 +121,7 @@ impl Link {
             + radio.get_max_access_delay();
         self.pacer.path_delay = self.sender.path.get_delay().saturating_sub(link_delay);
         if let Some(sequence) = header.sequence {
+            self.sender.busy_at = now;
             self.receiver.handle_frame(now, sequence, header.is_retransmission, records, output);
         }
         // The two hellos acknowledge each other: an end that lacks one repeats its own. That halves the
@@ -149,6 +152,7 @@ impl Link {
                 self.sender.handle_drained(now, sequence);
             }
         }
+        self.sender.frame_airtime = radio.compute_airtime(self.mtu_bytes).min(MAX_FRAME_AIRTIME);
     }
 
     /// The tier of this link's urgent frames. It yields like bulk traffic while another link of

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT};
 
 use super::estimator::{DelayEstimator, RadioEstimator, RttEstimator};
 use super::scheduler::FrameBody;
@@ -54,6 +54,10 @@ pub(crate) struct Sender {
     timeout_count: u8,
     rtt: RttEstimator,
     pub path: DelayEstimator,
+    /// How long a full frame occupies the link.
+    pub frame_airtime: Duration,
+    /// When the link last carried a data frame, in either direction.
+    pub busy_at: Instant,
 }
 
 impl Sender {
@@ -121,6 +125,7 @@ impl Sender {
 
     /// Starts the timeout of frame `sequence`, which has left the driver's queue.
     pub fn handle_drained(&mut self, now: Instant, sequence: u8) {
+        self.busy_at = now;
         let frame = self.window.get_mut(usize::from(sequence.wrapping_sub(self.base_sequence)));
         if let Some(frame) = frame.filter(|frame| frame.state == State::Queued) {
             frame.state = State::InFlight(now);
@@ -191,17 +196,18 @@ impl Sender {
             State::InFlight(sent_at) => Some(sent_at),
             _ => None,
         });
-        sent_times.min().map(|sent_at| sent_at + self.get_timeout())
+        sent_times.min().map(self.get_deadline_function())
     }
 
     /// Marks overdue frames for retransmission, and stalls the link after `timeout_limit` timeouts.
     pub fn handle_timeout(&mut self, now: Instant, timeout_limit: u8) {
         self.discard_paused_samples(now);
-        let timeout = self.get_timeout();
+        let compute_deadline = self.get_deadline_function();
         let oldest_index =
             usize::from(self.window.front().is_some_and(|frame| frame.state == State::Suspended));
         for (index, frame) in self.window.iter_mut().enumerate() {
-            if !matches!(frame.state, State::InFlight(sent_at) if sent_at + timeout <= now) {
+            if !matches!(frame.state, State::InFlight(sent_at) if compute_deadline(sent_at) <= now)
+            {
                 continue;
             }
             frame.state = State::Due;
@@ -237,8 +243,18 @@ impl Sender {
         if self.is_stalled { 1 } else { WINDOW_FRAME_COUNT }
     }
 
+    /// Maps the time at which a frame left to its deadline. Both directions share the link, so the
+    /// acknowledgement may wait for the frames of both drivers' queues.
+    fn get_deadline_function(&self) -> impl Fn(Instant) -> Instant + use<> {
+        let max_wait = self.frame_airtime * (2 * LINK_QUEUE_FRAME_COUNT) as u32;
+        let (busy_at, timeout) = (self.busy_at, self.get_timeout());
+        let frame_end = busy_at + self.frame_airtime * 5 / 4;
+        move |sent_at| (sent_at + timeout).max(frame_end.min(sent_at + timeout + max_wait))
+    }
+
     fn get_timeout(&self) -> Duration {
-        let timeout = self.rtt.get_timeout();
+        let min_timeout = self.rtt.get_mean().unwrap_or_default() + self.frame_airtime;
+        let timeout = self.rtt.get_timeout().max(min_timeout);
         if !self.is_stalled {
             return timeout;
         }
