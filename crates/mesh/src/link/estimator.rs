@@ -10,6 +10,8 @@ const MIN_TIMEOUT_MARGIN_US: u32 = 20_000;
 const FALSE_ALARM_PROBABILITY: f32 = 0.003;
 /// A longer wait is contention, not the interval at which a radio serves an idle link.
 const MAX_ACCESS_DELAY: Duration = Duration::from_millis(150);
+/// The loss of frames and acknowledgements together from which a duplicate is worth its bytes.
+const HIGH_LOSS_RATE: f32 = 0.04;
 const LOSS_GAIN: f32 = 1.0 / 128.0;
 
 /// A smoothed round-trip time, measured from the moment a frame leaves the link's queue.
@@ -117,6 +119,10 @@ impl RadioEstimator {
 
     pub fn add_loss_sample(&mut self, was_lost: bool) {
         self.loss_rate += (f32::from(was_lost) - self.loss_rate) * LOSS_GAIN;
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.loss_rate >= HIGH_LOSS_RATE
     }
 
     /// How many timeouts in a row, with nothing heard, mark a link as dead.

@@ -26,7 +26,7 @@ pub(crate) use self::table::{LinkChange, LinkTable};
 use crate::wire::WireError;
 use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
 use crate::wire::packet::Packet;
-use crate::{Frame, Priority};
+use crate::{CONGESTED_QUEUE_DELAY, Frame, Priority};
 
 /// The smallest `mtu_bytes` with which a link is used.
 pub const MIN_MTU_BYTES: usize = 16;
@@ -175,10 +175,14 @@ impl Link {
         while let Some(sequence) = self.pacer.pop_overdue(now) {
             self.sender.handle_drained(now, sequence);
         }
-        if self.has_data()
+        // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
+        let may_duplicate = radio.is_lossy()
+            && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY / 4
+            && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
+        if (self.has_data() || may_duplicate)
             && self.pacer.has_data_credit(self.receiver.pending_ack.is_some(), radio)
             && self.pacer.find_pause_end(now, tier).is_none()
-            && let Some(frame) = self.poll_data_frame(now, link)
+            && let Some(frame) = self.poll_data_frame(now, link, may_duplicate)
         {
             return Some(frame);
         }
@@ -190,24 +194,35 @@ impl Link {
         Some(Frame { link, bytes, payment_byte_count })
     }
 
-    fn poll_data_frame(&mut self, now: Instant, link: LinkId) -> Option<Frame> {
+    fn poll_data_frame(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        may_duplicate: bool,
+    ) -> Option<Frame> {
         let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk(now));
         let is_established = self.sender.is_established;
         let has_queued_bulk = self.pacer.has_queued_bulk();
         let sent = match self.sender.start_transmission(!has_queued_bulk) {
             Some(sent) => sent,
-            None if may_send_new => {
+            None => {
                 let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
-                self.sender.push(self.scheduler.build_frame(now, capacity, may_send_bulk)?);
-                self.sender.start_transmission(true)?
+                let build_frame = || self.scheduler.build_frame(now, capacity, may_send_bulk);
+                match may_send_new.then(build_frame).flatten() {
+                    Some(body) => {
+                        self.sender.push(body);
+                        self.sender.start_transmission(true)?
+                    }
+                    None if may_duplicate => self.sender.start_duplicate()?,
+                    None => return None,
+                }
             }
-            None => return None,
         };
         let header = FrameHeader {
             acknowledgement: self.receiver.take_acknowledgement(),
             sequence: Some(sent.sequence),
             session: (!is_established && sent.sequence == 0).then_some(self.session),
-            is_retransmission: sent.transmission_count > 1,
+            is_retransmission: sent.transmission_count > 1 || sent.is_duplicated,
         };
         let body = &sent.body;
         let bytes = header.encode(&body.records);

@@ -45,6 +45,8 @@ pub(crate) struct FrameBody {
     pub packets: Vec<Packet>,
     pub payment_byte_count: usize,
     pub is_bulk: bool,
+    /// Whether it holds a part of a packet that a person waits for.
+    pub is_interactive: bool,
 }
 
 /// An encoded message of which `offset` bytes are already in frames.
@@ -229,6 +231,7 @@ impl Scheduler {
                 let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
                 let bytes = &message.bytes[message.offset..end];
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
+                body.is_interactive |= stream == Stream::Packets(Priority::Lock);
                 if !is_last {
                     message.offset = end;
                     self.partial_messages[index] = Some(Box::new(message));

@@ -37,6 +37,8 @@ pub(crate) struct SentFrame {
     pub sequence: u8,
     pub body: FrameBody,
     pub transmission_count: u8,
+    /// Whether it was sent a second time without a timeout.
+    pub is_duplicated: bool,
     first_sent_at: Option<Instant>,
     state: State,
 }
@@ -84,6 +86,7 @@ impl Sender {
             sequence,
             body,
             transmission_count: 0,
+            is_duplicated: false,
             first_sent_at,
             state,
         });
@@ -101,6 +104,18 @@ impl Sender {
             eligible.find(|f| f.state == State::Due && (may_send_bulk || !f.body.is_bulk))?;
         frame.state = State::Queued;
         frame.transmission_count = frame.transmission_count.saturating_add(1);
+        Some(frame)
+    }
+
+    /// The oldest interactive frame that was sent only once. The caller must hand it to the driver.
+    pub fn start_duplicate(&mut self) -> Option<&SentFrame> {
+        let frame = self.window.iter_mut().find(|frame| {
+            frame.body.is_interactive
+                && !frame.is_duplicated
+                && frame.transmission_count == 1
+                && matches!(frame.state, State::Queued | State::InFlight(_))
+        })?;
+        frame.is_duplicated = true;
         Some(frame)
     }
 
@@ -167,7 +182,9 @@ impl Sender {
             if is_received && frame.state != State::Acknowledged {
                 frame.state = State::Acknowledged;
                 newest_sent_at = frame.first_sent_at;
-                radio.add_loss_sample(frame.transmission_count > 1);
+                if !frame.is_duplicated {
+                    radio.add_loss_sample(frame.transmission_count > 1);
+                }
             }
         }
         if let Some(sent_at) = newest_sent_at.filter(|_| acknowledgement.is_rtt_sample) {
