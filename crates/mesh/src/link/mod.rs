@@ -86,7 +86,7 @@ impl Link {
         radio: &mut RadioEstimator,
         output: &mut Vec<Received>,
     ) -> Result<(), SessionError> {
-        self.pacer.count_bytes(bytes.len());
+        self.pacer.count_bytes(now, bytes.len(), radio);
         let checked = crate::wire::check_length(bytes.len(), MAX_MTU_BYTES);
         let decoded: Result<_, WireError> = checked.and_then(|()| FrameHeader::decode(bytes));
         let (header, records) = match decoded {
@@ -207,7 +207,9 @@ impl Link {
             Some(sent) => sent,
             None => {
                 let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
-                let build_frame = || self.scheduler.build_frame(now, capacity, may_send_bulk);
+                let has_spare_time = self.pacer.find_spare_time(now).is_none();
+                let build_frame =
+                    || self.scheduler.build_frame(now, capacity, may_send_bulk, has_spare_time);
                 match may_send_new.then(build_frame).flatten() {
                     Some(body) => {
                         self.sender.push(body);
@@ -264,9 +266,9 @@ impl Link {
     }
 
     fn get_next_deadline(&self, now: Instant, tier: Tier) -> Option<Instant> {
-        let tiers = [tier, Tier::Bulk].into_iter().filter(|_| self.has_data());
-        let pause_ends = tiers.filter_map(|tier| self.pacer.find_pause_end(now, tier));
-        pause_ends.chain(self.sender.get_next_deadline()).min()
+        let pause_ends = [tier, Tier::Bulk].map(|tier| self.pacer.find_pause_end(now, tier));
+        let ready_times = pause_ends.into_iter().flatten().chain(self.pacer.find_spare_time(now));
+        ready_times.filter(|_| self.has_data()).chain(self.sender.get_next_deadline()).min()
     }
 
     /// Moves every packet that the neighbor may not have read to `output`.

@@ -20,6 +20,11 @@ const BULK_TARGET_DELAY: Duration = Duration::from_millis(25);
 /// The pause between two frames, as a multiple of the delay beyond the target.
 const PAUSE_FACTOR: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// Optional traffic fills a link up to this utilization. Its frames cannot be preempted, so on a full
+/// link they would triple the latency of urgent ones.
+const SPARE_UTILIZATION_PERCENT: u32 = 60;
+/// For this long a link may exceed that utilization.
+const SPARE_BURST_TIME: Duration = Duration::from_millis(250);
 
 /// How a frame competes with the frames of other links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +59,8 @@ pub(super) struct Pacer {
     /// The queueing delay beyond the driver, which is all that a UDP socket shows.
     pub path_delay: Duration,
     data_queued_at: Option<Instant>,
+    /// When a link of [`SPARE_UTILIZATION_PERCENT`] of this one's rate would have carried the same bytes.
+    virtual_idle_at: Instant,
 }
 
 impl Pacer {
@@ -76,7 +83,7 @@ impl Pacer {
         let frame = self.frames.pop_front()?;
         let elapsed = now - frame.queued_at;
         radio.add_airtime_sample(elapsed, frame.byte_count);
-        self.count_bytes(frame.byte_count);
+        self.count_bytes(now, frame.byte_count, radio);
         let byte_count = self.carried_byte_count.wrapping_sub(frame.earlier_byte_count);
         let delay = elapsed.saturating_sub(radio.compute_airtime(byte_count));
         self.driver_delay = delay.saturating_sub(radio.get_max_access_delay());
@@ -93,7 +100,9 @@ impl Pacer {
     }
 
     /// Counts a frame of either direction, since both share the link's rate.
-    pub fn count_bytes(&mut self, byte_count: usize) {
+    pub fn count_bytes(&mut self, now: Instant, byte_count: usize, radio: &RadioEstimator) {
+        let virtual_time = radio.compute_airtime(byte_count) * 100 / SPARE_UTILIZATION_PERCENT;
+        self.virtual_idle_at = (self.virtual_idle_at.max(now) + virtual_time).min(now + MAX_PAUSE);
         self.carried_byte_count = self.carried_byte_count.wrapping_add(byte_count);
     }
 
@@ -122,6 +131,12 @@ impl Pacer {
             _ => true,
         };
         has_slot && radio.compute_airtime(byte_count) < MAX_QUEUED_AIRTIME
+    }
+
+    /// When the link next has time to spare for optional traffic, if that is after `now`.
+    pub fn find_spare_time(&self, now: Instant) -> Option<Instant> {
+        let excess = (self.virtual_idle_at - now).saturating_sub(SPARE_BURST_TIME);
+        (!excess.is_zero()).then(|| now + excess)
     }
 
     /// The end of the pause before the next frame of `tier`, if that is after `now`.

@@ -153,19 +153,21 @@ impl Scheduler {
             && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
-    /// Fills a frame with at most `capacity` bytes of records.
+    /// Fills a frame with at most `capacity` bytes of records. Without `has_spare_time`, `Background` and
+    /// `Upkeep` get only the guaranteed share.
     pub fn build_frame(
         &mut self,
         now: Instant,
         capacity: usize,
         may_send_bulk: bool,
+        has_spare_time: bool,
     ) -> Option<FrameBody> {
         if self.backlog_bits == 0 {
             return None;
         }
         let mut body = FrameBody::default();
         if may_send_bulk && self.is_bulk_share_due() {
-            self.fill_bulk(now, capacity, &mut body);
+            self.fill_bulk(now, capacity, true, &mut body);
         }
         if !body.is_bulk {
             self.fill_urgent(now, capacity, &mut body);
@@ -173,7 +175,7 @@ impl Scheduler {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
             if may_send_bulk && body.payment_byte_count == 0 {
-                self.fill_bulk(now, capacity, &mut body);
+                self.fill_bulk(now, capacity, has_spare_time, &mut body);
             }
         }
         (!body.records.is_empty()).then_some(body)
@@ -198,11 +200,20 @@ impl Scheduler {
         self.fill(now, Stream::Link, capacity, body);
     }
 
-    fn fill_bulk(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
+    fn fill_bulk(
+        &mut self,
+        now: Instant,
+        capacity: usize,
+        has_spare_time: bool,
+        body: &mut FrameBody,
+    ) {
         let is_upkeep_first = self.bulk_frame_count.is_multiple_of(UPKEEP_FRAME_PERIOD);
         for priority in
             is_upkeep_first.then_some(Priority::Upkeep).into_iter().chain(BULK_PRIORITIES)
         {
+            if !has_spare_time && matches!(priority, Priority::Background | Priority::Upkeep) {
+                continue;
+            }
             let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
             body.payment_byte_count += if priority.is_payment() { byte_count } else { 0 };
             body.is_bulk |= byte_count > 0;

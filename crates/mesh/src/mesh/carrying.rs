@@ -35,7 +35,8 @@ impl Mesh {
             }
             packet.destination.kiosk = None;
         }
-        self.replicator.replicate(now, packet);
+        let is_looked_up = packet.progress.lookup_count > 0 || kiosk == Some(self.id);
+        self.replicator.replicate(now, packet, is_looked_up);
         (packet.destination.kiosk, packet.is_replicated_here) = (kiosk, true);
         // An urgent replica may arrive as soon as a live packet would.
         if !packet.is_urgent {

@@ -17,6 +17,11 @@ const BURST_TIME_S: u64 = 300;
 const BASE_NEWS_RATE: Rate = Rate::per_second(10, 1000);
 /// A node that reaches more kiosks sends no news without demand.
 const MAX_BASE_NEWS_KIOSK_COUNT: usize = 10;
+/// A cut of a connected town is usually brief, and ends before a replica would cross it. So after
+/// [`COVERAGE_TIME`] in one, a replica costs this many times its size. The same time without coverage
+/// undoes that.
+const COVERED_COST_FACTOR: u32 = 32;
+const COVERAGE_TIME: Duration = Duration::from_secs(1200);
 const MAX_NEWS_CREDIT_BYTES: i64 = 32_768;
 const DEMAND_TIME: Duration = Duration::from_secs(120);
 const STEADY_DEMAND_LEVEL: f32 = 10.0;
@@ -33,6 +38,9 @@ pub(crate) struct Budget {
     base_news_bucket: TokenBucket,
     /// What the replicas that arrived have paid for. It may be negative.
     news_credit_bytes: i64,
+    /// The time with live routes to most of the town less the time without, up to [`COVERAGE_TIME`].
+    coverage: Duration,
+    coverage_recorded_at: Instant,
 }
 
 impl Budget {
@@ -44,6 +52,8 @@ impl Budget {
             replica_bucket: TokenBucket::default(),
             base_news_bucket: TokenBucket::default(),
             news_credit_bytes: 0,
+            coverage: Duration::ZERO,
+            coverage_recorded_at: now,
         };
         budget.set_scale(1.0);
         // A node sends no news in its first 10 s, in which it may turn out to reach many kiosks.
@@ -70,8 +80,19 @@ impl Budget {
         byte_count as f32 / self.replica_rate.burst_token_count.max(1) as f32
     }
 
+    /// Records whether the node has reached most of the town since the last call.
+    pub fn record_coverage(&mut self, now: Instant, is_covered: bool) {
+        let elapsed = now - std::mem::replace(&mut self.coverage_recorded_at, now);
+        self.coverage = if is_covered {
+            (self.coverage + elapsed).min(COVERAGE_TIME)
+        } else {
+            self.coverage.saturating_sub(elapsed)
+        };
+    }
+
     pub fn spend_on_replica(&mut self, now: Instant, byte_count: usize) {
-        self.replica_bucket.consume(now, self.replica_rate, byte_count);
+        let factor = (COVERED_COST_FACTOR * self.coverage).as_secs() / COVERAGE_TIME.as_secs();
+        self.replica_bucket.consume(now, self.replica_rate, byte_count * factor.max(1) as usize);
     }
 
     /// Whether a node that reaches `kiosk_count` kiosks live may send news.

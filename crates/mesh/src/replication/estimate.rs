@@ -50,6 +50,10 @@ impl Replicator {
     /// Whether a live route probably leads from a phone to `kiosk`, or without one to any kiosk. The
     /// phone knows how many kiosks its home reaches, and takes them to be those with the freshest news.
     pub fn is_probably_live(&self, now: Instant, kiosk: Option<KioskId>) -> bool {
+        // A connected town exchanges little news, so old news says nothing there.
+        if self.is_covered(now) {
+            return true;
+        }
         let now = to_seconds(now);
         let target = kiosk.map(LandmarkId::from_kiosk);
         let age_s = target.map_or(UNKNOWN_AGE_S, |target| self.news.get_age_s(now, target));

@@ -154,6 +154,7 @@ impl Replicator {
         let ages =
             kiosks.map(|(kiosk, link_count)| (kiosk, LINK_AGE_S * Seconds::from(link_count)));
         self.news.set_live_kiosks(to_seconds(now), ages);
+        self.budget.record_coverage(now, self.is_covered(now));
         self.attachment = attachment;
         self.attached_at = match attachment.kiosk_count {
             0 => Seconds::MAX,
@@ -163,8 +164,9 @@ impl Replicator {
     }
 
     /// Starts replicating `packet`, for which this node has no live route, and tags it. A packet
-    /// with a tag continues its replication here.
-    pub fn replicate(&mut self, now: Instant, packet: &mut Packet) {
+    /// with a tag continues its replication here. `is_looked_up` if the kiosks do not know where
+    /// its destination is.
+    pub fn replicate(&mut self, now: Instant, packet: &mut Packet, is_looked_up: bool) {
         let Some(id) = ReplicaId::from_packet(packet) else { return };
         if let Some(replica) = self.store.get_mut(id) {
             (replica.is_routed, replica.is_origin) = (false, true);
@@ -175,7 +177,11 @@ impl Replicator {
             copy.replica.get_or_insert(ReplicaTag { superseded, ..ReplicaTag::INITIAL });
             self.insert(now, id, copy, true);
         }
-        let tag = self.store.get_mut(id).map(|replica| replica.build_tag(to_seconds(now), true));
+        let is_absent = is_looked_up && self.is_covered(now);
+        let tag = self.store.get_mut(id).map(|replica| {
+            replica.is_absent |= is_absent;
+            replica.build_tag(to_seconds(now), true)
+        });
         packet.replica = tag.or(packet.replica);
         schedule_earliest(&mut self.flush_at, now + exchange::URGENT_DELAY);
     }
@@ -256,8 +262,11 @@ impl Replicator {
         has_route: impl Fn(&Packet) -> bool,
     ) -> Vec<Packet> {
         let now_s = to_seconds(now);
+        let is_covered = self.is_covered(now);
         let take = |replica: &mut Replica, is_destination_local: bool| {
+            // The directory reports an absent phone's return, so no other copy needs to ask it.
             let is_due = replica.may_route(now_s, is_destination_local)
+                && (is_destination_local || !(replica.is_absent && is_covered))
                 && replica.expires_at > now
                 && has_route(&replica.packet);
             let copy = is_due.then(|| replica.take_routed_copy(now_s));
@@ -318,6 +327,7 @@ impl Replicator {
                 self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
             }
         }
+        self.budget.record_coverage(now, self.is_covered(now));
         self.stored_count += 1;
         self.store.insert(now, replica);
         self.new_ids.push(id);

@@ -78,7 +78,10 @@ impl Replicator {
                 if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
                     (bits, replica.active_at) = (all_bits, now_s);
                 }
-                if is_live && !std::mem::replace(&mut replica.is_at_kiosk, true) {
+                if is_live
+                    && !(replica.is_absent && holder.is_covered)
+                    && !std::mem::replace(&mut replica.is_at_kiosk, true)
+                {
                     replica.is_handed_up = true;
                     bits |= uplink_bit;
                 }

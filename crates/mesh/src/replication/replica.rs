@@ -140,6 +140,8 @@ pub(crate) struct Replica {
     pub is_routed: bool,
     /// See [`ReplicaTag::is_at_kiosk`].
     pub is_at_kiosk: bool,
+    /// See [`ReplicaTag::is_absent`].
+    pub is_absent: bool,
     /// Whether a phone has offered the replica to its uplink, because no kiosk had it.
     pub is_handed_up: bool,
     /// How often this node has sent a copy on a live route, and when it may send the next.
@@ -183,6 +185,7 @@ impl Replica {
             is_copied: false,
             is_routed: false,
             is_at_kiosk: tag.is_at_kiosk,
+            is_absent: tag.is_absent,
             is_handed_up: false,
             route_count: 0,
             routable_at: now,
@@ -350,6 +353,7 @@ impl Replica {
         ReplicaTag {
             is_routed,
             is_at_kiosk: self.is_at_kiosk,
+            is_absent: self.is_absent,
             is_resolution: self.priority == Priority::Resolve,
             is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
             age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),

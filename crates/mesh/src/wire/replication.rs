@@ -139,8 +139,9 @@ pub struct ReplicaTag {
     pub is_for_hub: bool,
     /// Whether a kiosk that its holder reaches live has had the packet, and has routed it if it could.
     pub is_at_kiosk: bool,
-    /// Whether the packet is of the class `Resolve`. A replica crosses a link in the class `Lock`, so
-    /// that no live resolution waits for the rest of it.
+    /// Whether the kiosks of a connected town have looked for the destination in vain.
+    pub is_absent: bool,
+    /// Whether the packet is of the class `Resolve` on a live route.
     pub is_resolution: bool,
     /// The seconds since the replication began.
     pub age_s: u16,
@@ -159,6 +160,7 @@ const IS_FOR_HUB: u8 = 0x40;
 const IS_AT_KIOSK: u8 = 0x20;
 const HAS_SUPERSEDED: u8 = 0x10;
 const IS_RESOLUTION: u8 = 0x08;
+const IS_ABSENT: u8 = 0x04;
 
 impl ReplicaTag {
     /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
@@ -166,6 +168,7 @@ impl ReplicaTag {
         is_routed: false,
         is_for_hub: false,
         is_at_kiosk: false,
+        is_absent: false,
         is_resolution: false,
         age_s: 0,
         best_age: AgeCode::UNKNOWN,
@@ -179,6 +182,7 @@ impl ReplicaTag {
             encode_flag(self.is_routed, IS_ROUTED)
                 | encode_flag(self.is_for_hub, IS_FOR_HUB)
                 | encode_flag(self.is_at_kiosk, IS_AT_KIOSK)
+                | encode_flag(self.is_absent, IS_ABSENT)
                 | encode_flag(self.is_resolution, IS_RESOLUTION)
                 | encode_flag(self.superseded.is_some(), HAS_SUPERSEDED),
         );
@@ -194,6 +198,7 @@ impl ReplicaTag {
             is_routed: flags & IS_ROUTED != 0,
             is_for_hub: flags & IS_FOR_HUB != 0,
             is_at_kiosk: flags & IS_AT_KIOSK != 0,
+            is_absent: flags & IS_ABSENT != 0,
             is_resolution: flags & IS_RESOLUTION != 0,
             age_s: input.try_get_u16()?,
             best_age: AgeCode(input.try_get_u8()?),
