@@ -1,9 +1,10 @@
 //! Which locks a node offers. No clock may refund a signed lock, so a lock is signed only where it
 //! is likely to arrive in time; until then it can be released at once.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Address, Instant};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{Admission, LockOffer, ReleaseCause};
 use meshpay_routing::{MAX_INTERACTIVE_TIMEOUT, PathEstimate, Radio};
@@ -24,12 +25,20 @@ const MAX_FUNDING_DELAY: Duration = Duration::from_secs(1800);
 
 /// Judges locks by what the mesh knows now.
 pub(crate) struct Policy<'a> {
-    pub mesh: &'a Mesh,
-    pub now: Instant,
+    mesh: &'a Mesh,
+    now: Instant,
+    /// The peers for whose resume a lock waits.
+    pub awaited_peers: RefCell<Vec<Address>>,
+}
+
+impl<'a> Policy<'a> {
+    pub fn new(mesh: &'a Mesh, now: Instant) -> Self {
+        Self { mesh, now, awaited_peers: RefCell::default() }
+    }
 }
 
 impl Admission for Policy<'_> {
-    fn is_reachable(&self, peer: meshpay_base::Address) -> bool {
+    fn is_reachable(&self, peer: Address) -> bool {
         matches!(
             self.mesh.estimate_path(self.now, peer, None),
             meshpay_mesh::PathEstimate::Live { .. }
@@ -48,6 +57,7 @@ impl Admission for Policy<'_> {
     }
 
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
+        self.awaited_peers.borrow_mut().extend((!offer.is_resumed).then_some(offer.peer));
         let radio = MeshRadio { mesh: self.mesh, now: self.now };
         let delay = match radio.estimate_path(offer.peer) {
             // The router has judged the whole route, and may know better from a probe.
@@ -75,7 +85,6 @@ fn compute_queue_timeout(offer: &LockOffer, carry_delay: Duration) -> Option<Dur
 
 #[cfg(test)]
 mod tests {
-    use meshpay_base::Address;
     use meshpay_protocol::Amount;
 
     use super::*;

@@ -57,6 +57,7 @@ pub struct Node {
     key_waiters: KeyWaiters<Step>,
     probes: Probes,
     retransmitter: Retransmitter,
+    booted_at: Instant,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
     links: BTreeSet<LinkId>,
@@ -110,7 +111,7 @@ impl Node {
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };
-        let admission = &Policy { mesh: &mesh, now: now.monotonic };
+        let admission = &Policy::new(&mesh, now.monotonic);
         let context = Context { now, store, admission };
         let engine = Engine::boot(
             context,
@@ -139,6 +140,7 @@ impl Node {
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),
             retransmitter: Retransmitter::default(),
+            booted_at: now.monotonic,
             delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
             challenge_limit: ChallengeLimit::default(),
             links: BTreeSet::new(),
@@ -284,8 +286,12 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, Context<'_>) -> T,
     ) -> T {
-        let admission = &Policy { mesh: &self.mesh, now: now.monotonic };
-        call(&mut self.engine, Context { now, store, admission })
+        let admission = &Policy::new(&self.mesh, now.monotonic);
+        let result = call(&mut self.engine, Context { now, store, admission });
+        for peer in admission.awaited_peers.take() {
+            self.retransmitter.expedite_resume(now.monotonic, peer);
+        }
+        result
     }
 
     /// Emits `output` once everything that it can reveal is durable.

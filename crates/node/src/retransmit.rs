@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_mesh::{Locator, Mesh, PathEstimate, Spread};
 use meshpay_protocol::Topic;
 
@@ -17,9 +17,9 @@ const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
 /// The latency that is assumed toward a node of unknown position.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
-/// The most latency that is assumed toward a neighbor. The measured one covers all links, and a repeat
-/// replaces a message that is still queued for the neighbor, so it adds no congestion.
-const MAX_NEIGHBOR_LATENCY: Duration = Duration::from_millis(60);
+/// The resumes of idle channels that start per second after a boot. Thousands at once would fill the
+/// radio for half a minute.
+const RESUME_RATE: Rate = Rate::per_second(40, 100);
 /// The bounds on the timeout of a message that is replicated. A repeat costs hundreds of copies, and
 /// the mesh reports a live path that returns.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
@@ -43,6 +43,8 @@ pub enum Path {
     Live(Duration),
     /// By replication, with this delay.
     Carried(Duration),
+    /// At once or not at all.
+    LiveOnly,
 }
 
 impl Path {
@@ -53,12 +55,12 @@ impl Path {
         receiver: Address,
         locator: Option<Locator>,
     ) -> Self {
+        let queue_delay = mesh.get_queue_delay(now, receiver) / QUEUEING_FACTOR;
         match mesh.estimate_path(now, receiver, locator) {
-            PathEstimate::Live { latency, hop_count: 0 | 1 } => {
-                Self::Live(latency.min(MAX_NEIGHBOR_LATENCY))
-            }
-            PathEstimate::Live { latency, .. } => Self::Live(latency),
-            PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY),
+            // A link retransmits by itself, and a repeat replaces an original that is still queued.
+            PathEstimate::Live { hop_count: 0 | 1, .. } => Self::Live(Duration::ZERO),
+            PathEstimate::Live { latency, .. } => Self::Live(latency + queue_delay),
+            PathEstimate::Unknown => Self::Live(DEFAULT_LATENCY + queue_delay),
             PathEstimate::Unreachable => Self::Carried(
                 mesh.estimate_carry_delay(now, receiver, locator).unwrap_or(DEFAULT_CARRY_DELAY),
             ),
@@ -73,6 +75,7 @@ impl Path {
                 let first = (MIN_TIMEOUT + queueing_delay).max(4 * latency);
                 first.saturating_mul(1 << retry_count.min(8)).min(MAX_TIMEOUT)
             }
+            Self::LiveOnly => Self::Live(DEFAULT_LATENCY).compute_timeout(retry_count),
             Self::Carried(delay) => {
                 let first = MIN_CARRIED_TIMEOUT + delay * CARRY_DELAYS_PER_TIMEOUT;
                 first.saturating_mul(1 + retry_count.min(16)).min(MAX_CARRIED_TIMEOUT)
@@ -91,6 +94,7 @@ pub(crate) struct Retransmitter {
     /// Includes every receiver with a carried message. Every live message would otherwise visit all
     /// timers of its sender, of which a busy payer has thousands.
     carried_receivers: BTreeSet<Address>,
+    resume_bucket: TokenBucket,
 }
 
 #[derive(Debug)]
@@ -104,6 +108,7 @@ struct Timer {
     backoff_count: u32,
     /// Whether the message has no live route.
     is_carried: bool,
+    may_be_carried: bool,
     /// The carried transmissions that timed out.
     loss_count: usize,
 }
@@ -132,12 +137,39 @@ impl Retransmitter {
                 backoff_count,
                 loss_count,
                 is_carried: matches!(path, Path::Carried(_)),
+                may_be_carried: !matches!(path, Path::LiveOnly),
             },
         );
         self.by_deadline.insert((deadline, topic));
         self.by_receiver.entry(receiver).or_default().insert(topic);
         self.record_path(receiver, path);
         (retry_count, select_spread(loss_count))
+    }
+
+    /// Returns whether the first message of an idle channel's resume must wait for its turn. Its timer
+    /// then sends it, unless a lock or a contact brings that forward.
+    pub fn defer_resume(&mut self, now: Instant, topic: Topic, receiver: Address) -> bool {
+        if self.timers.contains_key(&topic) {
+            return false;
+        }
+        let ready_at = self.resume_bucket.get_ready_time(RESUME_RATE);
+        self.resume_bucket.consume(now, RESUME_RATE, 1);
+        if ready_at > now {
+            self.handle_send(now, topic, receiver, Path::LiveOnly);
+            self.move_deadlines(
+                receiver,
+                |timer, old| if timer.may_be_carried { old } else { ready_at },
+            );
+        }
+        ready_at > now
+    }
+
+    /// Brings forward a resume with `receiver` that is not being carried, since a lock waits for it.
+    pub fn expedite_resume(&mut self, now: Instant, receiver: Address) {
+        self.move_deadlines(receiver, |timer, deadline| {
+            let earliest = now.max(timer.sent_at + MIN_TIMEOUT);
+            if timer.may_be_carried { deadline } else { deadline.min(earliest) }
+        });
     }
 
     /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
@@ -168,6 +200,9 @@ impl Retransmitter {
     pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
         self.record_path(receiver, path);
         self.move_deadlines(receiver, |timer, deadline| {
+            if !timer.may_be_carried {
+                return deadline;
+            }
             timer.is_carried |= matches!(path, Path::Carried(_));
             deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
         });
@@ -276,6 +311,30 @@ mod tests {
             retransmitter.handle_live_message(at_ms(9000), RECEIVER);
             assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
         }
+    }
+
+    #[test]
+    fn resumes_beyond_the_burst_wait_for_their_turn_or_for_a_lock() {
+        let mut retransmitter = Retransmitter::default();
+        let peers = Vec::from_iter((0..=255).map(|index| Address([index; 6])));
+        let mut defer = |peer: &&Address| {
+            retransmitter.defer_resume(at_ms(0), Topic::ChannelQuery(**peer), **peer)
+        };
+        assert_eq!(peers.iter().filter(&mut defer).count(), 156);
+        assert!(!defer(&&peers[255]), "a repeat was deferred");
+        retransmitter.expedite_resume(at_ms(2000), peers[255]);
+        let expired =
+            Vec::from_iter(std::iter::from_fn(|| retransmitter.poll_expired(at_ms(2000))));
+        assert_eq!(expired.len(), 81);
+        assert!(expired.contains(&Topic::ChannelQuery(peers[255])));
+    }
+
+    #[test]
+    fn a_message_that_is_never_carried_keeps_its_timeout() {
+        let mut retransmitter = Retransmitter::default();
+        retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, Path::LiveOnly);
+        retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
+        assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(4000)));
     }
 
     #[test]

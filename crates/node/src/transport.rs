@@ -408,6 +408,8 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         {
             Some(1)
         }
+        // Equal challenges have one effect, and those for different boots must all arrive.
+        Message::Handshake(handshake) => derive(&encode(&(handshake.token, handshake.echo))),
         Message::Funder(message) => derive(&message.condition.id.0),
         Message::Beneficiary(message) => derive(&message.condition.id.0),
         Message::Accept { hash, .. } | Message::Abort { hash, .. } => derive(&hash.0),

@@ -1,8 +1,9 @@
 //! Passes messages between the mesh and the engine or the router.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Now};
+use meshpay_base::{Address, Instant, NodeKind, Now};
 use meshpay_mesh::PathEstimate;
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
 use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError, Topic};
@@ -19,6 +20,10 @@ enum Sender {
     OfAdvice(NodeKey),
     Unproven,
 }
+
+/// For this long after a boot, a resume is not replicated. When a whole town starts at once, it has no
+/// routes yet, and the replicas of all its resumes would fill the radio for minutes.
+const STARTUP_TIME: Duration = Duration::from_secs(45);
 
 impl Node {
     pub(super) fn handle_mesh_event(
@@ -171,13 +176,36 @@ impl Node {
         Ok(sender)
     }
 
+    /// Whether `peer` is a phone whose channel has no lock and no pending list.
+    fn is_idle_phone(&self, peer: Address) -> bool {
+        self.engine.get_channel_with(peer).is_some_and(|channel| {
+            channel.peer_kind == NodeKind::Phone
+                && channel.locks.is_empty()
+                && channel.funding.lock_count == 0
+                && !channel.is_pending
+        })
+    }
+
     pub(super) fn send(&mut self, now: Instant, outgoing: &Outgoing) {
         if !self.challenge_limit.admit(now, outgoing) {
             return;
         }
         let receiver = outgoing.receiver;
+        let is_live_only = matches!(outgoing.message, Message::Handshake(_))
+            && now - self.booted_at < STARTUP_TIME;
+        if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
+            && handshake.token.is_none()
+            && self.is_idle_phone(receiver)
+            && self.retransmitter.defer_resume(now, topic, receiver)
+        {
+            return;
+        }
         let (retry_count, spread) = outgoing.topic.map_or_else(Default::default, |topic| {
-            let path = Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator));
+            let path = if is_live_only {
+                Path::LiveOnly
+            } else {
+                Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator))
+            };
             self.retransmitter.handle_send(now, topic, receiver, path)
         });
         if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
@@ -186,7 +214,10 @@ impl Node {
             self.transport.remember_key(receiver, key);
         }
         self.transport.record_urgency(now, receiver, &outgoing.message);
-        let Some(message) = self.transport.pack(now, outgoing, retry_count, spread) else { return };
+        let Some(mut message) = self.transport.pack(now, outgoing, retry_count, spread) else {
+            return;
+        };
+        message.carry.take_if(|_| is_live_only);
         let (is_tunneled, packed) = match outgoing.receiver_key {
             Some(key) if !is_channel_message(&outgoing.message) => (
                 self.tunnel_message(now, (&outgoing.message, &key), &message),

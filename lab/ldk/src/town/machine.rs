@@ -128,7 +128,7 @@ impl Machine {
                 None,
             ) {
                 DeliveryPath::Carried(delay) => delay.as_millis() as u32,
-                DeliveryPath::Live(_) => 0,
+                DeliveryPath::Live(_) | DeliveryPath::LiveOnly => 0,
             },
         });
         Some(views.collect())
