@@ -152,8 +152,8 @@ impl Retransmitter {
         if self.timers.contains_key(&topic) {
             return false;
         }
-        let ready_at = self.resume_bucket.get_ready_time(RESUME_RATE);
         self.resume_bucket.consume(now, RESUME_RATE, 1);
+        let ready_at = self.resume_bucket.get_ready_time(RESUME_RATE);
         if ready_at > now {
             self.handle_send(now, topic, receiver, Path::LiveOnly);
             self.move_deadlines(

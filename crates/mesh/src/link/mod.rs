@@ -177,6 +177,7 @@ impl Link {
         }
         // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
         let may_duplicate = radio.is_lossy()
+            && self.scheduler.is_empty()
             && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY / 4
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
         if (self.has_data() || may_duplicate)
