@@ -60,6 +60,8 @@ pub(crate) struct Sender {
     pub frame_airtime: Duration,
     /// When the link last carried a data frame, in either direction.
     pub busy_at: Instant,
+    /// When the latest acknowledged frame left. An earlier one's acknowledgement is not merely queued.
+    acknowledged_sent_at: Instant,
 }
 
 impl Sender {
@@ -180,6 +182,9 @@ impl Sender {
         for (index, frame) in self.window.iter_mut().enumerate() {
             let is_received = index < read_count || selective_bits >> index & 1 != 0;
             if is_received && frame.state != State::Acknowledged {
+                if let State::InFlight(sent_at) = frame.state {
+                    self.acknowledged_sent_at = self.acknowledged_sent_at.max(sent_at);
+                }
                 frame.state = State::Acknowledged;
                 newest_sent_at = frame.first_sent_at;
                 if !frame.is_duplicated {
@@ -266,7 +271,11 @@ impl Sender {
         let max_wait = self.frame_airtime * (2 * LINK_QUEUE_FRAME_COUNT) as u32;
         let (busy_at, timeout) = (self.busy_at, self.get_timeout());
         let frame_end = busy_at + self.frame_airtime * 5 / 4;
-        move |sent_at| (sent_at + timeout).max(frame_end.min(sent_at + timeout + max_wait))
+        let acknowledged_sent_at = self.acknowledged_sent_at;
+        move |sent_at| match sent_at + timeout {
+            deadline if sent_at < acknowledged_sent_at => deadline,
+            deadline => frame_end.clamp(deadline, deadline + max_wait),
+        }
     }
 
     fn get_timeout(&self) -> Duration {
