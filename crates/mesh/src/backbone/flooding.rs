@@ -132,10 +132,16 @@ impl Backbone {
         (lacks_records && !is_reply && !is_summary_due).then(|| self.build_summary(sender, true))
     }
 
-    /// The records worth sending to `receiver`: its own, and those of reachable kiosks.
+    /// The records worth sending to `receiver`: its own, and those of reachable kiosks. An advertised
+    /// edge counts even if its link has just stalled, or those behind it would wait for the next summary.
     fn iter_shared_sequences(&self, receiver: KioskId) -> impl Iterator<Item = (KioskId, u16)> {
-        let is_shared =
-            move |kiosk| kiosk == receiver || self.map.get_distance(&self.tree, kiosk).is_some();
+        let advertised_tree = self.map.compute_town_tree(self.map.iter_own_edges());
+        let is_shared = move |kiosk| {
+            kiosk == receiver
+                || [&self.tree, &advertised_tree]
+                    .iter()
+                    .any(|tree| self.map.get_distance(tree, kiosk).is_some())
+        };
         self.map.iter_sequences().filter(move |(kiosk, _)| is_shared(*kiosk))
     }
 
