@@ -45,7 +45,7 @@ pub(crate) struct FrameBody {
     pub packets: Vec<Packet>,
     pub payment_byte_count: usize,
     pub is_bulk: bool,
-    /// Whether it holds a part of a packet that a person waits for.
+    /// Whether it holds a part of a packet that a person may wait for.
     pub is_interactive: bool,
 }
 
@@ -242,7 +242,9 @@ impl Scheduler {
                 let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
                 let bytes = &message.bytes[message.offset..end];
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
-                body.is_interactive |= stream == Stream::Packets(Priority::Lock);
+                body.is_interactive |= message.packet.as_ref().is_some_and(|packet| {
+                    packet.priority <= Priority::Discovery && !packet.is_control
+                });
                 if !is_last {
                     message.offset = end;
                     self.partial_messages[index] = Some(Box::new(message));
