@@ -153,7 +153,11 @@ impl Backbone {
         self.tree_stale_since = Some(now);
         self.update_tree(now, Duration::ZERO);
         self.schedule_review(now + ADJACENCY_REVIEW_DELAY);
-        if self.adjacencies.iter_live().any(|entry| entry.summary_at <= now) {
+        if self
+            .adjacencies
+            .iter_live()
+            .any(|entry| entry.summary_at <= now || !entry.pending_records.is_empty())
+        {
             self.schedule_flush(now + ADJACENCY_REVIEW_DELAY);
         }
         true
