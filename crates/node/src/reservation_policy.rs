@@ -262,7 +262,10 @@ impl ReservationPolicy {
             (ended_at - purchase.started_at, coverage == Coverage::Connected);
         let is_slow =
             duration >= SLOW_PURCHASE_TIME && !(purchase.lacked_liquidity && is_connected);
-        if outcome == Outcome::PaidByRoute || outcome == Outcome::Failed && is_slow {
+        // In a connected town, a timeout is usually due to an empty channel or an absent payee.
+        let is_radio_failure =
+            outcome == Outcome::Failed && is_slow && !is_connected && !purchase.lacked_liquidity;
+        if outcome == Outcome::PaidByRoute || is_radio_failure {
             history.record_speed(time, is_slow);
         }
         match outcome {
@@ -274,11 +277,16 @@ impl ReservationPolicy {
                 if coverage == Coverage::Partitioned || duration >= CARRIED_PURCHASE_TIME =>
             {
                 let address = purchase.payee.key.to_address();
-                history.get_rank(address).0 > 1 || self.advertisers.contains(&address)
+                history.may_be_slow(time)
+                    && (history.get_rank(address).0 > 1 || self.advertisers.contains(&address))
             }
             Outcome::PaidByRoute => is_slow || history.is_often_slow(time),
             Outcome::PaidByVoucher { is_automatic } => {
-                is_automatic && !is_connected || history.has_recent_slow_purchase(time)
+                if is_connected {
+                    history.is_often_slow(time)
+                } else {
+                    is_automatic || history.has_recent_slow_purchase(time)
+                }
             }
             Outcome::Failed => false,
         }
@@ -288,6 +296,7 @@ impl ReservationPolicy {
     fn handle_advert(
         &mut self,
         time: Timestamp,
+        coverage: Coverage,
         advert: Advert,
         get_funds: impl FnOnce() -> Funds,
     ) -> Vec<Action> {
@@ -296,6 +305,7 @@ impl ReservationPolicy {
         self.advertisers.push_front(address);
         if !self.is_enabled()
             || !(self.options.reserve_ahead && advert.has_room || history.has_paid(address))
+            || coverage == Coverage::Connected && !history.is_often_slow(time)
             || !history.is_ready_for_advert(time, address)
         {
             return Vec::new();

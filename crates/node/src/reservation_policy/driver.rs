@@ -278,7 +278,9 @@ impl Node {
                     && self.mesh.iter_neighbors().any(|(address, _)| address == source)
                 {
                     let get_funds = || measure_funds(&self.engine, &self.reservations, time);
-                    let actions = self.policy_driver.policy.handle_advert(time, advert, get_funds);
+                    let coverage = self.estimate_coverage(instant);
+                    let actions =
+                        self.policy_driver.policy.handle_advert(time, coverage, advert, get_funds);
                     self.apply_actions(now, store, actions);
                 }
             }
@@ -319,13 +321,7 @@ impl Node {
         self.apply_actions(now, store, actions);
         while is_due(self.policy_driver.policy.get_next_deadline()) {
             let get_funds = || measure_funds(&self.engine, &self.reservations, time);
-            let coverage = if self.mesh.is_partitioned(instant) {
-                Coverage::Partitioned
-            } else if self.mesh.get_reachable_kiosk_count() >= MIN_CONNECTED_KIOSK_COUNT {
-                Coverage::Connected
-            } else {
-                Coverage::Unknown
-            };
+            let coverage = self.estimate_coverage(instant);
             let actions =
                 self.policy_driver.policy.handle_timeout((instant, time), coverage, get_funds);
             self.apply_actions(now, store, actions);
@@ -357,6 +353,16 @@ impl Node {
     ) {
         let radio = MeshRadio { mesh: &self.mesh, now };
         self.pathfinder.start_search(&radio, SearchSubject::Payment(id), request);
+    }
+
+    fn estimate_coverage(&self, now: Instant) -> Coverage {
+        if self.mesh.is_partitioned(now) {
+            Coverage::Partitioned
+        } else if self.mesh.get_reachable_kiosk_count() >= MIN_CONNECTED_KIOSK_COUNT {
+            Coverage::Connected
+        } else {
+            Coverage::Unknown
+        }
     }
 
     /// A preparation continues only while the internet is up.

@@ -26,7 +26,7 @@ const SALE_HALF_LIFE: Duration = Duration::from_secs(86_400);
 /// One slow purchase has this weight after two half-lives.
 const MIN_RECENT_SLOW_WEIGHT: f32 = 0.25;
 /// Purchases are often slow if more than one recent one was, and at least this share of them.
-const MIN_SLOW_SHARE: f32 = 0.2;
+const MIN_SLOW_SHARE: f32 = 0.3;
 /// After an attempt, a vendor's adverts are ignored for this long. It doubles with each attempt
 /// since the last purchase there.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2 * 3600);
@@ -217,7 +217,7 @@ impl PurchaseHistory {
     }
 
     /// Whether the recent purchases, and one slow one that the doubt counts as, were often slow.
-    fn may_be_slow(&self, time: Timestamp) -> bool {
+    pub fn may_be_slow(&self, time: Timestamp) -> bool {
         let [slow_weight, weight] = [self.slow_purchases, self.routed_purchases]
             .map(|count| count.get_weight(time, SPEED_HALF_LIFE) + 1.0);
         slow_weight >= MIN_SLOW_SHARE * weight

@@ -162,7 +162,8 @@ impl Wallet {
             },
             self.get_funds(),
         );
-        let actions = self.policy.handle_advert(self.get_times().1, advert, || funds);
+        let actions =
+            self.policy.handle_advert(self.get_times().1, self.coverage, advert, || funds);
         self.apply_actions(actions);
     }
 
@@ -357,7 +358,8 @@ fn budget_counts_the_users_reservations_and_strangers_get_half_of_it() {
 #[test]
 fn adverts_are_ignored_after_fast_purchases_by_a_vendor_and_when_turned_off() {
     type Preparation = fn(&mut Wallet);
-    let cases: [(Preparation, usize); 5] = [
+    let cases: [(Preparation, usize); 6] = [
+        (|wallet| wallet.coverage = Coverage::Connected, 0),
         (|_| {}, 1),
         (|wallet| (0..5).for_each(|_| wallet.buy(2, PRICE, Route::Fast)), 0),
         (|wallet| wallet.policy.record.history.record_sale(START, PRICE), 0),
@@ -478,7 +480,7 @@ fn busy_vendor_advertises_if_it_is_partitioned_or_its_customers_reserve() {
 fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advertiser() {
     let mut wallet = Wallet { coverage: Coverage::Partitioned, ..Wallet::new(100_000) };
     let (advert, funds) = (create_listing((1, 0, false)).advert, wallet.get_funds());
-    assert_eq!(wallet.policy.handle_advert(START, advert, || funds), []);
+    assert_eq!(wallet.policy.handle_advert(START, wallet.coverage, advert, || funds), []);
     [1, 2, 3, 3].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
     assert_eq!(wallet.list_remainders(), [(1, 1200), (3, 1400)]);
 }

@@ -242,6 +242,11 @@ fn list_top_up_models() -> Vec<Model> {
             PayByVoucher([0, 2], 1),
             CloseReservation(0),
         ]),
+        // The first payment takes the funding lock along, and the second may displace it.
+        Model::new("funding-waits-for-payments", 3, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(|world| world.set_reachable(1, false))
+            .with_script(&[Reserve(PATH, 100)])
+            .with_script(&[Pay(&[1, 2], 5), Pay(&[1, 2], 950)]),
         create_model("top-up-disk", 1, &[Reboot, DiskLoss(&[0, 2])])
             .with_channels(&[[0, 1], [1, 2]])
             .with_preparation(|world| {
