@@ -24,11 +24,6 @@ commits, which is already over. Where messages are carried, each one also costs 
 ## What vouchers take away
 
 A node verifies that its store is the newest by its channel peers, who hold its newest signature (S10). A voucher
-leaves no such trace until it is redeemed. So with a virtual channel from before the boot:
-
-- a funder does not fail a `recovering` payment to that payee on its own, and does not claim that an unknown payment id had
-  no effect;
-- a beneficiary shows an invoice that was open at the boot as `unknown`, not as `expired`.
-
-The first design showed `expired`. It is wrong for a vendor that restores a backup from between the invoice and its
-voucher, and no node can tell that from a reboot without hearing from every funder.
+leaves no such trace until it is redeemed. The first design showed an invoice of an earlier boot as `expired`, which is wrong for
+a vendor that restores a backup from between the invoice and its voucher. The second showed `unknown` for good. Now
+[each end asks the other](vouchers-after-a-boot.md).
