@@ -177,11 +177,6 @@ impl Checker {
                 }
             }
         }
-        for lock in &run.funding_locks {
-            // Without the funder's event, any receiver may be the beneficiary.
-            let is_route_unknown = run.reservations[lock.reservation_index].route.is_empty();
-            run.nodes[lock.nodes[1] as usize].is_beneficiary |= is_route_unknown;
-        }
         for lock in &run.locks {
             for node in lock.get_nodes() {
                 let [sign_times, close_times] = &mut run.nodes[node as usize].lock_times;

@@ -214,8 +214,6 @@ impl Run {
 pub(crate) struct Node {
     pub public_key: Option<PublicKey>,
     pub is_dishonest: bool,
-    /// Whether a funder has started a virtual channel to it.
-    pub is_beneficiary: bool,
     pub channel_indices: Vec<usize>,
     /// From each power loss to its restart; disjoint and sorted.
     pub outages: Vec<(Time, Time)>,

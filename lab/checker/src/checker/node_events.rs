@@ -29,9 +29,6 @@ impl Checker {
             }
             NodeEvent::Reservation { reservation, ref route, capacity, fee } => {
                 let route = self.resolve_route(route);
-                if let Some(&beneficiary) = route.last() {
-                    self.get_node_mut(beneficiary)?.is_beneficiary = true;
-                }
                 let index = funding::get_reservation_index(&mut self.run, reservation, time);
                 let reservation = &mut self.run.reservations[index];
                 (reservation.funder, reservation.route) = (Some(node), route);

@@ -38,10 +38,9 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
                 && !has_lost_disk(time, next_time)
         },
     );
-    // Only the channel peers can tell a restarted payee that its disk is current, and a voucher
-    // leaves no trace on a channel.
+    // Only the channel peers can tell a restarted payee that its disk is current.
     let payee = run.get_node(request.payee);
-    let is_verifiable = !payee.is_beneficiary && run.has_cooperative_channels(request.payee);
+    let is_verifiable = run.has_cooperative_channels(request.payee);
     let is_guessed = statuses.iter().any(|&(time, status)| {
         let has_restarted =
             payee.find_outage(creation_time).is_some_and(|(start, _)| start <= time);
@@ -58,7 +57,7 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
         Some("changed a final status, with the payee's disk intact")
     } else if is_guessed {
         Some("is unknown to a payee that could know")
-    } else if is_settled && last_status == Checking {
+    } else if is_settled && last_status == Checking && !run.has_absent_funder(request.payee) {
         Some("is still being checked after the drain")
     } else if is_settled
         && is_paid
@@ -72,6 +71,18 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
 }
 
 impl Run {
+    /// Returns whether a reservation at `node` is still open, and its funder is not cooperative. After a
+    /// boot, only that funder can tell whether it has paid an invoice (V15).
+    fn has_absent_funder(&self, node: NodeId) -> bool {
+        self.funding_locks.iter().filter(|lock| lock.nodes[1] == node && lock.is_open()).any(
+            |lock| {
+                let reservation = &self.reservations[lock.reservation_index];
+                reservation.get_beneficiary().is_none_or(|beneficiary| beneficiary == node)
+                    && reservation.funder.is_none_or(|funder| !self.is_cooperative(funder))
+            },
+        )
+    }
+
     /// Returns whether every channel of `node` is cooperative. After a boot, an invoice is checked
     /// until all of them have resumed.
     fn has_cooperative_channels(&self, node: NodeId) -> bool {
