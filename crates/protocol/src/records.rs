@@ -138,9 +138,9 @@ pub enum InvoiceState {
     /// Cancelled, but a lock may still pay it.
     Cancelling,
     /// Nothing can pay it.
-    Expired,
+    Expired(UnpaidWitness),
     /// Nothing can pay it.
-    Cancelled,
+    Cancelled(UnpaidWitness),
     /// The store that held it was old.
     Unknown,
 }

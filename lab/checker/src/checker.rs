@@ -185,7 +185,7 @@ impl Checker {
             }
         }
         run.nodes.iter_mut().for_each(|node| node.lock_times[1].sort_unstable());
-        let verdict = rules::judge_run(run, &self.channel_names, self.findings, self.time);
+        let verdict = rules::check_run(run, &self.channel_names, self.findings, self.time);
         (verdict, self.run)
     }
 

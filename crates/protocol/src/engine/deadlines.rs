@@ -29,6 +29,10 @@ impl<K: Ord + Copy> Deadlines<K> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
     pub fn get(&self, key: K) -> Option<Instant> {
         self.by_key.get(&key).copied()
     }

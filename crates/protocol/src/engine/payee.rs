@@ -16,6 +16,7 @@ use meshpay_base::{Address, Instant, TokenBucket};
 use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
+use super::deadlines::Deadlines;
 use super::outbox::Key;
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
@@ -49,7 +50,7 @@ pub(super) struct Payee {
     payments: BTreeMap<PaymentKey, IncomingPayment>,
     locks: BTreeMap<LockReference, IncomingLock>,
     /// When the accepted locks that no earlier boot has seen are released (P11).
-    timeouts: BTreeSet<(Instant, LockReference)>,
+    timeouts: Deadlines<LockReference>,
     pub invoices: invoices::Invoices,
     unknown_closures: TokenBucket,
     /// The returned receipts that wait for the channels' resumes (V15).
@@ -135,9 +136,7 @@ impl Payee {
         let tracked = self.locks.remove(&reference).expect("the lock is tracked");
         let key = (tracked.terms.payer, tracked.terms.payment_id);
         self.invoices.set_hold(&tracked.terms, Hold::Lock(reference), false);
-        if let Some(timeout) = tracked.phase.get_timeout() {
-            self.timeouts.remove(&(timeout, reference));
-        }
+        self.timeouts.set(reference, None);
         if let Some(payment) = self.payments.get_mut(&key) {
             payment.locks.remove(&reference);
         }
@@ -147,16 +146,19 @@ impl Payee {
     /// Moves the tracked lock at `reference` to `phase`, and queues the resolution that it implies.
     fn set_phase(&mut self, scope: &mut Scope<'_>, reference: LockReference, phase: Phase) {
         let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
-        if let Some(timeout) = std::mem::replace(&mut tracked.phase, phase).get_timeout() {
-            self.timeouts.remove(&(timeout, reference));
-            if matches!(tracked.phase, Phase::Settling(_)) {
-                scope.services.record_new_sale(&tracked.terms);
-            }
+        assert!(
+            !matches!((&tracked.phase, &phase), (Phase::Settling(_), Phase::Releasing(_))),
+            "a lock with a signed receipt is never released"
+        );
+        if tracked.phase.get_timeout().is_some() && matches!(phase, Phase::Settling(_)) {
+            scope.services.record_new_sale(&tracked.terms);
         }
+        self.timeouts.set(reference, phase.get_timeout());
+        tracked.phase = phase;
         let IncomingLock { lock, terms, phase, .. } = tracked;
         self.invoices.set_hold(terms, Hold::Lock(reference), phase.holds_invoice());
         match phase {
-            Phase::Accepted { timeout } => self.timeouts.extend(timeout.map(|at| (at, reference))),
+            Phase::Accepted { .. } => {}
             Phase::Settling(proof) => {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
             }
@@ -238,16 +240,13 @@ impl Payee {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let timeout = self.timeouts.first().map(|(timeout, _)| *timeout);
-        timeout.into_iter().chain(self.invoices.get_next_deadline()).min()
+        self.timeouts.get_next().into_iter().chain(self.invoices.get_next_deadline()).min()
     }
 
     /// Expires invoices, and releases the locks whose payer has been silent for too long (P11).
     pub fn handle_timeout(&mut self, scope: &mut Scope<'_>) {
         self.invoices.expire(scope.now.monotonic);
-        while let Some(&(timeout, reference)) = self.timeouts.first()
-            && timeout <= scope.now.monotonic
-        {
+        while let Some(reference) = self.timeouts.pop_due(scope.now.monotonic) {
             self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::PayerTimeout));
         }
     }

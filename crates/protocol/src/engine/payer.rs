@@ -178,12 +178,14 @@ impl Payer {
             let since = scope.load_first_boot(scope.services.identity.key(), id)?;
             self.set_provenance(scope, id, Provenance { since, failure: None });
         }
-        if id_use == IdUse::Repeat {
-            self.fail_payment(scope, id, FailureReason::Interrupted);
-        } else {
-            self.set_status(scope, id, PaymentStatus::Pending);
-        }
-        Ok(id_use != IdUse::Repeat)
+        // A repeat asks the payee in any case, which also holds if both ends of a channel are old.
+        let is_pending = id_use != IdUse::Repeat;
+        self.set_status(
+            scope,
+            id,
+            if is_pending { PaymentStatus::Pending } else { PaymentStatus::Recovering },
+        );
+        Ok(is_pending)
     }
 
     /// Ends the attempts of the payment `id` if it is pending (P5).

@@ -16,7 +16,7 @@ use crate::verdict::{Context, Findings, Subject};
 use crate::{Rule, Run, Verdict, guarantee};
 
 /// Decides each lock's outcome, applies the rules, and adds `findings` to theirs.
-pub(crate) fn judge_run(
+pub(crate) fn check_run(
     run: &mut Run,
     channel_names: &HashMap<ChannelName, usize>,
     mut findings: Findings,

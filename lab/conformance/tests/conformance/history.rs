@@ -211,8 +211,10 @@ fn unmarked_repeat_on_an_old_disk_that_is_cut_off_waits_through_further_boots() 
 }
 
 #[test]
-fn request_that_a_power_loss_dropped_fails_without_the_payee() {
-    for id_use in [IdUse::Repeat, IdUse::Unspecified] {
+fn complete_history_fails_an_unmarked_request_but_leaves_a_repeat_to_the_payee() {
+    for (id_use, expected) in
+        [(IdUse::Repeat, Status::Recovering), (IdUse::Unspecified, Status::Failed)]
+    {
         let mut world = create_line();
         world.set_stalled(PAYER, true);
         world.start_payment([PAYER, PAYEE], AMOUNT, None);
@@ -221,7 +223,7 @@ fn request_that_a_power_loss_dropped_fails_without_the_payee() {
         world.advance_time(TIMEOUT);
         assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
         world.deliver_channel_messages();
-        assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+        assert_eq!(world.get_status(PAYMENT), Some(expected));
     }
 }
 

@@ -88,12 +88,15 @@ impl ChannelSet {
         services.send_to(channel.peer().key, &[], Message::CloseNotice(id), topic);
     }
 
-    /// Whether a lock on channel `id` waits for a peer that may not know of the close (L9).
+    /// Whether the payout of channel `id`, or a lock on it, waits for a peer that may not know of the close (L9).
     pub(super) fn repeats_close_notice(&self, id: ChannelId) -> bool {
-        self.get(id).is_some_and(Channel::holds_up_lock)
+        self.get(id).is_some_and(|channel| {
+            channel.consent == Some(Consent::Full) && !channel.is_closed()
+                || channel.holds_up_lock()
+        })
     }
 
-    /// Starts to repeat the notice of channel `id`, if a lock waits for its peer.
+    /// Starts to repeat the notice of channel `id`, if the close waits for its peer.
     pub fn announce_close(&self, services: &mut Services, id: ChannelId) {
         if self.repeats_close_notice(id) {
             self.send_close_notice(services, id);

@@ -8,7 +8,8 @@ use meshpay_base::Instant;
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
-use crate::engine::completeness::{BootIndex, HistoryScope};
+use crate::engine::completeness::{BootIndex, HistoryScope, UnpaidWitness};
+use crate::engine::deadlines::Deadlines;
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
@@ -25,7 +26,7 @@ const FIRST_ID: InvoiceId = InvoiceId([0; 8]);
 pub(in crate::engine) struct Invoices {
     unfinished: BTreeMap<InvoiceId, UnfinishedInvoice>,
     /// The unfinished invoices that take new locks.
-    expiries: BTreeSet<(Instant, InvoiceId)>,
+    expiries: Deadlines<InvoiceId>,
     /// The unfinished invoices of earlier boots, until the channels have verified the store (S10).
     unverified: BTreeSet<InvoiceId>,
     /// The locks and vouchers that may still pay each invoice, with their payments.
@@ -45,8 +46,8 @@ pub(super) enum Hold {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct UnfinishedInvoice {
     record: InvoiceRecord,
-    /// Present while the invoice takes new locks.
-    expires_at: Option<Instant>,
+    /// Present once it is known that no lost copy of the store took a payment of it.
+    witness: Option<UnpaidWitness>,
 }
 
 impl Invoices {
@@ -55,7 +56,7 @@ impl Invoices {
         for id in scan_records(scope.store, start, end, usize::MAX)? {
             match self.get(&scope.services.outbox, scope.to_context(), id)? {
                 Some((record, InvoiceStatus::Checking)) => {
-                    self.unfinished.insert(id, UnfinishedInvoice { record, expires_at: None });
+                    self.unfinished.insert(id, UnfinishedInvoice { record, witness: None });
                     self.unverified.insert(id);
                 }
                 _ => scope.services.outbox.delete(Key::UnfinishedInvoice(id)),
@@ -83,9 +84,12 @@ impl Invoices {
         let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
         scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
-        let invoice = UnfinishedInvoice { record: record.clone(), expires_at: Some(expires_at) };
+        let completeness = &scope.services.completeness;
+        let witness = completeness
+            .confirm_unpaid(HistoryScope::Received(None), completeness.get_current_boot());
+        let invoice = UnfinishedInvoice { record: record.clone(), witness: witness.ok() };
         self.unfinished.insert(id, invoice);
-        self.expiries.insert((expires_at, id));
+        self.expiries.set(id, Some(expires_at));
         Ok(record)
     }
 
@@ -98,7 +102,7 @@ impl Invoices {
         for id in scan_records(scope.store, start, end, 1)? {
             let is_unpaid = |record: InvoiceRecord| {
                 record.taken_by.is_none()
-                    && matches!(record.state, InvoiceState::Expired | InvoiceState::Cancelled)
+                    && matches!(record.state, InvoiceState::Expired(_) | InvoiceState::Cancelled(_))
             };
             if load_record(scope, id)?.is_some_and(is_unpaid) {
                 scope.services.outbox.delete(Key::Invoice(id));
@@ -138,8 +142,8 @@ impl Invoices {
         let payment = key.map(|key| outbox.get(context.store, key)).transpose()?;
         let status = match (payment.flatten(), record.state) {
             (Some(IncomingRecord::Paid(receipt)), _) => InvoiceStatus::Paid(receipt),
-            (_, InvoiceState::Expired) => InvoiceStatus::Expired,
-            (_, InvoiceState::Cancelled) => InvoiceStatus::Cancelled,
+            (_, InvoiceState::Expired(_)) => InvoiceStatus::Expired,
+            (_, InvoiceState::Cancelled(_)) => InvoiceStatus::Cancelled,
             (_, InvoiceState::Unknown) if !self.holds.contains_key(&id) => InvoiceStatus::Unknown,
             _ if self.is_open(id, context.now.monotonic) => InvoiceStatus::Open,
             _ => InvoiceStatus::Checking,
@@ -161,8 +165,7 @@ impl Invoices {
 
     /// Whether invoice `id` takes new locks. No earlier boot can have known such an invoice.
     pub fn is_open(&self, id: InvoiceId, now: Instant) -> bool {
-        let expires_at = self.unfinished.get(&id).and_then(|invoice| invoice.expires_at);
-        expires_at.is_some_and(|expires_at| now < expires_at)
+        self.expiries.get(id).is_some_and(|expires_at| now < expires_at)
     }
 
     /// Why the invoice of `terms`, if they name one, takes no new lock of their payment. It holds
@@ -204,8 +207,8 @@ impl Invoices {
     ) -> Result<Option<ReleaseCause>, StoreError> {
         let record = terms.invoice_id.map(|id| load_record(scope, id)).transpose()?;
         Ok(record.flatten().and_then(|record| match record.state {
-            InvoiceState::Cancelled => Some(ReleaseCause::InvoiceCancelled),
-            InvoiceState::Expired => Some(ReleaseCause::InvalidInvoice),
+            InvoiceState::Cancelled(_) => Some(ReleaseCause::InvoiceCancelled),
+            InvoiceState::Expired(_) => Some(ReleaseCause::InvalidInvoice),
             _ if record.taken_by.is_some_and(|key| key != (terms.payer, terms.payment_id)) => {
                 Some(ReleaseCause::InvoiceTaken)
             }
@@ -284,23 +287,18 @@ impl Invoices {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.expiries.first().map(|(expires_at, _)| *expires_at)
+        self.expiries.get_next()
     }
 
     /// Makes the invoices whose lifetime has ended take no new lock.
     pub fn expire(&mut self, now: Instant) {
-        while let Some(&(expires_at, id)) = self.expiries.first()
-            && expires_at <= now
-        {
+        while let Some(id) = self.expiries.pop_due(now) {
             self.stop_taking_locks(id);
         }
     }
 
     fn stop_taking_locks(&mut self, id: InvoiceId) {
-        let invoice = self.unfinished.get_mut(&id);
-        if let Some(expires_at) = invoice.and_then(|invoice| invoice.expires_at.take()) {
-            self.expiries.remove(&(expires_at, id));
-        }
+        self.expiries.set(id, None);
         self.changed.insert(id);
     }
 
@@ -308,28 +306,32 @@ impl Invoices {
     /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
     pub fn finish_changed(&mut self, services: &mut Services) {
         let completeness = &services.completeness;
-        let store_state =
-            completeness.get_state(HistoryScope::Received(None), completeness.get_previous_boot());
-        if store_state != HistoryState::Unverified {
+        let verdict = completeness
+            .confirm_unpaid(HistoryScope::Received(None), completeness.get_previous_boot());
+        if verdict != Err(HistoryState::Unverified) {
             for id in std::mem::take(&mut self.unverified) {
-                if store_state == HistoryState::Lost {
-                    self.finish(services, id, InvoiceState::Unknown);
+                match verdict {
+                    Ok(witness) => {
+                        _ = self.unfinished.entry(id).and_modify(|it| it.witness = Some(witness))
+                    }
+                    Err(_) => self.finish(services, id, InvoiceState::Unknown),
                 }
                 self.changed.insert(id);
             }
         }
         for id in std::mem::take(&mut self.changed) {
-            let is_awaited = self.holds.contains_key(&id) || self.unverified.contains(&id);
-            match self.unfinished.get(&id) {
-                Some(invoice) if invoice.expires_at.is_some() => continue,
-                Some(invoice) if !is_awaited => {
-                    let state = match invoice.record.state {
-                        InvoiceState::Cancelling => InvoiceState::Cancelled,
-                        _ => InvoiceState::Expired,
-                    };
-                    self.finish(services, id, state);
-                }
-                _ => {}
+            if self.expiries.get(id).is_some() {
+                continue;
+            }
+            if let Some(UnfinishedInvoice { record, witness: Some(witness) }) =
+                self.unfinished.get(&id)
+                && !self.holds.contains_key(&id)
+            {
+                let state = match record.state {
+                    InvoiceState::Cancelling => InvoiceState::Cancelled(*witness),
+                    _ => InvoiceState::Expired(*witness),
+                };
+                self.finish(services, id, state);
             }
             services.outbox.push(Effect::Invoice(id));
         }
