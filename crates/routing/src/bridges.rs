@@ -78,7 +78,7 @@ fn estimate_delay(own: Address, kiosk: Address, radio: &dyn Radio) -> Delay {
 }
 
 /// The side of the phone, if `edge` joins a phone and a kiosk.
-pub fn find_phone_side(graph: &Graph, edge: &Edge) -> Option<usize> {
+fn find_phone_side(graph: &Graph, edge: &Edge) -> Option<usize> {
     let [first, second] = graph.get_edge_vertices(edge).map(|vertex| vertex.is_kiosk());
     (first != second).then_some(usize::from(first))
 }

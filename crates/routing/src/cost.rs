@@ -24,7 +24,8 @@ const PHONE_FACTOR: f32 = 1.5;
 const LATENCY_SUM_FACTOR: f32 = 0.7;
 /// Signing, verifying and one commit at the receiver.
 const PROCESSING_MS: u32 = 5;
-/// The delay assumed for a channel that nobody has measured.
+/// A channel that nobody has measured is taken to span this many radio links, with this least delay.
+const DEFAULT_LINK_COUNT: u32 = 12;
 const DEFAULT_DELAY_MS: u32 = 220;
 /// Charged per phone of unknown position: the mesh must look it up, and it may be flat.
 const UNLOCATED_PHONE_MS: u32 = 150;
@@ -87,7 +88,7 @@ impl CostModel {
         let Reaches { by_vertex: reaches, live_hub_share, link_latency_ms } =
             estimate_reaches(graph, own, radio);
         let default_delay_ms =
-            DEFAULT_DELAY_MS.max(link_latency_ms.unwrap_or(0) * crate::knob("LAT", 12));
+            DEFAULT_DELAY_MS.max(link_latency_ms.unwrap_or(0) * DEFAULT_LINK_COUNT);
         let mut model = Self { now, own, scale: 1, reaches, live_hub_share, default_delay_ms };
         if let Some(ends) = ends
             && !model.is_outage_rare()
@@ -140,9 +141,7 @@ impl CostModel {
             }
             _ => self.default_delay_ms,
         };
-        PROCESSING_MS
-            + crate::knob("PROC", 0) * self.default_delay_ms / 12
-            + reported_ms.filter(|&ms| ms < Delay::MAX_LIVE_MS).unwrap_or(default_ms)
+        PROCESSING_MS + reported_ms.filter(|&ms| ms < Delay::MAX_LIVE_MS).unwrap_or(default_ms)
     }
 
     /// The time that a lock on `edge` is expected to wait or to be carried. Two nodes that are both

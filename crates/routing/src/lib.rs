@@ -1,7 +1,7 @@
 //! Channel path discovery without a global map, and the policy for a payment's attempts.
 //!
 //! Each node holds a bounded table of channels: paths to well-connected nodes, and alternatives
-//! between them. A payee's invoice or address names its ways in. The payer joins the two and locks
+//! between them. A payee's invoice or address names its inbound channels. The payer joins the two and locks
 //! at once; it queries other nodes only if they do not meet. See `docs/routing.md`.
 
 mod api;
@@ -14,7 +14,6 @@ mod context;
 mod cost;
 mod fees;
 mod graph;
-mod load;
 mod neighbors;
 mod path;
 mod probe;
@@ -28,7 +27,6 @@ mod sketch;
 mod table;
 mod units;
 mod upkeep;
-mod window;
 mod wire;
 
 pub use api::{

@@ -5,7 +5,7 @@ use meshpay_protocol::{Amount, FeePolicy, Hop, ReleaseCause};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Shared;
-use crate::{ChannelInfo, Radio, SearchId};
+use crate::{Radio, SearchId};
 
 /// What a probe asks of a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,22 +49,6 @@ pub struct RelayReport {
     pub fees: FeePolicy,
 }
 
-/// Whether `channel` could take a lock now.
-fn check_channel(
-    channel: &ChannelInfo,
-    amount: Amount,
-    radio: &dyn Radio,
-) -> Result<(), ReleaseCause> {
-    if !channel.is_open() {
-        return Err(ReleaseCause::UnknownPeer);
-    }
-    if channel.outbound < amount {
-        return Err(ReleaseCause::NoLiquidity);
-    }
-    let is_live = channel.is_usable && radio.estimate_path(channel.peer).may_be_live();
-    if is_live { Ok(()) } else { Err(ReleaseCause::Unreachable) }
-}
-
 /// Judges a probe that continues to `next`.
 pub fn check_hop(
     shared: &Shared,
@@ -72,8 +56,12 @@ pub fn check_hop(
     terms: ProbeTerms,
     radio: &dyn Radio,
 ) -> Result<RelayReport, ReleaseCause> {
-    let channel = shared.table.get_own_channels().get(&next).ok_or(ReleaseCause::UnknownPeer)?;
-    check_channel(channel, terms.amount, radio)?;
-
+    let channel = shared.table.get_own_channels().get(&next).filter(|own| own.is_open());
+    let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
+    if channel.outbound < terms.amount {
+        return Err(ReleaseCause::NoLiquidity);
+    } else if !channel.is_usable || !radio.estimate_path(next).may_be_live() {
+        return Err(ReleaseCause::Unreachable);
+    }
     Ok(RelayReport { outbound: channel.outbound, fees: shared.config.fees })
 }

@@ -85,6 +85,7 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> Reach
             }
         }
     }
+    let silent_hub_ms = SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms);
     let estimate_reach = |index: usize| {
         let guess_ms = ((sums[index].0 / sums[index].1) as u32).min(2 * median_ms);
         match estimates[index] {
@@ -92,27 +93,19 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> Reach
             PathEstimate::Live { latency, .. } => Reach::Live { latency_ms: to_ms(latency) },
             PathEstimate::Carried { delay } => Reach::Carried { delay_ms: to_ms(delay) },
             PathEstimate::Unknown if vertices[index].is_kiosk() => {
-                let delay_ms = match radio.get_news_age(vertices[index].address) {
-                    None if median_ms > 0 && crate::knob("SILENT", 0) > 0 => {
-                        SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms)
-                            * crate::knob("SILENT", 0)
-                    }
-                    Some(age) if crate::knob("NEWS", 0) > 0 => {
-                        ((to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32).min(2 * median_ms)
-                    }
-                    _ => 0,
-                };
-                Reach::Guessed { delay_ms }
+                // Where most hubs are carried, a kiosk without any news is probably cut off.
+                let is_silent =
+                    median_ms > 0 && radio.get_news_age(vertices[index].address).is_none();
+                Reach::Guessed { delay_ms: if is_silent { silent_hub_ms } else { 0 } }
             }
             PathEstimate::Unknown => {
                 let age = radio.get_news_age(vertices[index].address);
                 let news_ms = age.map(|age| (to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32);
                 Reach::Guessed { delay_ms: news_ms.unwrap_or(u32::MAX).min(guess_ms) }
             }
-            PathEstimate::Unreachable if vertices[index].is_hub() => Reach::Carried {
-                delay_ms: SILENT_HUB_DELAY_MS.max(SILENT_HUB_FACTOR * median_ms)
-                    * crate::knob("SILENT", 1).max(1),
-            },
+            PathEstimate::Unreachable if vertices[index].is_hub() => {
+                Reach::Carried { delay_ms: silent_hub_ms }
+            }
             PathEstimate::Unreachable => {
                 Reach::Carried { delay_ms: SILENT_PHONE_DELAY_MS.max(guess_ms) }
             }

@@ -25,7 +25,7 @@ use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
 use crate::{ChannelInfo, Output, Radio, RouterConfig, SearchId, SearchRequest};
 
 const QUERY_RATE: Rate = Rate::per_second(50, 200);
-const PROBE_RATE: Rate = Rate::per_second(200, 400);
+const PROBE_RATE: Rate = Rate::per_second(1000, 2000);
 const EXPORTED_EDGE_RATE: Rate = Rate::per_second(1000, 8000);
 /// What a table request costs beyond the edges of its reply.
 const TABLE_REQUEST_EDGE_COUNT: usize = 20;
@@ -88,7 +88,7 @@ impl Router {
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
-        let previous = self.shared.table.update_channel(self.shared.get_tick(now), channel);
+        let previous = self.shared.table.update_channel(channel);
         if previous.is_none() {
             self.upkeep.reset_peer(&mut self.shared, now, channel.peer);
         }
@@ -412,9 +412,7 @@ impl Router {
     pub fn finish_search(&mut self, now: Instant, search: SearchId, route: Option<&[Address]>) {
         if let (Some(search), Some(route)) = (self.searches.remove(search), route) {
             search.cache_route(&mut self.shared, now, route);
-            if self.searches.has_queue() {
-                self.searches.window.handle_accept(now);
-            }
+            self.searches.grow_window();
         }
     }
 
@@ -422,7 +420,7 @@ impl Router {
     fn update_search(&mut self, now: Instant, id: SearchId, radio: &dyn Radio, event: Event<'_>) {
         let Some(mut search) = self.searches.remove(id) else { return };
         if radio.is_congested() || matches!(event, Event::Answer { is_congested: true, .. }) {
-            self.searches.window.handle_congestion(now);
+            self.searches.reset_window();
         }
         // Searches may take a third of the limit, and the table gives way to them.
         let max_edge_count = self.shared.table.get_channel_limit() / 3;

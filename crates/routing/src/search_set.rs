@@ -8,8 +8,10 @@ use meshpay_base::Instant;
 
 use crate::SearchId;
 use crate::search::{Allowance, INTERACTIVE_DURATION, Search};
-use crate::window::Window;
 
+/// The congestion window: how many searches may wait for a reply at once. Interactive payments
+/// count toward it but never wait for it (`journal/source-control.md`).
+const MIN_WINDOW_SIZE: usize = 16;
 /// The edges that a search keeps from hints and answers: at least, while it runs, and at most.
 const OVERLAY_EDGE_COUNTS: [usize; 2] = [16, 52];
 
@@ -27,7 +29,8 @@ pub struct SearchSet {
     /// repeats cannot starve new payments, then by the time at which they give up.
     queue: BTreeSet<(u32, Instant, SearchId)>,
     overlay_edge_count: usize,
-    pub window: Window,
+    /// What the window has grown by since the last report of congestion.
+    window_growth: usize,
 }
 
 impl SearchSet {
@@ -39,12 +42,22 @@ impl SearchSet {
         self.searches.values().map(|search| search.get_size_bytes()).sum()
     }
 
-    pub fn has_queue(&self) -> bool {
+    /// Counts an accept. The window doubles every round trip while searches wait for it.
+    pub fn grow_window(&mut self) {
+        self.window_growth += usize::from(self.has_queue());
+    }
+
+    pub fn reset_window(&mut self) {
+        self.window_growth = 0;
+    }
+
+    fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let is_full = self.in_flight.len() >= self.window.get_size();
+        let is_full = self.in_flight.len()
+            >= MIN_WINDOW_SIZE * crate::knob("W", 1) as usize + self.window_growth;
         let room_at = self.in_flight.first().filter(|_| is_full).map(|&(time, _)| time);
         let dequeue_at = self.has_queue().then(|| room_at.unwrap_or_default());
         self.by_deadline.first().map(|&(time, _)| time).into_iter().chain(dequeue_at).min()
@@ -59,7 +72,7 @@ impl SearchSet {
         while self.in_flight.first().is_some_and(|&(until, _)| until <= now) {
             self.in_flight.pop_first();
         }
-        self.in_flight.len() < self.window.get_size()
+        self.in_flight.len() < MIN_WINDOW_SIZE * crate::knob("W", 1) as usize + self.window_growth
     }
 
     /// If the window has room, the most urgent queued search that has time to finish.

@@ -1,6 +1,5 @@
 //! Chooses the channels that are worth holding or naming when not all fit.
 
-use crate::bridges::find_phone_side;
 use crate::cost::CostModel;
 use crate::graph::{Graph, Vertex};
 use crate::path::PathTree;
@@ -11,8 +10,6 @@ const HOP_RANK: i32 = 4;
 const ALTERNATIVE_RANK: i32 = 6;
 /// Added to the rank of a vertex for a path that is shorter but dearer than the preferred one.
 const SHORTCUT_RANK: i32 = 12;
-/// A table holds at most one bridge of its own kiosks per this many edges.
-const EDGES_PER_BRIDGE: usize = 8;
 /// The edges near the root that a table holds whatever their rank.
 const VICINITY_EDGE_COUNT: usize = 24;
 
@@ -107,12 +104,6 @@ pub fn select_table(
     for edge in select_vicinity(graph, root, VICINITY_EDGE_COUNT, |_, _| true) {
         hold_edges(&[edge]);
     }
-    for bridge in list_own_bridges(graph, root)
-        .into_iter()
-        .take(crate::knob("OWNB", 1) as usize * foreign_edge_count / EDGES_PER_BRIDGE)
-    {
-        hold_edges(&bridge);
-    }
     let mut edges = Vec::new();
     for (_, candidate) in rank_candidates(graph, &tree, root, max_hop_count) {
         edges.clear();
@@ -129,28 +120,6 @@ pub fn select_table(
         }
     }
     graph.filter_edges(|index, _| is_held[index])
-}
-
-/// Pairs of edges that lead through a phone from one of the root's kiosks, or from the root itself
-/// if it is a kiosk, to another kiosk. One of these starts or ends most short routes.
-fn list_own_bridges(graph: &Graph, root: usize) -> Vec<[usize; 2]> {
-    let vertices = graph.get_vertices();
-    let mut is_own_kiosk = vec![false; vertices.len()];
-    is_own_kiosk[root] = vertices[root].is_kiosk();
-    for edge in graph.get_edges().iter().filter(|_| !vertices[root].is_kiosk()) {
-        if let Some(side) = edge.find_side(root) {
-            is_own_kiosk[edge.get_ends()[1 - side]] = true;
-        }
-    }
-    // Per phone, an edge to an own kiosk and an edge to another one.
-    let mut legs = vec![[None; 2]; vertices.len()];
-    for (index, edge) in graph.get_edges().iter().enumerate() {
-        if let Some(side) = find_phone_side(graph, edge) {
-            let (phone, kiosk) = (edge.get_ends()[side], edge.get_ends()[1 - side]);
-            legs[phone][usize::from(is_own_kiosk[kiosk])] = Some(index);
-        }
-    }
-    legs.into_iter().filter_map(|[other, own]| Some([other?, own?])).collect()
 }
 
 fn rank_candidates(

@@ -8,13 +8,12 @@ use meshpay_base::{Address, NodeKind};
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::cost::CostModel;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
-use crate::load::ChannelLoad;
 use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
 use crate::sketch::Sketch;
 use crate::units::{AdvertisedFees, Delay, Liquidity, Tick};
 use crate::wire::Scope;
-use crate::{ChannelInfo, Radio, RouterConfig};
+use crate::{ChannelInfo, PathEstimate, Radio, RouterConfig};
 
 /// The number of other nodes' channels that a node may hold in a town of any size.
 const MIN_CHANNEL_LIMIT: usize = 200;
@@ -27,6 +26,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// The share of a kiosk's channel limit that holds reports of settled phones.
 const BRIDGE_PERCENT: usize = 30;
 const SUFFICIENT_BACKBONE_EDGE_COUNT: usize = 8;
+/// Added to a pending channel's carry delay: its peer is often not where it was last heard.
+const PENDING_DELAY: Duration = Duration::from_secs(60);
 /// The size of a [`Scope::Vicinity`] reply.
 const VICINITY_EDGE_COUNT: usize = 8;
 
@@ -37,7 +38,6 @@ pub struct Table {
     max_hop_count: usize,
     max_channel_limit: usize,
     own_channels: BTreeMap<Address, ChannelInfo>,
-    loads: BTreeMap<Address, ChannelLoad>,
     /// Own channels that `graph` does not reflect yet, because they were just opened or closed.
     unpublished_peers: Vec<(Address, NodeKind)>,
     graph: Graph,
@@ -62,7 +62,6 @@ impl Table {
             max_hop_count: config.max_hop_count.into(),
             max_channel_limit: config.options.max_channel_count.clamp(MIN_CHANNEL_LIMIT, 1024),
             own_channels: BTreeMap::new(),
-            loads: BTreeMap::new(),
             unpublished_peers: Vec::new(),
             graph: Graph::default(),
             bridges: Bridges::default(),
@@ -151,11 +150,11 @@ impl Table {
     pub fn get_size_bytes(&self) -> usize {
         self.graph.get_size_bytes()
             + self.bridges.get_graph().get_size_bytes()
-            + self.own_channels.len() * size_of::<(ChannelInfo, ChannelLoad)>()
+            + self.own_channels.len() * size_of::<ChannelInfo>()
     }
 
     /// Returns the previous value.
-    pub fn update_channel(&mut self, now: Tick, channel: ChannelInfo) -> Option<ChannelInfo> {
+    pub fn update_channel(&mut self, channel: ChannelInfo) -> Option<ChannelInfo> {
         let previous = self.own_channels.get(&channel.peer).copied();
         if previous.is_none() && self.own_channels.len() >= MAX_OWN_CHANNEL_COUNT {
             return Some(channel);
@@ -163,13 +162,11 @@ impl Table {
         if previous.is_none_or(|previous| previous.outbound.0 | previous.inbound.0 == 0) {
             self.unpublished_peers.push((channel.peer, channel.peer_kind));
         }
-        self.loads.entry(channel.peer).or_default().update(now, channel.is_pending);
         self.own_channels.insert(channel.peer, channel)
     }
 
     pub fn remove_channel(&mut self, peer: Address) {
         if let Some(channel) = self.own_channels.remove(&peer) {
-            self.loads.remove(&peer);
             self.delegated_shares.remove(&peer);
             self.unpublished_peers.push((peer, channel.peer_kind));
         }
@@ -209,7 +206,7 @@ impl Table {
         let measure_channel = |((peer, kind), estimate)| {
             let state = self.own_channels.get(&peer).map(|channel| EdgeState {
                 liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
-                delay: self.loads[&peer].estimate_lock_delay(now, estimate),
+                delay: estimate_lock_delay(channel, estimate),
             });
             (Vertex::new(peer, kind), state.unwrap_or_default())
         };
@@ -228,13 +225,7 @@ impl Table {
             graph.merge(&self.remove_own_edges(overlay));
         }
         let peers = self.list_peers().chain(self.unpublished_peers.iter().copied());
-        let mut own = self.measure_channels(peers, now, radio);
-        if let (NodeKind::Phone, Some(answers)) =
-            (self.kind, overlays.last().filter(|_| crate::knob("ADOPT", 1) > 0))
-        {
-            adopt_delays(&mut own, answers, now);
-        }
-        graph.overwrite(&own);
+        graph.overwrite(&self.measure_channels(peers, now, radio));
         graph
     }
 
@@ -341,8 +332,7 @@ impl Table {
         channels.sort_by_key(|channel| std::cmp::Reverse(channel.outbound));
         let peers =
             channels.iter().take(MAX_REPORT_EDGE_COUNT).map(|own| (own.peer, own.peer_kind));
-        (channels.len() >= 2 && crate::knob("BRIDGE", 1) > 0)
-            .then(|| self.measure_channels(peers, now, radio))
+        (channels.len() >= 2).then(|| self.measure_channels(peers, now, radio))
     }
 
     /// The edges of `scope` that changed at or after `since`, for `receiver`.
@@ -388,23 +378,13 @@ impl Table {
     }
 }
 
-/// Replaces a phone's guesses about the live paths to its peers by a kiosk's recent estimates.
-fn adopt_delays(own: &mut Graph, answers: &Graph, now: Tick) {
-    for index in 0..own.get_edge_count() {
-        let edge = own.get_edges()[index];
-        let [first, second] = own.get_edge_vertices(&edge).map(|vertex| vertex.address);
-        let Some((answered, _)) = answers.find_edge(first, second) else { continue };
-        let answered = answers.get_edges()[answered];
-        let is_live =
-            edge.state.delay.get_ms().is_none_or(|delay_ms| delay_ms < Delay::MAX_LIVE_MS)
-                && edge.state.delay != Delay::UNREACHABLE;
-        if is_live
-            && answered.state.delay != Delay::UNKNOWN
-            && answered.observed_at.get_age(now) < REPORT_INTERVAL
-        {
-            own.update_edge(index, now, |state| state.delay = answered.state.delay);
-        }
+/// The time until a new lock arrives. Where walkers carry a channel's messages, the wait for a
+/// pending list takes as long again on average.
+fn estimate_lock_delay(channel: &ChannelInfo, mut estimate: PathEstimate) -> Delay {
+    if let (PathEstimate::Carried { delay }, true) = (&mut estimate, channel.is_pending) {
+        *delay = 2 * *delay + PENDING_DELAY;
     }
+    Delay::from_estimate(estimate)
 }
 
 /// Whether `current` differs enough from the last report to be worth the town's radio time.

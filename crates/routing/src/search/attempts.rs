@@ -13,8 +13,6 @@ use crate::path::{self, BLOCKED};
 
 /// The most attempts of one payment, and the most parts of one split.
 pub const MAX_ATTEMPT_COUNT: u32 = 24;
-/// The hedge delay starts after this multiple of the route's expected delay.
-pub const HEDGE_DELAY_FACTOR: f32 = 1.5;
 /// The most paths that one step of a search rejects for their fees.
 pub const MAX_REJECTED_PATH_COUNT: usize = 16;
 

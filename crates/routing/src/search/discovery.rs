@@ -6,10 +6,10 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_PART_COUNT;
 use rand::RngExt;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use super::plan::{ALTERNATIVE_PATH_COUNT, Plan};
-use super::step::{Route, Step, iter_hops};
+use super::step::Step;
 use crate::MessageKind;
 use crate::concealment::{Concealment, RoughAmount};
 use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, QUERY_EDGE_COUNT, select_access_edges};
@@ -40,7 +40,6 @@ pub struct Question<'a> {
     pub needs_alternatives: bool,
     pub is_split: bool,
     pub excluded_hops: Vec<[Address; 2]>,
-    pub silent_routes: Vec<Route>,
 }
 
 impl Question<'_> {
@@ -57,17 +56,6 @@ impl Question<'_> {
                 )
             },
         )
-    }
-
-    /// The hops that an answer should avoid. For each silent route it is a random hop into a phone,
-    /// since the payer cannot tell which phone is silent.
-    fn list_excluded_hops(&self, step: &mut Step<'_>) -> Vec<[Address; 2]> {
-        let suspects = self.silent_routes.iter().filter_map(|route| {
-            iter_hops(step.get_payer(), route)
-                .filter(|&[_, to]| to != step.order.payee && self.plan.graph.is_phone(to))
-                .choose(&mut step.shared.random)
-        });
-        self.excluded_hops.iter().copied().chain(suspects).take(MAX_EXCLUDED_HOP_COUNT).collect()
     }
 }
 
@@ -88,10 +76,6 @@ impl Discovery {
     pub fn handle_answer(&mut self) {
         self.has_answer = true;
         self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, false));
-    }
-
-    pub fn has_answer(&self) -> bool {
-        self.has_answer
     }
 
     /// Whether a query was answered or has timed out.
@@ -208,7 +192,7 @@ impl Discovery {
         let concealment = Concealment::new(step.get_payer(), payee);
         let graph =
             concealment.conceal_graph(&question.plan.graph.select_edges(edges), question.amount);
-        let excluded_hops = question.list_excluded_hops(step).into_iter();
+        let excluded_hops = question.excluded_hops.iter().take(MAX_EXCLUDED_HOP_COUNT);
         let access = step.radio.estimate_path(responder);
         let query = Query {
             token: step.shared.random.random(),

@@ -6,7 +6,6 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::ReleaseCause;
 
 use super::plan::Plan;
-use super::step::iter_hops;
 use crate::path::BLOCKED;
 
 /// Added to a hop for each of its failures, once its exclusion has ended.
@@ -82,14 +81,14 @@ impl Failures {
 
     /// Whether a relay would release a lock on `route`, unless something has changed. The last
     /// relay keeps a lock for a payee that is out of reach.
-    pub fn predicts_refusal(&self, payer: Address, route: &[Address]) -> bool {
+    pub fn predicts_refusal(&self, route: &[Address]) -> bool {
         self.entries.iter().any(|entry| {
             let is_refusal = match entry.cause {
                 ReleaseCause::NoLiquidity => true,
                 ReleaseCause::Unreachable => route.last() != Some(&entry.hop[1]),
                 _ => false,
             };
-            is_refusal && iter_hops(payer, route).skip(1).any(|hop| hop == entry.hop)
+            is_refusal && route.windows(2).any(|hop| hop == entry.hop)
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::Address;
 use meshpay_protocol::{Amount, ReleaseCause};
 
 use super::discovery::{Discovery, Question};
@@ -20,10 +20,6 @@ use crate::wire::decode_hints;
 
 /// Added to each phone on the route of a probe that has not returned in time.
 const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
-/// Added to the hops that no answer names, since the responder may know better why not.
-const UNCONFIRMED_PENALTY_MS: u32 = 100;
-/// The same for the last hop to the payee of a new invoice, which omits its depleted channels.
-const UNCONFIRMED_LAST_HOP_PENALTY_MS: u32 = 1000;
 
 #[derive(Default)]
 pub struct Knowledge {
@@ -76,9 +72,6 @@ impl Knowledge {
     /// Prices every known hop for a lock of `amount`.
     pub fn create_plan(&self, step: &Step<'_>, amount: Amount) -> Plan {
         let mut plan = Plan::new(step, self.create_snapshot(step), amount);
-        if self.discovery.has_answer() && crate::knob("PREFER", 1) > 0 {
-            self.prefer_overlay(step, &mut plan);
-        }
         self.failures.apply_penalties(&mut plan, step.now);
         for &relay in self.probes.iter_overdue_routes(step.now).flatten() {
             if relay != step.order.payee && plan.graph.is_phone(relay) {
@@ -88,42 +81,10 @@ impl Knowledge {
         plan
     }
 
-    fn prefer_overlay(&self, step: &Step<'_>, Plan { graph, costs, model, .. }: &mut Plan) {
-        let mut is_confirmed = vec![false; costs.len()];
-        for index in graph.find_edges_of(&self.overlay, 0..self.overlay.get_edge_count()) {
-            is_confirmed[index] = true;
-        }
-        let payee = graph.find_vertex(step.order.payee).filter(|_| step.schedule.is_interactive);
-        for (index, edge) in graph.get_edges().iter().enumerate() {
-            let penalty_ms = match payee.and_then(|payee| edge.find_side(payee)) {
-                _ if is_confirmed[index] => continue,
-                Some(_) => UNCONFIRMED_LAST_HOP_PENALTY_MS,
-                None => UNCONFIRMED_PENALTY_MS,
-            };
-            costs[index].iter_mut().for_each(|cost| model.add_penalty(cost, penalty_ms));
-        }
-    }
-
-    /// A query for routes that carry `amount` and avoid the hops that have failed or are silent.
-    pub fn create_question<'a>(
-        &self,
-        now: Instant,
-        plan: &'a Plan,
-        amount: Amount,
-    ) -> Question<'a> {
-        Question {
-            plan,
-            amount,
-            needs_alternatives: false,
-            is_split: false,
-            excluded_hops: self.failures.iter_hops().map(|(hop, _)| hop).collect(),
-            silent_routes: self
-                .probes
-                .iter_overdue_routes(now)
-                .filter(|_| crate::knob("HEDGE", 1) > 0)
-                .cloned()
-                .collect(),
-        }
+    /// A query for routes that carry `amount` and avoid the hops that have failed.
+    pub fn create_question<'a>(&self, plan: &'a Plan, amount: Amount) -> Question<'a> {
+        let excluded_hops = self.failures.iter_hops().map(|(hop, _)| hop).collect();
+        Question { plan, amount, needs_alternatives: false, is_split: false, excluded_hops }
     }
 
     /// Drops what exceeds `max_edge_count`, keeping the edges that `plan` uses, then its best

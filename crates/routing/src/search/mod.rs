@@ -20,7 +20,6 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
-use self::attempts::HEDGE_DELAY_FACTOR;
 use self::diagnosis::{
     diagnose_open_attempts, diagnose_own_channels, diagnose_routes, find_full_payee_channel,
 };
@@ -312,9 +311,7 @@ impl Strategy {
             return Err(self.diagnose_failure(step, &plan));
         }
         if self.may_start_split(step)
-            && (step.schedule.is_interactive
-                || !self.whole.is_congested(step.now)
-                || crate::knob("NOSPLIT", 1) == 0)
+            && (step.schedule.is_interactive || !self.whole.is_congested(step.now))
             && self.lacks_wide_route(step, &plan)
         {
             self.start_split();
@@ -463,7 +460,7 @@ impl Strategy {
             }
             Ok(Some(part)) => {
                 let delay = plan.get_delay(&plan.find_route(&part.get_route()));
-                self.whole.start_attempt(step, part.hops, delay, HEDGE_DELAY_FACTOR);
+                self.whole.start_attempt(step, part.hops, delay);
                 FailureReason::Timeout
             }
             Err(reason) if is_needed || !split.can_be_abandoned() => return Err(reason),

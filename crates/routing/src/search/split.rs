@@ -366,7 +366,7 @@ fn ask_for_routes(
     };
     let widest = step.iter_open_channels().map(|own| get_residual([payer, own.peer])).max();
     let amount = Amount((missing.min(widest.unwrap_or_default()).0 / 4).max(1));
-    let mut question = knowledge.create_question(step.now, plan, amount);
+    let mut question = knowledge.create_question(plan, amount);
     (question.needs_alternatives, question.is_split) = (true, true);
     for part in &flow.parts {
         let route = part.get_route();

@@ -77,11 +77,6 @@ impl Step<'_> {
 
     /// Occupies the congestion window until `time`.
     pub fn expect_reply(&mut self, time: Instant) {
-        let time = if self.radio.is_congested() {
-            time + Duration::from_secs(crate::knob("HOLD", 0).into())
-        } else {
-            time
-        };
         self.timers.turn_count += u32::from(self.timers.in_flight_until <= self.now);
         self.timers.in_flight_until = self.timers.in_flight_until.max(time);
     }

@@ -6,27 +6,26 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{FailureReason, Hop, ReleaseCause};
 use rand::RngExt;
 
-use super::attempts::{
-    Attempts, HEDGE_DELAY_FACTOR, Unaffordable, check_affordable, find_affordable_path,
-};
+use super::attempts::{Attempts, Unaffordable, check_affordable, find_affordable_path};
 use super::knowledge::Knowledge;
 use super::plan::Plan;
 use super::probing::{Probes, SentProbe};
-use super::schedule::MAX_INTERACTIVE_TIMEOUT;
+use super::schedule::{ANSWER_TIMEOUT, MAX_INTERACTIVE_TIMEOUT};
 use super::step::{Step, iter_hops};
 use crate::fees::sum_fees;
 use crate::path;
 
-/// The open attempts beyond the schedule's limit, on routes that a probe has confirmed.
-const CONFIRMED_EXTRA_ATTEMPT_COUNT: usize = 2;
+/// How long a search stays cautious after a report of congestion (`journal/source-control.md`).
+const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
+/// The longest wait for a confirmed route before a lock is left to the mesh to carry.
+const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(100);
 /// A faster route is not worth the round trip to a kiosk.
 const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 /// An attempt starts only if this share of its route's expected delay remains until the deadline.
 /// Carry delays have a long tail, so many locks take far less than expected.
 const MIN_DELAY_FACTOR: f32 = 0.15;
-/// A carried hedge takes bytes and channel turns from every other payment.
-const CARRIED_HEDGE_DELAY_FACTOR: f32 = 2.0;
-const POOR_PATH_HEDGE_DELAY_FACTOR: f32 = 0.7;
+/// The hedge delay starts after this multiple of the expected delay of a live and a carried route.
+const HEDGE_DELAY_FACTORS: [f32; 2] = [1.5, 2.0];
 /// A hop that failed on a carried route is excluded for at least this share of the route's delay.
 const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
 /// No probe goes to a node whose news is older. Younger news may only be late in spreading.
@@ -53,10 +52,9 @@ pub struct WholePayment {
     probe_round_at: Option<Instant>,
     /// Since when the next lock has waited for a confirmed route.
     waiting_since: Option<Instant>,
-    /// Whether this node, a responder or a relay has reported congestion.
-    congested_until: Instant,
-    query_at: Instant,
-    /// The end of the backoff after the last such report.
+    /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
+    congested_until: Option<Instant>,
+    /// No message is sent before this time, which spreads a burst.
     deferred_until: Instant,
     /// Since when the search has had no usable route.
     idle_since: Instant,
@@ -86,19 +84,21 @@ impl WholePayment {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        now < self.congested_until
+        Some(now) < self.congested_until
     }
 
+    /// A payment with a distant deadline that starts into congestion waits for a random time.
     pub fn handle_congestion(&mut self, step: &mut Step<'_>) {
-        let is_first = self.congested_until == Instant::default();
-        self.congested_until = step.now + Duration::from_secs(crate::knob("MEM", 30).into());
-        if is_first
-            && crate::knob("SPREAD", 2) > 0
-            && step.now - step.order.started_at < Duration::from_secs(2)
-            && !step.schedule.is_interactive
+        let (now, order) = (step.now, step.order);
+        if self.congested_until.replace(now + CONGESTION_LIFETIME).is_none()
+            && now - order.started_at < ANSWER_TIMEOUT
+            && order.timeout > MAX_INTERACTIVE_TIMEOUT
+            && !order.is_invoice
+            && crate::knob("SPREAD", 1) > 0
         {
-            let spread = (step.order.get_give_up_time() - step.now) / crate::knob("SPREAD", 2);
-            self.deferred_until = step.now + spread.mul_f64(step.shared.random.random());
+            let spread =
+                (order.timeout / 2).min(MAX_INTERACTIVE_TIMEOUT * crate::knob("SPREAD", 1));
+            self.deferred_until = now + spread.mul_f64(step.shared.random.random());
             (self.idle_since, self.waiting_since) = (self.deferred_until, None);
         }
     }
@@ -138,7 +138,7 @@ impl WholePayment {
             let hops = step.shared.fee_demands.price_route(step.now, &graph, route, amount);
             if sum_fees(&hops) > attempt.fee {
                 if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
-                    self.start_attempt(step, hops, attempt.delay, HEDGE_DELAY_FACTOR);
+                    self.start_attempt(step, hops, attempt.delay);
                 }
                 return true;
             }
@@ -172,13 +172,13 @@ impl WholePayment {
         if step.now < self.deferred_until {
             return step.schedule_wake(self.deferred_until);
         }
-        if self.is_attempt_allowed(step, &knowledge.probes, step.now) {
+        if self.is_attempt_allowed(step, step.now) && !self.try_confirmed_route(step, knowledge) {
             self.try_next_route(step, knowledge, plan);
         }
         self.send_probes(step, &mut knowledge.probes, plan);
         step.schedule_wake(self.congested_until);
         let hedge_at = self.attempts.get_hedge_time();
-        if self.is_attempt_allowed(step, &knowledge.probes, hedge_at) {
+        if self.is_attempt_allowed(step, hedge_at) {
             step.schedule_wake(hedge_at);
         }
     }
@@ -198,16 +198,11 @@ impl WholePayment {
         }
     }
 
-    fn is_attempt_allowed(&self, step: &Step<'_>, probes: &Probes, time: Instant) -> bool {
-        let is_confirmed = probes.iter_current(time).any(|probe| probe.round_trip.is_some());
-        let max_count = step.schedule.max_parallel_count
-            + crate::knob("HEDGE", 1) as usize
-                * CONFIRMED_EXTRA_ATTEMPT_COUNT
-                * usize::from(is_confirmed);
+    fn is_attempt_allowed(&self, step: &Step<'_>, time: Instant) -> bool {
         let max_count = if self.is_congested(time) {
-            max_count.min(crate::knob("MAXOPEN", 1) as usize)
+            crate::knob("MAXOPEN", 1) as usize
         } else {
-            max_count
+            step.schedule.max_parallel_count
         };
         let open_count = self.attempts.get_open().len();
         !self.attempts.is_exhausted()
@@ -217,64 +212,49 @@ impl WholePayment {
 
     fn try_next_route(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
         let now = step.now;
-        if self.try_confirmed_route(step, knowledge)
-            || self.attempts.get_open().len() >= step.schedule.max_parallel_count
-        {
-            return;
+        if self.carry_delay.is_zero() && now > self.attempts.get_hedge_time() {
+            // No other route was cheap enough when the hedge became due.
+            self.attempts.get_open().iter().for_each(|open| plan.penalize_route(&open.route));
         }
         let (path, hops) = self.select_path(step, &knowledge.probes, plan).unwrap_or_default();
         let (delay, route) = (plan.get_delay(&path), plan.get_route(&path));
         let carry_delay = plan.get_carry_delay(&path);
-        let mut question = knowledge.create_question(now, plan, step.order.amount);
+        let mut question = knowledge.create_question(plan, step.order.amount);
         question.needs_alternatives = plan.is_poor(&path) || !carry_delay.is_zero();
         let (is_congested, is_interactive) = (self.is_congested(now), step.schedule.is_interactive);
-        let level = if is_congested { crate::knob("Q", 2) } else { 0 };
+        // Queries would fill a congested link, so a search then asks only until it has an answer.
+        let may_ask = !is_congested
+            || !knowledge.discovery.has_asked() && (is_interactive || path.is_empty());
+        if is_congested && !is_interactive {
+            self.idle_since = now;
+        }
         let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
-        let skip = level >= 1 && knowledge.discovery.has_answer()
-            || level >= 2 && !is_interactive && !path.is_empty();
         if can_improve
-            && !skip
+            && may_ask
             && let Some(time) = knowledge.discovery.wait_for_neighbor(step, &question)
         {
             return step.schedule_wake(time);
         }
         if route.is_empty() || self.attempts.is_open(&route) {
-            if level >= 1 && !is_interactive {
-                self.idle_since = now;
-            }
-            if level == 0 || is_interactive || self.query_at <= now && level < 3 {
-                self.query_at = now + Duration::from_secs(30);
+            // Nothing replaces the answer of a payee whose address has no hints.
+            if may_ask || is_interactive || plan.graph.find_vertex(step.order.payee).is_none() {
                 let next_round_at = knowledge.discovery.send_queries(step, &question);
                 step.schedule_wake(next_round_at);
             }
             step.schedule_wake(knowledge.failures.get_next_expiry(now));
             return step.schedule_replan();
         }
-        // Under congestion, silence is no sign of a missing route.
         let is_silent = knowledge.probes.iter_overdue_routes(now).nth(1).is_some()
             || (self.attempts.has_started() && is_interactive);
-        if level == 0 && (plan.is_doubtful(&path) || is_silent && !is_congested) {
+        if !is_congested && (is_silent || plan.is_doubtful(&path)) {
             knowledge.discovery.send_queries(step, &question);
         }
         self.carry_delay = carry_delay;
         if let Some(time) = self.wait_for_probes(step, knowledge, plan, &path) {
-            if self.is_congested(now) {
-                self.idle_since = now;
-            }
             return step.schedule_wake(time);
         }
-        let hedge_factor = match carry_delay.is_zero() {
-            false => CARRIED_HEDGE_DELAY_FACTOR,
-            true if crate::knob("HEDGE", 1) > 0
-                && step.schedule.is_interactive
-                && plan.is_poor(&path) =>
-            {
-                POOR_PATH_HEDGE_DELAY_FACTOR
-            }
-            true => HEDGE_DELAY_FACTOR,
-        };
         plan.penalize_route(&route);
-        self.start_attempt(step, hops, delay, hedge_factor);
+        self.start_attempt(step, hops, delay);
     }
 
     /// Locks on the fastest confirmed route that is still usable. Returns whether there is one.
@@ -289,7 +269,7 @@ impl WholePayment {
             return false;
         };
         self.carry_delay = Duration::ZERO;
-        self.start_attempt(step, hops, delay, HEDGE_DELAY_FACTOR);
+        self.start_attempt(step, hops, delay);
         self.is_last_attempt_confirmed = true;
         self.probe_round_at = Some(self.attempts.get_hedge_time());
         true
@@ -349,22 +329,11 @@ impl WholePayment {
         if self.waiting_since.is_none() {
             self.probe_round_at = Some(now);
         }
-        let route = plan.get_route(path);
-        let timeout = if is_interactive
-            && self.is_congested(now)
-            && is_live
-            && (crate::knob("PROBEFIRST", 0) > 0
-                || crate::knob("RETRY", 1) > 0 && self.attempts.has_started())
-        {
-            order.timeout
-        } else if is_interactive {
-            Duration::ZERO
-        } else if knowledge.failures.predicts_refusal(step.get_payer(), &route) {
-            order.timeout
-        } else if self.is_congested(now) {
-            order.timeout * crate::knob("BLIND", 10) / 10
-        } else {
-            (order.timeout / 8).min(Duration::from_secs(100))
+        let timeout = match self.is_congested(now) && is_live {
+            true if !is_interactive || self.attempts.has_started() => order.timeout,
+            _ if is_interactive => Duration::ZERO,
+            _ if knowledge.failures.predicts_refusal(&plan.get_route(path)) => order.timeout,
+            _ => MAX_CONFIRMATION_TIMEOUT.min(order.timeout / 8),
         };
         let wait_until = *self.waiting_since.get_or_insert(now) + timeout;
         (now < wait_until && sent_count < MAX_PROBE_COUNT).then_some(wait_until)
@@ -374,25 +343,10 @@ impl WholePayment {
     fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
         let now = step.now;
         if self.probe_round_at.take_if(|time| *time <= now).is_some() {
-            if !self.is_congested(now)
-                || self.attempts.get_open().is_empty()
-                || crate::knob("IDLEPROBE", 0) > 0
-            {
-                self.run_probe_round(step, probes, plan);
-            }
+            self.run_probe_round(step, probes, plan);
             let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
             if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {
                 let interval = step.schedule.hedge_delay.max((now - self.deferred_until) / 4);
-                let interval = if self.is_congested(now) && !step.schedule.is_interactive {
-                    interval
-                        .max(
-                            ((now - self.deferred_until) * crate::knob("BACK", 0) / 2)
-                                .min((step.order.get_give_up_time() - now) / 2),
-                        )
-                        .max(Duration::from_secs(crate::knob("MININT", 0).into()))
-                } else {
-                    interval
-                };
                 self.probe_round_at = Some(now + interval);
             }
         }
@@ -406,10 +360,8 @@ impl WholePayment {
         });
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let mut free_count = match PROBE_COUNTS[relay_count.min(PROBE_COUNTS.len() - 1)] {
-            _ if self.is_congested(now)
-                && crate::knob("ONEPROBE", 2) > u32::from(step.schedule.is_interactive) =>
-            {
-                1
+            _ if self.is_congested(now) => {
+                usize::from(self.attempts.get_open().len() < crate::knob("MAXOPEN", 1) as usize)
             }
             count if step.schedule.is_interactive => count,
             count => count / 2,
@@ -430,19 +382,14 @@ impl WholePayment {
         }
     }
 
-    pub fn start_attempt(
-        &mut self,
-        step: &mut Step<'_>,
-        hops: Vec<Hop>,
-        delay: Duration,
-        hedge_factor: f32,
-    ) {
+    pub fn start_attempt(&mut self, step: &mut Step<'_>, hops: Vec<Hop>, delay: Duration) {
+        let hedge_factor = HEDGE_DELAY_FACTORS[usize::from(!self.carry_delay.is_zero())];
         self.attempts.start_attempt(step, hops, delay, hedge_factor);
         let live_delay = delay.saturating_sub(self.carry_delay);
         (self.waiting_since, self.lock_arrival_at) = (None, step.now + live_delay);
         self.is_last_attempt_confirmed = false;
         if self.carry_delay.is_zero() {
-            step.expect_reply(step.now + crate::knob("LEASE", 2) * delay);
+            step.expect_reply(step.now + 2 * delay);
         } else {
             step.schedule_wake(step.now + step.schedule.replan_interval);
         }
