@@ -127,3 +127,15 @@ fn invoice_with_a_long_timeout_is_hedged_within_seconds() {
     assert_eq!(payment.result, Some(Ok(DETOUR_ROUTE.into())));
     assert!(payment.duration < Duration::from_secs(5));
 }
+
+#[test]
+fn carried_lock_avoids_a_kiosk_without_news() {
+    for (unknown_kiosk, expected_kiosk) in [(1, 2), (2, 1)] {
+        let pairs = [[4, 0], [0, 1], [0, 2], [1, 3], [2, 3], [3, 5]];
+        let mut network = create_network(4, &pairs, RouterOptions::default());
+        network.run_before_storm();
+        network.fragment_mesh(Duration::from_secs(60));
+        network.mesh.unknown_nodes.insert(unknown_kiosk);
+        assert_eq!(network.pay_address(4, 5, 3600).result, Some(Ok(vec![0, expected_kiosk, 3, 5])));
+    }
+}

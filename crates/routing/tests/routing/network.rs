@@ -31,6 +31,8 @@ pub struct Mesh {
     pub kinds: Vec<NodeKind>,
     pub has_internet: bool,
     pub congested_nodes: BTreeSet<usize>,
+    /// The mesh has no estimate and no news of these nodes.
+    pub unknown_nodes: BTreeSet<usize>,
     /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
     pub carry_delay: Option<Duration>,
     /// Whether routing messages still reach a neighbor while `carry_delay` is present.
@@ -61,6 +63,7 @@ impl Radio for NodeRadio<'_> {
         match mesh.has_internet {
             _ if target >= mesh.kinds.len() => PathEstimate::Unknown,
             _ if mesh.flat_nodes.contains(&target) => PathEstimate::Unreachable,
+            _ if mesh.unknown_nodes.contains(&target) => PathEstimate::Unknown,
             _ if mesh.carry_delay.is_some() => {
                 PathEstimate::Carried { delay: latency.copied().or(mesh.carry_delay).unwrap() }
             }
