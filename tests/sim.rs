@@ -293,3 +293,30 @@ fn results_list_every_part_of_a_split_payment() {
     parts.sort();
     assert_eq!(parts, ["0-1-2-3-4:500", "0-4:1000"]);
 }
+
+#[test]
+fn dishonest_kiosk_fails_no_payment_that_has_a_path_without_it() {
+    for fault in ["blackhole,200,", "forge_routes,200,1", "impersonate,200,3", "jam,200,"] {
+        let payments = "80,0,4,100,30,invoice\n90,1,3,100,30,address\n100,1,5,1,30,address\n110,1,6,1,30,address\n";
+        let directory = write_chain(payments, &format!("0,5,{fault}\n"));
+        edit_scenario(&directory, "nodes.csv", "4,phone\n", "4,phone\n5,kiosk\n6,phone\n");
+        edit_scenario(
+            &directory,
+            "channels.csv",
+            "0,1,1000,0\n",
+            "0,1,1000,0\n1,5,100,100\n5,6,100,0\n",
+        );
+        edit_scenario(
+            &directory,
+            "contacts.csv",
+            "0,200,1,2\n",
+            "0,200,1,5\n0,200,5,2\n0,200,1,6\n0,200,6,2\n",
+        );
+        assert_eq!(simulate_town(&directory, &["on_time"])[..2], ["true"; 2], "{fault}");
+        let report = std::fs::read(directory.path().join("out/report.json")).unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+        for subset in ["own", "dependent", "other_counter", "other_remote"] {
+            assert_eq!(report["attack"][subset]["offered_count"], 1, "{fault} {subset}");
+        }
+    }
+}

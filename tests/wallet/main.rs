@@ -14,6 +14,7 @@ mod discovery;
 mod embedding;
 mod failures;
 mod funds;
+mod impersonation;
 mod ledger;
 mod link;
 mod network;

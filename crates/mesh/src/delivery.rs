@@ -22,10 +22,10 @@ const RECORD_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_COPY_BYTES: usize = 4096;
 /// How long the destination's proof waits to share its frames with an answer.
 const PROOF_DELAY: Duration = Duration::from_millis(12);
-/// How long a neighbor is avoided after its first loss. Each further one triples it.
-const FIRST_AVOIDANCE: Duration = Duration::from_secs(20);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(900);
-/// The reports of a missing route that are believed from one neighbor.
+/// How long a neighbor is avoided after its first loss. Each further one quadruples it.
+const FIRST_AVOIDANCE: Duration = Duration::from_secs(60);
+const MAX_AVOIDANCE: Duration = Duration::from_secs(1800);
+/// The late packets and reports of a missing route that one neighbor is not blamed for.
 const EXCUSE_RATE: Rate = Rate { token_interval: Duration::from_secs(5), burst_token_count: 4 };
 
 #[derive(Debug, Default)]
@@ -59,6 +59,8 @@ pub(crate) struct DeliveryTracker {
     /// Until when each neighbor is avoided, and for how long it was last.
     avoided: ExpiringMap<KioskId, (Instant, Duration), 256>,
     excuse_buckets: ExpiringMap<Address, TokenBucket, 256>,
+    /// The neighbors that have recently passed on a proof.
+    proving_neighbors: ExpiringMap<Address, (), 1024>,
     /// The smoothed time from a transmission to its proof, per expected link.
     pub hop_round_trip: Option<Duration>,
 }
@@ -67,7 +69,7 @@ impl DeliveryTracker {
     /// Records that `packet` arrived on `link`. Returns false for the copy of a packet that has passed
     /// here, unless it comes back from where that packet went.
     pub fn record_arrival(&mut self, now: Instant, link: LinkId, packet: &Packet) -> bool {
-        let Some(commitment) = packet.commitment else { return true };
+        let Some(commitment) = get_commitment(packet) else { return true };
         let (record, payload_hash) =
             (self.get_or_insert(now, commitment), hash_payload(&packet.payload));
         let is_known = record.ingress.is_some_and(|ingress| ingress.1 == payload_hash);
@@ -109,16 +111,23 @@ impl DeliveryTracker {
     ) -> (Option<LinkId>, bool) {
         let commitment = Commitment::from(token).0;
         let Some(record) = self.records.remove(now, &commitment) else { return (None, false) };
+        self.proving_neighbors.insert(now, neighbor, (), now + RECORD_LIFETIME);
         if let Some(egress) = record.egress {
             self.deadlines.remove(&(egress.deadline, commitment));
             let sample = (now - egress.sent_at) / egress.hop_count;
             self.hop_round_trip =
                 Some(self.hop_round_trip.map_or(sample, |mean| (7 * mean + sample) / 8));
         }
-        let loser = record.bypassed.filter(|bypassed| *bypassed != neighbor).map(KioskId::from);
+        // A neighbor that delivers other packets may only have been slow, or be before the loss.
+        let loser = record.bypassed.filter(|&bypassed| {
+            bypassed != neighbor
+                && (self.proving_neighbors.get(now, &bypassed).is_none()
+                    || !self.try_excuse(now, bypassed))
+        });
+        let loser = loser.map(KioskId::from);
         if let Some(loser) = loser.filter(|loser| !self.is_avoided(now, *loser)) {
             let last = self.avoided.get(now, &loser);
-            let duration = last.map_or(FIRST_AVOIDANCE, |last| MAX_AVOIDANCE.min(3 * last.1));
+            let duration = last.map_or(FIRST_AVOIDANCE, |last| MAX_AVOIDANCE.min(4 * last.1));
             self.avoided.insert(now, loser, (now + duration, duration), now + 6 * duration);
         }
         (record.ingress.map(|ingress| ingress.0), loser.is_some())
@@ -134,16 +143,11 @@ impl DeliveryTracker {
         neighbor: Option<Address>,
         is_doubted: impl Fn(&Packet) -> bool,
     ) -> Option<LinkId> {
-        let is_avoided = neighbor.is_some_and(|neighbor| self.is_avoided(now, neighbor.into()));
+        let is_excused =
+            neighbor.is_none_or(|it| !self.is_avoided(now, it.into()) && self.try_excuse(now, it));
         let record = self.records.get_mut(now, &commitment.0)?;
         if let Some(egress) = &mut record.egress {
-            let is_believed = neighbor.is_none_or(|neighbor| {
-                let mut bucket =
-                    self.excuse_buckets.get(now, &neighbor).copied().unwrap_or_default();
-                let has_token = bucket.try_consume(now, EXCUSE_RATE, 1);
-                self.excuse_buckets.insert(now, neighbor, bucket, now + MAX_AVOIDANCE);
-                has_token && neighbor == egress.neighbor && !is_avoided
-            });
+            let is_believed = is_excused && neighbor.is_none_or(|it| it == egress.neighbor);
             egress.copy.take_if(|copy| is_believed && !is_doubted(copy));
         }
         let is_new = !std::mem::replace(&mut record.is_reported, true);
@@ -196,10 +200,22 @@ impl DeliveryTracker {
         ])
     }
 
+    fn try_excuse(&mut self, now: Instant, neighbor: Address) -> bool {
+        let mut bucket = self.excuse_buckets.get(now, &neighbor).copied().unwrap_or_default();
+        let has_token = bucket.try_consume(now, EXCUSE_RATE, 1);
+        self.excuse_buckets.insert(now, neighbor, bucket, now + MAX_AVOIDANCE);
+        has_token
+    }
+
     fn get_or_insert(&mut self, now: Instant, commitment: Commitment) -> &mut Record {
         if self.records.get(now, &commitment.0).is_none() {
             self.records.insert(now, commitment.0, Record::default(), now + RECORD_LIFETIME);
         }
         self.records.get_mut(now, &commitment.0).expect("the record was just inserted")
     }
+}
+
+/// The hash of the token that proves the delivery of `packet`. One with replicas needs no proof.
+pub(crate) fn get_commitment(packet: &Packet) -> Option<Commitment> {
+    packet.commitment.filter(|_| packet.replica.is_none())
 }

@@ -81,25 +81,17 @@ impl Gradient {
         links: &LinkTable,
         is_avoided: impl Fn(KioskId) -> bool,
     ) {
-        let avoided = links.iter_radio_neighbors().filter(|it| is_avoided(it.address.into()));
-        let avoided_links = Vec::from_iter(avoided.map(|neighbor| neighbor.link));
         self.hold_downs.retain(|(_, until)| *until > now);
         let mut selected = [None::<Route>; MAX_OFFER_COUNT];
         for index in 0..MAX_OFFER_COUNT {
             let max_hop_count = if index == 0 { MAX_HOME_HOP_COUNT } else { MAX_FOREIGN_HOP_COUNT };
-            let best = iter_candidates(links)
+            let best = iter_candidates(links, &is_avoided)
                 .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
                 .filter(|route| {
                     selected.iter().flatten().all(|other| {
                         other.offer.component != route.offer.component
                             && other.offer.kiosk != route.offer.kiosk
                     })
-                })
-                .map(|route| {
-                    match avoided_links.contains(&route.link) || is_avoided(route.offer.kiosk) {
-                        true => Route { distrust: Distrust::Avoided, ..route },
-                        false => route,
-                    }
                 })
                 .min_by_key(|route| self.rank_route(route, index == 0));
             selected[index] = best;
@@ -117,7 +109,8 @@ impl Gradient {
                 self.hold_downs.push((old.offer, now + hold_down));
             }
         }
-        let has_refused = iter_candidates(links).any(|route| !self.is_feasible(&route));
+        let has_refused =
+            iter_candidates(links, &is_avoided).any(|route| !self.is_feasible(&route));
         self.deadline =
             self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
     }
@@ -152,7 +145,10 @@ impl Gradient {
 }
 
 /// Every route that the neighbors offer. A kiosk can offer only itself, and a phone only others.
-pub(crate) fn iter_candidates(links: &LinkTable) -> impl Iterator<Item = Route> {
+pub(crate) fn iter_candidates(
+    links: &LinkTable,
+    is_avoided: &impl Fn(KioskId) -> bool,
+) -> impl Iterator<Item = Route> {
     links.iter_radio_neighbors().flat_map(|neighbor| {
         let is_possible = |offer: &Offer| match neighbor.kiosk {
             Some(kiosk) => offer.kiosk == kiosk,
@@ -162,6 +158,9 @@ pub(crate) fn iter_candidates(links: &LinkTable) -> impl Iterator<Item = Route> 
             offer: Offer { hop_count: offer.hop_count.saturating_add(1), ..offer },
             link: neighbor.link,
             distrust: match neighbor.authentication {
+                _ if is_avoided(neighbor.address.into()) || is_avoided(offer.kiosk) => {
+                    Distrust::Avoided
+                }
                 Authentication::Uncertified => Distrust::Uncertified,
                 _ => Distrust::None,
             },

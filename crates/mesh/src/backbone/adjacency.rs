@@ -13,6 +13,8 @@ use crate::wire::control::MAX_EDGE_COUNT;
 
 /// The cost of one link between kiosks.
 pub(crate) const LINK_COST: u8 = 2;
+/// The cost of an adjacency that has lost packets. Other kiosks then route around it, and phones bridge it.
+pub(super) const AVOIDED_COST: u8 = 40;
 /// An adjacency that is down stays in the kiosk's record for this long. Packets route around a
 /// short outage by themselves, which is cheaper than flooding it.
 const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
@@ -113,11 +115,12 @@ impl Adjacencies {
         now: Instant,
         links: &LinkTable,
         is_bridge_useful: impl Fn(KioskId) -> bool,
+        is_avoided: impl Fn(KioskId) -> bool,
     ) -> bool {
         let direct = links
             .iter_radio_neighbors()
             .filter_map(|n| Some((n.kiosk?, Distrust::None, LINK_COST, n.link)));
-        let bridges = iter_candidates(links)
+        let bridges = iter_candidates(links, &is_avoided)
             .filter(|route| route.offer.hop_count > 1 && is_bridge_useful(route.offer.kiosk))
             .map(|route| {
                 let cost = route.offer.hop_count.saturating_mul(LINK_COST).saturating_add(1);
@@ -138,7 +141,12 @@ impl Adjacencies {
         }
         self.entries
             .retain(|entry| entry.link.is_some() || now < entry.down_since + REMEMBERED_OUTAGE);
-        for (kiosk, _, cost, link) in live {
+        for (kiosk, distrust, cost, link) in live {
+            let cost = if distrust == Distrust::Avoided || is_avoided(kiosk) {
+                AVOIDED_COST
+            } else {
+                cost
+            };
             if let Some(adjacency) = self.get_or_insert(now, kiosk) {
                 has_changed |= adjacency.link.replace(link) != Some(link) || adjacency.cost != cost;
                 adjacency.cost = cost;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
-use super::adjacency::{Adjacency, PendingRecord};
+use super::adjacency::{AVOIDED_COST, Adjacency, PendingRecord};
 use super::origin::Origin;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
@@ -87,7 +87,7 @@ impl Backbone {
         {
             self.sequence = record.sequence;
             self.is_record_overridden = true;
-            self.schedule_review(now + URGENT_FLUSH_DELAY);
+            self.schedule_recomputation(now + URGENT_FLUSH_DELAY);
         }
     }
 
@@ -223,7 +223,7 @@ impl Backbone {
     }
 
     /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
-    pub(super) fn review_record(&mut self, now: Instant) {
+    pub(super) fn originate_record(&mut self, now: Instant) {
         let advertised: Vec<_> = self.map.iter_own_edges().collect();
         let get_withdrawal_time = |adjacency: &Adjacency| {
             let at = adjacency.get_withdrawal_time(self.get_distance(adjacency.kiosk).is_none());
@@ -231,19 +231,20 @@ impl Backbone {
         };
         let edges = self.adjacencies.select_edges(|entry| get_withdrawal_time(entry).is_some());
         if let Some(at) = self.adjacencies.entries.iter().filter_map(get_withdrawal_time).min() {
-            self.schedule_review(at);
+            self.schedule_recomputation(at);
         }
         if edges == advertised && !self.is_record_overridden {
             return;
         }
         let is_urgent = self.is_record_overridden
+            || edges.iter().any(|edge| edge.1 == AVOIDED_COST && !advertised.contains(edge))
             || self.removes_connectivity(&advertised, &edges)
             || self.adds_connectivity(&advertised, &edges);
         let urgent_at = self.urgent_bucket.get_ready_time(URGENT_RECORD_RATE);
         let allowed_at =
             if is_urgent { urgent_at.min(self.next_record_at) } else { self.next_record_at };
         if allowed_at > now {
-            return self.schedule_review(allowed_at);
+            return self.schedule_recomputation(allowed_at);
         }
         if is_urgent {
             self.urgent_bucket.consume(now, URGENT_RECORD_RATE, 1);

@@ -30,7 +30,7 @@ struct Entry {
     origin: Option<Box<Origin>>,
     edges: EdgeList,
     /// When the kiosk became unreachable, or was first heard of, in seconds; absent if it was
-    /// reachable at the last review.
+    /// reachable at the last recomputation.
     lost_at_s: Option<u32>,
 }
 
@@ -301,7 +301,9 @@ impl KioskMap {
                 {
                     return;
                 }
-                let is_verified = index == ROOT || is_certified && self.has_edge(target, index);
+                let reverse_cost = self.find_edge_cost(target, index).filter(|_| index != ROOT);
+                let cost = cost.max(reverse_cost.unwrap_or(0));
+                let is_verified = index == ROOT || is_certified && reverse_cost.is_some();
                 let penalty = if is_verified { 0 } else { UNVERIFIED_EDGE_PENALTY };
                 let weight = weight.saturating_add(cost.saturating_add(penalty).into());
                 if weight < known.weight {
@@ -329,7 +331,7 @@ impl KioskMap {
             for (target, cost) in self.get_current_edges(index).iter() {
                 if cost < MIN_BRIDGE_COST
                     && !is_member[usize::from(target)]
-                    && self.has_edge(target, index)
+                    && self.find_edge_cost(target, index).is_some_and(|cost| cost < MIN_BRIDGE_COST)
                     && !std::mem::replace(&mut is_member[usize::from(target)], true)
                 {
                     stack.push(target);
@@ -396,14 +398,17 @@ impl KioskMap {
         Some(self.ring[position].1)
     }
 
-    /// Whether the record or the vicinity record of the kiosk at `index` lists the one at `target`.
-    fn has_edge(&self, index: u16, target: u16) -> bool {
+    /// The cost at which the vicinity record of the kiosk at `index`, or else its record, lists the
+    /// one at `target`.
+    fn find_edge_cost(&self, index: u16, target: u16) -> Option<u8> {
         let kiosk = self.get_entry(target).kiosk;
-        let is_listed = |edges: &EdgeList| {
-            edges.0.binary_search_by_key(&kiosk, |edge| self.get_entry(edge.0).kiosk).is_ok()
-        };
-        is_listed(&self.get_entry(index).edges)
-            || self.vicinity.get(&index).is_some_and(|entry| is_listed(&entry.edges))
+        [self.get_current_edges(index), &self.get_entry(index).edges].into_iter().find_map(
+            |edges| {
+                let position =
+                    edges.0.binary_search_by_key(&kiosk, |edge| self.get_entry(edge.0).kiosk);
+                Some(edges.0[position.ok()?].1)
+            },
+        )
     }
 
     fn get_current_edges(&self, index: u16) -> &EdgeList {

@@ -32,11 +32,11 @@ pub(crate) const RESOLVER_COUNT: usize = 2;
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// The component that every settling kiosk advertises.
 const SETTLING_COMPONENT: ShortId = ShortId(0);
-const ADJACENCY_REVIEW_DELAY: Duration = Duration::from_millis(30);
-const URGENT_REVIEW_DELAY: Duration = Duration::from_millis(500);
-/// A review takes time in proportion to the map, and a large town has more urgent records.
-const URGENT_REVIEW_DELAY_PER_KIOSK: Duration = Duration::from_millis(1);
-const BATCH_REVIEW_DELAY: Duration = Duration::from_secs(10);
+const ADJACENCY_RECOMPUTATION_DELAY: Duration = Duration::from_millis(30);
+const URGENT_RECOMPUTATION_DELAY: Duration = Duration::from_millis(500);
+/// A recomputation takes time in proportion to the map, and a large town has more urgent records.
+const URGENT_RECOMPUTATION_DELAY_PER_KIOSK: Duration = Duration::from_millis(1);
+const BATCH_RECOMPUTATION_DELAY: Duration = Duration::from_secs(10);
 /// How long an unreachable kiosk stays in the map, unless the map is nearly full.
 const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -65,7 +65,7 @@ pub(crate) struct Backbone {
     vicinity_sequence: u32,
     vicinity_bucket: TokenBucket,
     flush_at: Option<Instant>,
-    review_at: Option<Instant>,
+    recomputation_at: Option<Instant>,
 }
 
 impl Backbone {
@@ -91,7 +91,7 @@ impl Backbone {
             vicinity_sequence: 0,
             vicinity_bucket: TokenBucket::default(),
             flush_at: None,
-            review_at: None,
+            recomputation_at: None,
         };
         backbone.map.insert(now, backbone.sign_record(Vec::new()));
         backbone
@@ -132,19 +132,24 @@ impl Backbone {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.flush_at.into_iter().chain(self.review_at).min()
+        self.flush_at.into_iter().chain(self.recomputation_at).min()
     }
 
     /// Follows a change of the neighbors or their offers. Returns whether the adjacencies changed.
-    pub fn update_adjacencies(&mut self, now: Instant, links: &mut LinkTable) -> bool {
+    pub fn update_adjacencies(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable,
+        is_avoided: impl Fn(KioskId) -> bool,
+    ) -> bool {
         if self.settled_at.is_none() && links.iter_radio_neighbors().next().is_some() {
             self.settled_at = Some(now + SETTLING_TIME);
-            self.schedule_review(now + SETTLING_TIME);
+            self.schedule_recomputation(now + SETTLING_TIME);
         }
         links.remove_offers(self.component);
         let is_settled = self.is_settled(now);
         let is_useful = |kiosk| is_settled && self.component_members.binary_search(&kiosk).is_err();
-        if !self.adjacencies.update(now, links, is_useful) {
+        if !self.adjacencies.update(now, links, is_useful, is_avoided) {
             return false;
         }
         for adjacency in self.adjacencies.iter_live() {
@@ -152,13 +157,13 @@ impl Backbone {
         }
         self.tree_stale_since = Some(now);
         self.update_tree(now, Duration::ZERO);
-        self.schedule_review(now + ADJACENCY_REVIEW_DELAY);
+        self.schedule_recomputation(now + ADJACENCY_RECOMPUTATION_DELAY);
         if self
             .adjacencies
             .iter_live()
             .any(|entry| entry.summary_at <= now || !entry.pending_records.is_empty())
         {
-            self.schedule_flush(now + ADJACENCY_REVIEW_DELAY);
+            self.schedule_flush(now + ADJACENCY_RECOMPUTATION_DELAY);
         }
         true
     }
@@ -166,22 +171,22 @@ impl Backbone {
     /// Runs the due timers and appends their messages to `output`. Returns whether the routes, the
     /// resolvers or the component may have changed.
     pub fn handle_timeout(&mut self, now: Instant, output: &mut Vec<Outgoing>) -> bool {
-        let is_review_due = self.review_at.take_if(|at| *at <= now).is_some();
-        if is_review_due {
+        let is_recomputation_due = self.recomputation_at.take_if(|at| *at <= now).is_some();
+        if is_recomputation_due {
             if self.map.remove_expired(now) {
                 self.tree_stale_since = Some(now);
             }
             self.update_tree(now, Duration::ZERO);
-            self.review_vicinity_record(now, output);
-            self.review_record(now);
+            self.originate_vicinity_record(now, output);
+            self.originate_record(now);
             // A new record has replaced the vicinity record, and may hold edges that are down.
-            self.review_vicinity_record(now, output);
-            self.review_map(now);
+            self.originate_vicinity_record(now, output);
+            self.recompute_derived_state(now);
         }
         if self.flush_at.is_some_and(|at| at <= now) {
             self.flush(now, output);
         }
-        is_review_due
+        is_recomputation_due
     }
 
     pub fn contains(&self, kiosk: KioskId) -> bool {
@@ -244,13 +249,15 @@ impl Backbone {
 
     fn handle_map_change(&mut self, now: Instant, is_urgent: bool) {
         self.tree_stale_since.get_or_insert(now);
-        let urgent_delay =
-            URGENT_REVIEW_DELAY.max(URGENT_REVIEW_DELAY_PER_KIOSK * self.get_kiosk_count() as u32);
-        self.schedule_review(now + if is_urgent { urgent_delay } else { BATCH_REVIEW_DELAY });
+        let urgent_delay = URGENT_RECOMPUTATION_DELAY
+            .max(URGENT_RECOMPUTATION_DELAY_PER_KIOSK * self.get_kiosk_count() as u32);
+        self.schedule_recomputation(
+            now + if is_urgent { urgent_delay } else { BATCH_RECOMPUTATION_DELAY },
+        );
     }
 
-    fn schedule_review(&mut self, at: Instant) {
-        schedule_earliest(&mut self.review_at, at);
+    fn schedule_recomputation(&mut self, at: Instant) {
+        schedule_earliest(&mut self.recomputation_at, at);
     }
 
     fn update_tree(&mut self, now: Instant, max_age: Duration) {
@@ -260,7 +267,7 @@ impl Backbone {
     }
 
     /// Recomputes what derives from the map.
-    fn review_map(&mut self, now: Instant) {
+    fn recompute_derived_state(&mut self, now: Instant) {
         self.update_tree(now, Duration::ZERO);
         let is_crowded = self.map.get_entry_count() > MAX_KIOSK_COUNT * 7 / 8;
         let retention_us = if is_crowded { 0 } else { UNREACHABLE_RETENTION.as_micros() as u64 };
@@ -269,7 +276,7 @@ impl Backbone {
             self.tree = self.map.compute_tree(self.adjacencies.iter_live_edges());
         }
         if let Some(at) = self.map.find_next_expiry(now) {
-            self.schedule_review(at);
+            self.schedule_recomputation(at);
         }
         let kiosk_count = self.get_reachable_count() as u16;
         if !(kiosk_count..=kiosk_count + kiosk_count / 4).contains(&self.advertised_kiosk_count) {
@@ -279,7 +286,7 @@ impl Backbone {
         self.component_members =
             self.map.compute_component(direct.map(|adjacency| adjacency.kiosk));
         match self.settled_at {
-            Some(at) if at > now => self.schedule_review(at),
+            Some(at) if at > now => self.schedule_recomputation(at),
             Some(_) => self.component = self.compute_component_id(),
             None => {}
         }

@@ -38,7 +38,7 @@ impl Backbone {
             return false;
         }
         self.tree_stale_since.get_or_insert(now);
-        self.schedule_review(now);
+        self.schedule_recomputation(now);
         if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
             // The originator and the sender have sent the record to their own neighbors.
             let sender_edges = self.map.get_origin(sender).map_or(&[][..], |it| &it.record.edges);
@@ -53,7 +53,7 @@ impl Backbone {
 
     /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge
     /// with no short detour.
-    pub(super) fn review_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
+    pub(super) fn originate_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
         let advertised: Vec<KioskId> = self.map.iter_own_vicinity_edges().collect();
         let has_short_detour = |adjacency: &Adjacency| {
             !adjacency.is_bridge()
@@ -68,7 +68,8 @@ impl Backbone {
             return;
         }
         if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {
-            return self.schedule_review(self.vicinity_bucket.get_ready_time(VICINITY_RECORD_RATE));
+            return self
+                .schedule_recomputation(self.vicinity_bucket.get_ready_time(VICINITY_RECORD_RATE));
         }
         self.vicinity_sequence = self.vicinity_sequence.wrapping_add(1);
         let record = VicinityRecord {

@@ -46,7 +46,8 @@ impl Mesh {
                 }
             }
             Role::Kiosk(kiosk) => {
-                if kiosk.backbone.update_adjacencies(now, &mut self.links) {
+                let is_avoided = |id| self.deliveries.is_avoided(now, id);
+                if kiosk.backbone.update_adjacencies(now, &mut self.links, is_avoided) {
                     for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
                         self.challenge_neighbor(now, link);
                     }

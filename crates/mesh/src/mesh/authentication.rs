@@ -22,7 +22,9 @@ use crate::wire::packet::Packet;
 use crate::{Event, Frame};
 
 /// How long a claim is believed without its proof, and a proof without tagged frames.
-const PROOF_TIMEOUT: Duration = Duration::from_millis(450);
+const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(450);
+/// The same in round trips of a radio link, which may lose several of the handshake's frames.
+const ROUND_TRIPS_PER_PROOF_TIMEOUT: u32 = 32;
 /// How long no claim is believed after a false one.
 const STRICT_TIME: Duration = Duration::from_secs(60);
 
@@ -105,17 +107,14 @@ impl Mesh {
         if is_strict {
             neighbor.authentication = Authentication::Distrusted;
         }
-        if is_strict
-            || !neighbor.is_radio
-            || neighbor.kiosk.is_some()
-            || self.peers.get_key(neighbor.address).is_some()
-        {
+        if is_strict || !neighbor.is_radio || self.peers.get_key(neighbor.address).is_some() {
             self.challenge_neighbor(now, link);
         }
     }
 
     /// Starts the handshake on `link`, unless it has begun.
     pub(super) fn challenge_neighbor(&mut self, now: Instant, link: LinkId) {
+        let timeout = self.get_proof_timeout();
         let authenticator = &mut self.authenticator;
         if authenticator.handshakes.contains_key(&link) {
             return;
@@ -123,7 +122,7 @@ impl Mesh {
         let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
         if neighbor.authentication == Authentication::Claimed {
             neighbor.authentication = Authentication::Challenged;
-            authenticator.deadlines.push_back((now + PROOF_TIMEOUT, link));
+            authenticator.deadlines.push_back((now + timeout, link));
         }
         authenticator.nonce_count += 1;
         let nonce =
@@ -142,7 +141,12 @@ impl Mesh {
         });
         let links = Vec::from_iter(claimants.map(|neighbor| neighbor.link));
         links.iter().for_each(|link| self.challenge_neighbor(now, *link));
-        !links.is_empty() && packet.held_since.is_none_or(|since| now - since < PROOF_TIMEOUT)
+        !links.is_empty() && packet.held_since.is_none_or(|since| now - since < MIN_PROOF_TIMEOUT)
+    }
+
+    fn get_proof_timeout(&self) -> Duration {
+        MIN_PROOF_TIMEOUT
+            .max(self.links.get_radio_rtt().unwrap_or_default() * ROUND_TRIPS_PER_PROOF_TIMEOUT)
     }
 
     fn send_identity(&mut self, link: LinkId) {
@@ -256,7 +260,7 @@ impl Mesh {
             }
             self.links.handle_frame(now, link, body, output);
         } else if !handshake.has_tags {
-            if handshake.proven_at.is_some_and(|at| now - at > PROOF_TIMEOUT) {
+            if handshake.proven_at.is_some_and(|at| now - at > self.get_proof_timeout()) {
                 self.distrust_neighbor(now, link);
             }
             self.links.handle_frame(now, link, bytes, output);

@@ -12,7 +12,7 @@ use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
 use super::lookup::Step;
 use super::{Mesh, Role};
 use crate::backbone::LINK_COST;
-use crate::delivery::Egress;
+use crate::delivery::{Egress, get_commitment};
 use crate::expiring_map::ExpiringMap;
 use crate::id::{Edge, KioskId, ShortId};
 use crate::wire::control::{Bypass, LinkMessage};
@@ -38,7 +38,7 @@ const TRIAL_SEARCH_RATE: Rate =
     Rate { token_interval: Duration::from_secs(20), burst_token_count: 2 };
 const ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// A packet that has crossed this many links takes no further way around, so that it cannot loop.
-const MAX_HOP_COUNT: u8 = 64;
+const MAX_HOP_COUNT: u8 = 96;
 
 /// A packet that waits for a search around `avoided`.
 #[derive(Debug)]
@@ -101,7 +101,8 @@ impl Mesh {
         ingress: Option<LinkId>,
         packet: Packet,
     ) {
-        if let Some((neighbor, commitment)) = self.find_relay(link, &packet).zip(packet.commitment)
+        if let Some((neighbor, commitment)) =
+            self.find_relay(link, &packet).zip(get_commitment(&packet))
         {
             let hop_count = self.estimate_remaining_hops(&packet);
             let round_trip = self.deliveries.hop_round_trip.unwrap_or(DEFAULT_HOP_ROUND_TRIP);
@@ -192,8 +193,7 @@ impl Mesh {
     pub(super) fn run_bypass_timers(&mut self, now: Instant) {
         self.send_proofs(now, None);
         while let Some((neighbor, mut packet)) = self.deliveries.poll_overdue(now) {
-            if self.get_reachable_kiosk_count() < 8
-                && !self.is_congested(now)
+            if !self.is_congested(now)
                 && packet.progress.hop_count < MAX_HOP_COUNT
                 && self.bypass.copy_bucket.try_consume(now, COPY_RATE, 1)
             {
@@ -292,17 +292,19 @@ impl Mesh {
     /// has had goes to a resolver if the neighbor was its target, and is otherwise replicated.
     fn abandon_bypass(&mut self, now: Instant, waiting: WaitingPacket) {
         let WaitingPacket { avoided, is_overdue, mut packet, .. } = waiting;
-        if !is_overdue {
+        let id = KioskId::from(avoided);
+        if packet.destination.kiosk == Some(id)
+            && (is_overdue || is_for_resolver(&packet))
+            && !self.replicator.is_hedging_useful(now)
+            && matches!(self.target_resolver(&mut packet), Step::Retarget)
+        {
+            packet.detour.add_failure(Edge::new(id, id));
+            self.unrouted.push_back(packet);
+        } else if !is_overdue {
             match self.links.find_radio_link(avoided) {
                 Some(link) => self.transmit_packet(now, link, None, packet),
                 None => self.links.orphans.push(packet),
             }
-        } else if packet.destination.kiosk == Some(avoided.into())
-            && !self.replicator.is_hedging_useful(now)
-            && matches!(self.target_resolver(&mut packet), Step::Retarget)
-        {
-            packet.detour.add_failure(Edge::new(KioskId::from(avoided), KioskId::from(avoided)));
-            self.unrouted.push_back(packet);
         } else if self.replicator.has_demand() {
             self.replicate(now, &mut packet);
         }

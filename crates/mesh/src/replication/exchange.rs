@@ -7,6 +7,7 @@ use meshpay_base::{Address, Instant, LinkId};
 
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use super::news::LINK_AGE_S;
+use super::quota::limit_budget_share;
 use super::replica::Sighting;
 use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
@@ -122,7 +123,9 @@ impl Replicator {
             if let Some(replica) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
             {
                 let is_exempt = replica.is_origin || replica.destination == session.neighbor;
-                if !is_exempt && self.budget.get_replica_share(now) == 0.0 {
+                if !is_exempt
+                    && limit_budget_share(replica, self.budget.get_replica_share(now)) <= 0.0
+                {
                     replica.offered_bits &= !session.bit;
                     continue;
                 }
@@ -281,7 +284,7 @@ impl Replicator {
         session.requested_ids.sort_by_cached_key(|id| {
             self.store.get_mut(*id).map(|replica| {
                 let is_delivery = replica.destination == session.neighbor;
-                (is_delivery, Reverse(replica.priority), replica.created_at)
+                (is_delivery, !replica.is_excess, Reverse(replica.priority), replica.created_at)
             })
         });
         for id in select_ids(&ids, deferred_bits) {

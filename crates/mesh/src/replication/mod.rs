@@ -10,6 +10,7 @@ mod estimate;
 mod exchange;
 mod news;
 mod offers;
+mod quota;
 mod replica;
 mod session;
 mod store;
@@ -22,6 +23,7 @@ use meshpay_base::{Address, Instant, LinkId, NodeKind};
 use self::budget::{Budget, Demand};
 use self::clock::{Seconds, to_seconds};
 use self::news::{LINK_AGE_S, NewsTable};
+use self::quota::Quotas;
 pub(crate) use self::replica::ReplicaId;
 use self::replica::{Replica, Sighting};
 use self::session::Session;
@@ -83,6 +85,7 @@ pub(crate) struct Replicator {
     store: Store,
     sessions: Vec<Session>,
     budget: Budget,
+    quotas: Quotas,
     /// The token of this node's latest replicated packet of each destination and topic.
     own_topics: ExpiringMap<(Address, u32), PurgeToken, 4096>,
     /// When each prefix was first requested, so that two neighbors are not asked for one replica.
@@ -117,6 +120,7 @@ impl Replicator {
             store: Store::new(if is_kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES }),
             sessions: Vec::new(),
             budget: Budget::new(now, config),
+            quotas: Quotas::default(),
             own_topics: ExpiringMap::default(),
             requested_at: BTreeMap::new(),
             inventory_sequence,
@@ -187,7 +191,7 @@ impl Replicator {
     }
 
     /// Stores `packet`, which a neighbor has passed on. Returns its id if it is new.
-    pub fn accept(&mut self, now: Instant, link: LinkId, packet: Packet) -> Option<ReplicaId> {
+    pub fn accept(&mut self, now: Instant, link: LinkId, mut packet: Packet) -> Option<ReplicaId> {
         let id = ReplicaId::from_packet(&packet)?;
         let tag = packet.replica?;
         self.requested_at.remove(&id.get_prefix());
@@ -198,9 +202,10 @@ impl Replicator {
             self.purge(now, token, Some(link));
         }
         self.record_source(now, packet.source, tag.age_s);
-        self.insert(now, id, packet, false);
         let sender = self.sessions.iter().find(|session| session.link == link);
         let sender_bit = sender.map_or(0, |session| session.bit);
+        self.quotas.mark_excess(now, sender.map(|session| session.neighbor), &mut packet);
+        self.insert(now, id, packet, false);
         let batch_delay = self.get_batch_delay();
         let replica = self.store.get_mut(id)?;
         replica.offered_bits = sender_bit;

@@ -7,6 +7,7 @@ use meshpay_base::Instant;
 use super::Replicator;
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use super::news::AgeCache;
+use super::quota::limit_budget_share;
 use super::replica::{Holder, Replica};
 use crate::Priority;
 
@@ -130,5 +131,5 @@ fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
         Priority::Resolve => 0.0,
         _ => 0.1,
     };
-    (2.0 * (budget_share - reserve)).min(1.0)
+    (2.0 * (limit_budget_share(replica, budget_share) - reserve)).min(1.0)
 }

@@ -134,6 +134,8 @@ pub(crate) struct Replica {
     is_marked_urgent: bool,
     /// Whether the replication began at this node, which keeps the replica longest.
     pub is_origin: bool,
+    /// See [`ReplicaTag::is_excess`].
+    pub is_excess: bool,
     /// Whether a neighbor has been given a copy.
     pub is_copied: bool,
     /// Whether a copy has left on a live route, and is stored wherever that route ends.
@@ -182,6 +184,7 @@ impl Replica {
             spread: packet.spread,
             is_marked_urgent: packet.is_urgent,
             is_origin: false,
+            is_excess: tag.is_excess,
             is_copied: false,
             is_routed: false,
             is_at_kiosk: tag.is_at_kiosk,
@@ -354,6 +357,7 @@ impl Replica {
             is_routed,
             is_at_kiosk: self.is_at_kiosk,
             is_absent: self.is_absent,
+            is_excess: self.is_excess,
             is_resolution: self.priority == Priority::Resolve,
             is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
             age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),

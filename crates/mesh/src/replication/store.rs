@@ -207,7 +207,13 @@ impl Store {
     /// replicas that began here go last, and otherwise those that have not spread for longest go first.
     fn evict_inactive(&mut self) {
         let get_rank = |replica: &Replica| {
-            (replica.is_origin, replica.active_at, replica.created_at, replica.id)
+            (
+                !replica.is_excess,
+                replica.is_origin,
+                replica.active_at,
+                replica.created_at,
+                replica.id,
+            )
         };
         let mut ranked: Vec<_> = self
             .replicas

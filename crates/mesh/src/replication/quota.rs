@@ -1,0 +1,48 @@
+//! Bounds what one neighbor's replicas can displace.
+//!
+//! A replica does not prove its source, so the limit is per neighbor. What exceeds it is marked, not
+//! refused, and keeps the mark on its way: an honest carrier may bring a whole store at once.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
+
+use super::replica::Replica;
+use crate::Spread;
+use crate::expiring_map::ExpiringMap;
+use crate::wire::packet::Packet;
+
+/// The bytes of new, narrowly spread replicas from one neighbor.
+const QUOTA: Rate = Rate::per_second(200, 24 * 1024);
+const QUOTA_MEMORY: Duration = Duration::from_secs(120);
+/// The share of a node's byte budget that marked replicas leave unspent.
+const RESERVED_BUDGET_SHARE: f32 = 0.6;
+
+#[derive(Debug, Default)]
+pub(super) struct Quotas(ExpiringMap<Option<Address>, TokenBucket, 512>);
+
+impl Quotas {
+    /// Marks the replica `packet` if it exceeds the quota of `neighbor`.
+    pub fn mark_excess(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
+        let copy_factor = match packet.spread {
+            Spread::Epidemic => 16,
+            _ if packet.destination.kiosk.is_none() => 4,
+            Spread::Wide => 3,
+            Spread::Narrow => 1,
+        };
+        let cost_bytes = copy_factor * packet.get_size_bytes();
+        let Some(tag) = packet.replica.as_mut().filter(|tag| !tag.is_excess) else { return };
+        let mut bucket = self.0.get(now, &neighbor).copied().unwrap_or_default();
+        tag.is_excess = (bucket.count_tokens(now, QUOTA) as usize) < cost_bytes;
+        if !tag.is_excess {
+            bucket.consume(now, QUOTA, cost_bytes);
+            self.0.insert(now, neighbor, bucket, now + QUOTA_MEMORY);
+        }
+    }
+}
+
+/// What `replica` may use of the unspent `budget_share`, scaled to at most 1.
+pub(super) fn limit_budget_share(replica: &Replica, budget_share: f32) -> f32 {
+    let reserved_share = if replica.is_excess { RESERVED_BUDGET_SHARE } else { 0.0 };
+    (budget_share - reserved_share) / (1.0 - reserved_share)
+}
