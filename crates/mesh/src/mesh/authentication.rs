@@ -262,6 +262,8 @@ impl Mesh {
         } else if !handshake.has_tags {
             if handshake.proven_at.is_some_and(|at| now - at > self.get_proof_timeout()) {
                 self.distrust_neighbor(now, link);
+                // The frame may only be late, and a tagged acknowledgement shows that.
+                self.links.send_probe(link);
             }
             self.links.handle_frame(now, link, bytes, output);
         } else if let Ok((FrameHeader { session: Some(_), sequence: Some(0), .. }, _)) =

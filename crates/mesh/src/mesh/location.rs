@@ -148,7 +148,10 @@ impl Mesh {
         };
         match (control, &mut self.role, packet.source.kiosk) {
             (
-                Control::Publish(binding) | Control::Moved(binding) | Control::Located(binding),
+                Control::Publish(binding)
+                | Control::Moved(binding)
+                | Control::Located(binding)
+                | Control::Departed(binding),
                 ..,
             ) if !binding.is_authentic() => self.record_error(WireError::Unauthenticated),
             (Control::Unreachable { destination, payload_hash }, ..) => {
@@ -169,7 +172,7 @@ impl Mesh {
                     self.record_location(now, phone, Some(binding.kiosk), None);
                 }
             }
-            (Control::Departed { phone }, ..) => self.handle_departure(now, phone),
+            (Control::Departed(binding), ..) => self.handle_departure(now, binding),
             (Control::Announce(announcement, commitment), ..) => {
                 self.handle_announcement(now, packet, announcement, commitment)
             }

@@ -4,13 +4,13 @@
 //! A phone names its channel peers in each registration. Its home kiosk tells them when the phone
 //! departs and when it registers again. Pings cover a lost notice, and a peer that never attached.
 //!
-//! A notice is not authenticated, so a ping tests it. An announcement is.
+//! A notice holds the phone's latest signed binding, which only the nodes on its way have seen.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_protocol::codec::hash;
 use rand::RngExt;
 
@@ -19,7 +19,7 @@ use crate::Priority;
 use crate::expiring_map::ExpiringMap;
 use crate::timer::{find_earliest, schedule_earliest};
 use crate::wire::WireError;
-use crate::wire::control::{Announcement, Control, LinkMessage, hash_payload};
+use crate::wire::control::{Announcement, Binding, Control, LinkMessage, hash_payload};
 use crate::wire::packet::Packet;
 
 /// A phone that neither registers again nor leaves a forwarding pointer within this time has departed.
@@ -33,10 +33,8 @@ const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
 const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
 /// The first interval if the peer's return will be reported, by its kiosk or by itself.
 const DEPARTED_PING_INTERVAL: Duration = Duration::from_secs(40);
-/// A peer that answers this soon after a notice of its departure has not departed.
-const REFUTATION_TIME: Duration = Duration::from_secs(2);
-/// For this long after that, notices of the same peer are ignored.
-const NOTICE_EMBARGO: Duration = Duration::from_secs(600);
+/// The notices of one peer that are believed. One more revokes them.
+const NOTICE_RATE: Rate = Rate { token_interval: Duration::from_secs(120), burst_token_count: 3 };
 /// How long after it has sent a message a node believes a report that it found no route.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -56,8 +54,7 @@ pub(super) struct Presence {
     has_attached: bool,
     /// The visitors to which a kiosk has lost its path, and when each counts as departed.
     departures: VecDeque<(Instant, Address)>,
-    /// The peers of which a notice is being tested, or has been refuted.
-    notices: ExpiringMap<Address, (), 8192>,
+    notice_buckets: ExpiringMap<Address, TokenBucket, 8192>,
     /// The destinations and payload hashes of this node's recent messages.
     sent_payloads: ExpiringMap<(Address, [u8; 4]), (), 4096>,
 }
@@ -124,15 +121,24 @@ impl Mesh {
         self.mark_absent(now, peer, PING_INTERVAL.start);
     }
 
-    /// Handles a notice from the home kiosk of `peer`.
-    pub(super) fn handle_departure(&mut self, now: Instant, peer: Address) {
-        if self.peers.is_phone(peer)
-            && !self.is_absent(peer)
-            && self.presence.notices.get(now, &peer).is_none()
-        {
-            self.presence.notices.insert(now, peer, (), now + REFUTATION_TIME);
+    /// Handles a notice that the phone of the authentic `binding` has left its kiosk.
+    pub(super) fn handle_departure(&mut self, now: Instant, binding: Binding) {
+        let peer = binding.get_phone();
+        if !self.peers.is_phone(peer) || !self.peers.advance_sequence(now, peer, binding.sequence) {
+            return;
+        }
+        let mut bucket = self.presence.notice_buckets.get(now, &peer).copied().unwrap_or_default();
+        let is_believed = bucket.try_consume(now, NOTICE_RATE, 1);
+        self.presence.notice_buckets.insert(
+            now,
+            peer,
+            bucket,
+            now + NOTICE_RATE.token_interval * 4,
+        );
+        if is_believed {
             self.mark_absent(now, peer, DEPARTED_PING_INTERVAL);
-            self.send_announcement(now, peer, true);
+        } else {
+            self.presence.mark_present(peer);
         }
     }
 
@@ -173,9 +179,6 @@ impl Mesh {
         let kiosk = announcement
             .kiosk
             .filter(|_| self.peers.advance_sequence(now, peer, announcement.sequence));
-        if self.is_absent(peer) && self.presence.notices.get(now, &peer).is_some() {
-            self.presence.notices.insert(now, peer, (), now + NOTICE_EMBARGO);
-        }
         self.record_location(
             now,
             peer,
@@ -264,8 +267,9 @@ impl Mesh {
     fn report_departure(&mut self, now: Instant, phone: Address) {
         let link = self.find_host_link(now, phone).or(self.links.find_radio_link(phone));
         let (Role::Kiosk(kiosk), None) = (&mut self.role, link) else { return };
+        let Some(binding) = kiosk.directory.get_binding(now, phone) else { return };
         for peer in kiosk.directory.subscribe_peers(now, phone) {
-            self.send_control(now, peer, Priority::Discovery, &Control::Departed { phone });
+            self.send_control(now, peer, Priority::Discovery, &Control::Departed(binding));
         }
     }
 

@@ -172,7 +172,7 @@ pub enum Control {
     /// The current edges of a nearby kiosk.
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
-    Departed { phone: Address },
+    Departed(Binding),
 }
 
 /// Where the sender is.

@@ -58,6 +58,7 @@ fn hello_with_another_address_attracts_no_packet() {
         network.connect(attached_to, 4);
         network.run_for_ms(1000);
         assert!(network.is_delivered(0, 3, 700));
+        network.run_for_ms(1000);
         // A new link does not renew the wait for a proof.
         network.connect(attached_to, 4);
         network.run_for_ms(50);
@@ -141,13 +142,14 @@ fn edge_that_its_target_does_not_list_attracts_no_packet() {
 }
 
 #[test]
-fn false_notice_of_a_departure_is_refuted() {
+fn false_notice_of_a_departure_is_ignored() {
     let mut network = Network::new("KKPP");
     network.meshes[0].add_peer(get_key(2), NodeKind::Phone);
     network.meshes[2].add_peer(get_key(0), NodeKind::Kiosk);
     network.connect_path(&[3, 0, 1, 2]);
     network.run_for_ms(70_000);
-    network.forge_control(3, get_id(0).into(), &Control::Departed { phone: get_address(2) });
+    let binding = Binding { key: get_key(2), ..Binding::sign(&get_identity(3), get_id(1), 9) };
+    network.forge_control(3, get_id(0).into(), &Control::Departed(binding));
     let estimate = network.meshes[0].estimate_path(network.now, get_address(2), None);
     assert!(matches!(estimate, PathEstimate::Live { .. }));
 }

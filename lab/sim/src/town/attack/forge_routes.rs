@@ -95,7 +95,7 @@ impl Behavior for RouteForger {
             knowledge.kiosks.iter().cycle().skip(16 * usize::from(self.tick_count)).take(16)
         {
             let destination = Endpoint::new(kiosk.address, Some(kiosk.address.into()));
-            send_control(device, destination, &Control::Departed { phone: victim.address });
+            send_control(device, destination, &Control::Departed(binding));
             send_control(device, destination, &Control::Moved(binding));
         }
     }
