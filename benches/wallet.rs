@@ -69,6 +69,7 @@ fn read_private_memory(node: &Node) -> String {
 async fn measure_column(network: &mut Network) -> Vec<(&'static str, String)> {
     let (client, address) =
         (Client::from_home(&network.nodes[0].home), network.nodes[1].get_address());
+    let sale_id = network::get_text(&network.pay_invoice(1, 0, "1c")["id"]);
     let node = &mut network.nodes[0];
     let store_bytes = std::fs::metadata(node.home.get_store_path()).unwrap().len();
     let time_command =
@@ -77,6 +78,8 @@ async fn measure_column(network: &mut Network) -> Vec<(&'static str, String)> {
         time_operation(async || client.list_history(None, limit).await.unwrap()).await
     };
     let pay_arguments = ["pay", &address, "1c"];
+    let quote_arguments = ["pay", &address, "1c", "--quote"];
+    let refund_arguments = ["refund", &sale_id];
     let mut cells = vec![
         ("Private memory of the node", read_private_memory(node)),
         ("Store file", format!("{:.1} MiB", store_bytes as f64 / f64::from(1 << 20))),
@@ -88,6 +91,10 @@ async fn measure_column(network: &mut Network) -> Vec<(&'static str, String)> {
             time_operation(async || pay_cent(&client, &address).await).await,
         ),
         ("`meshpay balance`", time_command(&["balance"][..]).await),
+        ("`meshpay takings`", time_command(&["takings"]).await),
+        ("`meshpay prepare --dry-run`", time_command(&["prepare", "--dry-run"]).await),
+        ("`meshpay pay --quote`", time_command(&quote_arguments).await),
+        ("`meshpay refund`, repeated", time_command(&refund_arguments).await),
         ("`meshpay history`", time_command(&["history"]).await),
         ("`meshpay pay`", time_command(&pay_arguments).await),
         ("`meshpay history --csv`", time_command(&["history", "--csv"]).await),

@@ -54,13 +54,9 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
 
 async fn find_receipt(client: &Client, id: PaymentId) -> anyhow::Result<String> {
     let history = client.get_info().await?.history;
-    let (text, mut receipts) = (Some(id.to_string()), Vec::new());
-    visit_entries(client, |entry| {
-        if entry.kind == HistoryKind::Received && entry.id == text {
-            receipts.extend(entry.receipt);
-        }
-    })
-    .await?;
+    let entries = client.find_history_entries(id).await?.entries.into_iter();
+    let received = entries.filter(|entry| entry.kind == HistoryKind::Received);
+    let receipts = Vec::from_iter(received.filter_map(|entry| entry.receipt));
     match <[String; 1]>::try_from(receipts) {
         Ok([receipt]) => Ok(receipt),
         Err(receipts) if receipts.is_empty() && history != HistoryState::Complete => {

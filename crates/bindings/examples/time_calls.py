@@ -34,7 +34,12 @@ def list_calls(payee: str) -> Generator[tuple[str, Arguments, str, str, Fields |
     """
     payment_id = m.create_payment_id()
     yield "get_info", (), "GET", "/v1/info", None
-    body: Fields = {"amount_cents": 1}
+    yield "get_funds", (), "GET", "/v1/funds", None
+    body: Fields = {"is_dry_run": True}
+    yield "prepare_for_outage", (m.PrepareRequest(**body),), "POST", "/v1/prepare", body
+    body = {"target": payee, "amount_cents": 1}
+    yield "create_quote", (m.QuoteRequest(**body),), "POST", "/v1/quotes", body
+    body = {"amount_cents": 1}
     id = yield "create_invoice", (m.InvoiceRequest(**body),), "POST", "/v1/invoices", body
     yield "get_invoice", (id, m.WaitQuery()), "GET", f"/v1/invoices/{id}", None
     yield "cancel_invoice", (id,), "POST", f"/v1/invoices/{id}/cancel", None

@@ -82,6 +82,10 @@ def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> No
     )
     print("payment", wallet.create_payment(request).status.name, flush=True)
 
+    purchases = [meshpay.PastPurchase(payee=payee, amount_cents=250)]
+    plan = wallet.prepare_for_outage(meshpay.PrepareRequest(purchases=purchases, is_dry_run=True))
+    assert 0 < plan.reservations[0].amount_cents < wallet.get_funds().balance.owned_cents
+
     events = wallet.subscribe_events()
     print(
         "invoice", wallet.create_invoice(meshpay.InvoiceRequest(amount_cents=100)).text, flush=True

@@ -239,7 +239,12 @@ impl Client {
         self.get(&format!("/v1/history?{}{times}", format_page_query(before, limit))).await
     }
 
-    /// Returns the payments to this node in the span `times`.
+    /// Returns the history's sent and received payments with `id`.
+    pub async fn find_history_entries(&self, id: PaymentId) -> Result<HistoryPage, ClientError> {
+        self.get(&format!("/v1/history?id={id}")).await
+    }
+
+    /// Returns the sales and refunds of this node in the span `times`.
     pub async fn get_takings(&self, times: Range<u64>) -> Result<Takings, ClientError> {
         self.get(&format!("/v1/takings?since={}&until={}", times.start, times.end)).await
     }

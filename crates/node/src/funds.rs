@@ -42,6 +42,8 @@ pub struct Funds {
     pub max_payable: Amount,
     /// The most that one payment can bring over the channels in reach.
     pub max_receivable: Amount,
+    /// The peers' balances in all channels that are not closing, in reach or not.
+    pub room: Amount,
     /// The peers of the channels that are not closed, and the payees of open reservations.
     pub peers: Vec<PeerFunds>,
     /// The channel peers that must answer since the boot before reservations through them pay (R1).
@@ -103,7 +105,9 @@ impl Node {
         }
         for view in self.engine.iter_reservations().filter(|it| it.get_available() > Amount::ZERO) {
             let peer = peers.entry(view.peer).or_insert_with(|| self.describe_peer(now, view.peer));
-            peer.reserved = self.engine.get_voucher_limit(view.peer);
+            if peer.reserved == Amount::ZERO {
+                peer.reserved = self.engine.get_voucher_limit(view.peer);
+            }
         }
         peers
     }
@@ -161,6 +165,7 @@ impl Node {
             max_sendable,
             max_payable: self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound),
             max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
+            room: channels.iter().filter(|it| !is_closing(it)).map(|it| it.peer_balance).sum(),
             voucher_waits: self.engine.list_voucher_waits(),
             peers: peers.into_values().collect(),
         }

@@ -22,6 +22,10 @@ pub struct HistoryQuery {
     /// Only entries before this time.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub until: Option<u64>,
+    /// Only the sent or received payments with this id. Several payers can choose the same.
+    #[param(value_type = Option<String>)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub id: Option<PaymentId>,
     /// The most entries, from 1 to 1,000; 50 by default.
     #[param(minimum = 1, maximum = 1000)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]

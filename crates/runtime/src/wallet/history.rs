@@ -18,8 +18,13 @@ impl Wallet {
             .unwrap_or_default();
         let mut before = sequences.end.min(query.before.unwrap_or(u64::MAX));
         let (mut entries, mut page_size) = (Vec::new(), limit);
+        let mut matches = query.id.map(|id| index.find_sequences(id, before).into_iter());
         // A clock can be set back, so an entry that is too old does not end the search.
         while entries.len() < limit && before > sequences.start {
+            if let Some(matches) = &mut matches {
+                let Some(sequence) = matches.next() else { break };
+                (before, page_size) = (sequence + 1, 1);
+            }
             let request = Request::ListHistory { before: Some(before), limit: page_size };
             let page = call_node!(self, request, Response::History);
             before = page.last().map_or(0, |entry| entry.sequence);

@@ -1,7 +1,7 @@
 //! What is derived from the whole history: sales and refunds by time, and which payment returns
 //! which. The history only grows, so each entry is read once.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use meshpay_node::api::{Request, Response};
@@ -40,13 +40,20 @@ pub(super) struct HistoryIndex {
     refunded_by: HashMap<u64, PaymentId>,
     /// The id of the returned payment, by the sequence of the refund.
     refund_of: HashMap<u64, PaymentId>,
-    pub entry_count: u64,
+    /// The id and the sequence of each sent or received payment.
+    payments: BTreeSet<(PaymentId, u64)>,
+    entry_count: u64,
 }
 
 impl HistoryIndex {
     /// The intervals that start in `times`, oldest first.
     pub fn iter_intervals(&self, times: Range<u64>) -> impl DoubleEndedIterator<Item = &Interval> {
         self.intervals.range(times.start..times.end.max(times.start)).map(|(_, it)| it)
+    }
+
+    /// The sequences below `before` of the payments with `id`, newest first.
+    pub fn find_sequences(&self, id: PaymentId, before: u64) -> Vec<u64> {
+        self.payments.range((id, 0)..(id, before)).rev().map(|(_, sequence)| *sequence).collect()
     }
 
     /// Converts `entry`, and marks it if it is a refund or is refunded.
@@ -70,6 +77,7 @@ impl HistoryIndex {
             },
             _ => None,
         };
+        self.payments.extend(payment.map(|(_, terms)| (terms.payment_id, sequence)));
         let is_refund = payment.is_some_and(|(_, terms)| self.match_refund(sequence, terms));
         let time = time.0 - time.0 % TakingsInterval::DURATION_S;
         let interval = self.intervals.entry(time).or_insert_with(|| Interval {

@@ -1,6 +1,6 @@
 //! Sums this node's sales and its refunds of them.
 
-use meshpay_node::api::{ChannelPhase, Request, Response};
+use meshpay_node::api::{Request, Response};
 
 use super::history_index::HistoryIndex;
 use super::{Answer, Wallet, call_node};
@@ -53,11 +53,8 @@ fn describe_filling(last_day: &Takings, room_cents: u64, reserved_cents: u64) ->
 impl Wallet {
     /// Returns this node's sales, refunds and net takings, and warns if its channels are filling.
     pub async fn get_takings(&self, query: TakingsQuery) -> Answer<Takings> {
-        let channels = call_node!(self, Request::ListChannels, Response::Channels);
-        let is_live = |phase| matches!(phase, ChannelPhase::Open | ChannelPhase::Resuming);
-        let room_cents =
-            channels.iter().filter(|it| is_live(it.phase)).map(|it| it.peer_balance.0).sum();
-        let reserved_cents = self.get_info().await?.balance.reserved_by_payers_cents;
+        let funds = call_node!(self, Request::GetInfo, Response::Info).funds;
+        let (room_cents, reserved_cents) = (funds.room.0, funds.reserved.receivable.0);
         let index = self.update_history_index().await?;
         let time = self.handle.clock.get_now().wall.0;
         let last_day = sum_span(&index, time.saturating_sub(DAY_S)..time + 1);
