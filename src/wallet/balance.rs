@@ -60,7 +60,7 @@ fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec
     ];
     lines.extend(peers.iter().filter(|it| it.reserved_cents > 0).take(MAX_LISTED_COUNT).map(
         |peer| {
-            let condition = if peer.is_in_reach { "" } else { ", once it is in reach" };
+            let condition = if peer.takes_vouchers { "" } else { ", but not now: see its contact" };
             let scope =
                 format!(" to {} from reservations{condition}", payees.format_node(peer.key));
             describe("", peer.reserved_cents, &scope)

@@ -7,7 +7,7 @@ use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::PaymentId;
 use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryKind, HistoryState, PayRequest, Refund};
 
-use super::history::{visit_entries, wait_for_verification};
+use super::history::wait_for_verification;
 use super::payee::Payees;
 use super::payment::{PaymentLimits, report_payment, send_payment};
 use super::{Context, Outcome};

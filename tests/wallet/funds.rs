@@ -184,3 +184,45 @@ fn crossing_proposals_open_one_channel_with_both_deposits() {
     }
     assert_eq!(network.get_idle_balances(), [3000, 2000]);
 }
+
+#[test]
+fn quote_and_balance_test_nodes_that_are_several_links_away() {
+    // Node 1 only relays frames.
+    let mut network = Network::start(4, &[[0, 2], [2, 3]]);
+    let vendor = network.nodes[3].get_address();
+    network.nodes[0].run_json(&["reservation", "open", &vendor, "15.00"]);
+    network.nodes[3].kill();
+    for amount in ["5.00", "20.00"] {
+        let quote = network.nodes[0].run(&["pay", &vendor, amount, "--quote", "--json"]);
+        assert_eq!(quote.expect_code(3).parse_json()["failure"]["reason"], "timeout");
+    }
+    for expected_cents in [0, 8500 - 2 * FEE_CENTS] {
+        if expected_cents == 0 {
+            network.nodes[2].kill()
+        } else {
+            network.nodes[2].start()
+        }
+        wait_until(&format!("payable_cents is {expected_cents}"), || {
+            get_figures(&network.nodes[0], ["payable_cents"]) == [expected_cents]
+        });
+    }
+}
+
+#[test]
+fn customer_learns_that_a_restarted_vendor_waits_for_its_kiosk() {
+    let mut network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+    stop_kiosk(&mut network);
+    for index in [0, 2] {
+        network.nodes[index].kill();
+        network.nodes[index].start();
+    }
+    wait_until("the two have a link", || {
+        network.nodes[0].run_json(&["status"])["node"]["statistics"]["link_count"] == 1
+    });
+    network.nodes[2].run(&["invoice", "1.00"]).expect_error(0, "has restarted, and waits for");
+    for option in ["--quote", "--timeout=5"] {
+        let exit = network.nodes[0].run(&["pay", "Water", "1.00", option]).expect_code(3);
+        assert_contains(&exit.stdout, "in contact with its channel peer. 0.00 can be paid now.");
+    }
+}

@@ -13,7 +13,10 @@ fn takings_and_history_follow_local_days() {
     let network = Network::start_line(2);
     let [payer, vendor] = &network.nodes[..] else { panic!("expected two nodes") };
     let (address, now) = (vendor.get_address(), jiff::Timestamp::now());
-    let today = now.to_zoned_datetime(jiff::tz::TimeZone::UTC).date();
+    // The deposit is of the local today, which after 18:15 UTC is a day ahead.
+    let today = (now + std::time::Duration::from_secs(345 * 60))
+        .to_zoned_datetime(jiff::tz::TimeZone::UTC)
+        .date();
     let [first_day, second_day] =
         [today.tomorrow().unwrap(), today.tomorrow().unwrap().tomorrow().unwrap()];
     // Midnight between the two days is at 18:15 UTC in Nepal. The clock is set back once.

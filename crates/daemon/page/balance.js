@@ -26,7 +26,7 @@ const MAX_LISTED_COUNT = 12;
  * @param {Peer[]} payees The peers with a reservation.
  */
 function createBalanceCard(balance, payees) {
-  const reachable = payees.filter((peer) => peer.is_in_reach);
+  const reachable = payees.filter((peer) => peer.takes_vouchers);
   return createCard(
     "balance",
     createText("You own"),

@@ -19,6 +19,18 @@ import { createReservationForm } from "./reservations.js";
 const RECENT_PAYMENT_S = 300;
 /** How long the amount must stay unchanged before the page asks for its fee. */
 const QUOTE_DELAY_MS = 300;
+/** A refusal is checked again at this interval, since a device may have come into reach. */
+const QUOTE_RETRY_DELAY_MS = 5000;
+
+/**
+ * Returns the most that one payment to `payeeKey` can deliver now.
+ * @param {Funds} funds
+ * @param {string} payeeKey
+ */
+function findPayableCents({ payable_cents, peers }, payeeKey) {
+  const peer = peers.find(({ key, takes_vouchers }) => key === payeeKey && takes_vouchers);
+  return Math.max(payable_cents, peer?.reserved_cents ?? 0);
+}
 
 /**
  * @param {string} source An invoice, an address, or the receipt of a payment to refund.
@@ -47,7 +59,7 @@ export async function loadOrder(source, amountCents, signal) {
   }
   const peer = funds.peers.find(({ key }) => key === target.payee_key);
   const reservedCents = peer?.reserved_cents ?? 0;
-  const payableCents = Math.max(funds.payable_cents, peer?.is_in_reach ? reservedCents : 0);
+  const payableCents = findPayableCents(funds, target.payee_key);
   return {
     reservedCents,
     payableCents,
@@ -108,6 +120,7 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
       createButton("New payment", leave),
     ];
   }
+  const payableSlot = createElement("span", {}, formatAmount(order.payableCents));
   const summary = createCard(
     "centered",
     target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
@@ -115,9 +128,9 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
     createRow("To", createBadge(target.payee_key, target.payee)),
     order.reservedCents > 0 &&
       createRow("Reserved at this payee", formatAmount(order.reservedCents)),
-    createRow("Can be paid now", formatAmount(order.payableCents)),
+    createRow("Can be paid now", payableSlot),
   );
-  const form = createPaymentForm(order, pay, signal);
+  const form = createPaymentForm(order, payableSlot, pay, signal);
   if (target.expires_at !== null && target.expires_at < funds.time) {
     const time = formatTime(target.expires_at);
     return [
@@ -149,10 +162,16 @@ function createPaymentId() {
 
 /**
  * @param {Order} order
+ * @param {HTMLElement} payableSlot Shows the most that can be paid.
  * @param {(request: PayRequest) => void} pay
  * @param {AbortSignal} signal
  */
-function createPaymentForm({ text, refund, target, amountCents, payableCents }, pay, signal) {
+function createPaymentForm(
+  { text, refund, target, amountCents, payableCents },
+  payableSlot,
+  pay,
+  signal,
+) {
   const amount = createAmountInput("amount", true);
   amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
@@ -188,17 +207,23 @@ function createPaymentForm({ text, refund, target, amountCents, payableCents }, 
       showFee(`at most ${formatAmount(limitCents)}`, `at most ${formatAmount(cents + limitCents)}`);
     }
     await sleep(signal, updateIndex > 1 ? QUOTE_DELAY_MS : 0);
-    /** @type {Quote | false} */
-    const quote =
-      updateIndex === updateCount &&
-      (await callApi(QUOTE_PATH, signal, { target: text, ...amounts }));
-    if (!quote || updateIndex !== updateCount) {
-      return;
-    }
-    if (quote.failure) {
-      showRefusal(quote.failure.message);
-    } else {
-      showFee(formatAmount(quote.fee_cents), formatAmount(cents + quote.fee_cents));
+    while (updateIndex === updateCount) {
+      /** @type {Quote} */
+      const quote = await callApi(QUOTE_PATH, signal, { target: text, ...amounts });
+      if (updateIndex !== updateCount) {
+        return;
+      }
+      if (quote.failure) {
+        showRefusal(quote.failure.message);
+      } else {
+        showFee(formatAmount(quote.fee_cents), formatAmount(cents + quote.fee_cents));
+      }
+      payableCents = findPayableCents(await callApi("/v1/funds", signal), target.payee_key);
+      payableSlot.textContent = formatAmount(payableCents);
+      if (!quote.failure) {
+        return;
+      }
+      await sleep(signal, QUOTE_RETRY_DELAY_MS);
     }
   };
   // An invalid amount is reported when the form is submitted, and a quote is optional.

@@ -37,6 +37,7 @@ interface Peer {
   short_address: string;
   kind: string | null;
   is_in_reach: boolean;
+  takes_vouchers: boolean;
   last_heard_at: number | null;
   contact: string;
   balance_cents: number;

@@ -16,6 +16,7 @@ pub use meshpay_protocol::{
 pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
+pub use crate::contacts::Contact;
 pub use crate::funds::{Funds, PeerFunds};
 pub use crate::wallet::get_fee_limit;
 
@@ -50,6 +51,9 @@ pub enum Request {
     /// address without `amount`, the quote is for the most that this node can send there.
     /// `max_fee` is as in [`PayRequest`].
     Quote { target: String, amount: Option<Amount>, max_fee: Option<Amount> },
+    /// [`Response::Contacts`], at once: whether each of `peers` has answered an echo request that is
+    /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
+    ProbePeers { peers: Vec<Address>, max_age: Duration },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
@@ -208,6 +212,7 @@ pub enum Response {
     Invoices(Vec<InvoiceView>),
     Payment(Box<Payment>),
     LockedFunds(Amount),
+    Contacts(Vec<Contact>),
     HistoryState(HistoryState),
     Payments(Vec<Payment>),
     /// The cost, or why the payment would fail.

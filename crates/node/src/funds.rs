@@ -63,6 +63,8 @@ pub struct PeerFunds {
     pub balance: Amount,
     /// The most that one payment to the peer can take from reservations.
     pub reserved: Amount,
+    /// Whether the peer has restarted, and takes no voucher on some reservation yet (R1).
+    pub is_suspended: bool,
 }
 
 impl Funds {
@@ -74,16 +76,13 @@ impl Funds {
 }
 
 impl Node {
-    /// Whether a message can reach `peer` without being carried.
-    pub(crate) fn is_in_reach(&self, now: Instant, peer: Address) -> bool {
-        self.mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable
-    }
-
     fn describe_peer(&self, now: Instant, key: NodeKey) -> PeerFunds {
         let silence = match self.mesh.estimate_path(now, key.to_address(), None) {
             PathEstimate::Live { hop_count: 0, .. } => Some(Duration::ZERO),
             _ => self.mesh.get_news_age(now, key.to_address()),
         };
+        let silence =
+            silence.into_iter().chain(self.contacts.get_silence(now, key.to_address())).min();
         let is_in_reach = self.is_in_reach(now, key.to_address());
         PeerFunds {
             key,
@@ -92,7 +91,20 @@ impl Node {
             silence,
             balance: Amount::ZERO,
             reserved: Amount::ZERO,
+            is_suspended: false,
         }
+    }
+
+    /// The fee of paying `amount` to `payee` from reservations, if they cover it and the payee takes them.
+    pub(crate) fn quote_voucher(
+        &self,
+        now: Instant,
+        payee: NodeKey,
+        amount: Amount,
+    ) -> Option<Amount> {
+        let mut views = self.engine.iter_reservations().filter(|view| view.peer == payee);
+        let fee = self.engine.quote_voucher(payee, amount)?;
+        (!views.any(|view| self.contacts.is_suspended(now, &view))).then_some(fee)
     }
 
     fn list_peers(&self, now: Instant, channels: &[&ChannelView]) -> BTreeMap<NodeKey, PeerFunds> {
@@ -105,6 +117,7 @@ impl Node {
         }
         for view in self.engine.iter_reservations().filter(|it| it.get_available() > Amount::ZERO) {
             let peer = peers.entry(view.peer).or_insert_with(|| self.describe_peer(now, view.peer));
+            peer.is_suspended |= self.contacts.is_suspended(now, &view);
             if peer.reserved == Amount::ZERO {
                 peer.reserved = self.engine.get_voucher_limit(view.peer);
             }

@@ -7,6 +7,7 @@ pub mod api;
 mod challenge_limit;
 mod channel_queries;
 mod config;
+mod contacts;
 mod delayed_ack;
 mod duplicate_filter;
 mod fifo_map;

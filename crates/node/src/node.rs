@@ -23,6 +23,7 @@ use crate::api::{Response, Statistics};
 use crate::challenge_limit::ChallengeLimit;
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
+use crate::contacts::Contacts;
 use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
 use crate::key_directory::{KeyDirectory, KeyWaiters};
@@ -50,6 +51,7 @@ pub struct Node {
     pub(crate) transport: Transport,
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
+    pub(crate) contacts: Contacts,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
@@ -136,6 +138,7 @@ impl Node {
             mesh,
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
+            contacts: Contacts::default(),
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),

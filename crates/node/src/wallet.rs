@@ -113,6 +113,12 @@ impl Node {
             Request::Quote { target, amount, max_fee } => {
                 return self.start_quote(now, store, request_id, &target, (amount, max_fee));
             }
+            Request::ProbePeers { peers, max_age } => Response::Contacts(
+                peers
+                    .into_iter()
+                    .map(|peer| self.probe_peer(now.monotonic, peer, max_age))
+                    .collect(),
+            ),
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
                     engine.give_up(context, id, FailureReason::Cancelled)
@@ -320,12 +326,10 @@ impl Node {
         self.check_other_node(&payee)?;
         check_amount(amount)?;
         let max_fee = get_fee_limit(amount, max_fee);
-        if let Some(fee) =
-            self.engine.quote_voucher(payee.key, amount).filter(|fee| !is_max && *fee <= max_fee)
+        if let Some(fee) = self
+            .quote_voucher(now.monotonic, payee.key, amount)
+            .filter(|fee| !is_max && *fee <= max_fee)
         {
-            if !self.is_in_reach(now.monotonic, payee.key.to_address()) {
-                return refuse(FailureReason::Timeout);
-            }
             let quote =
                 Quote { amount, fee, part_count: 1, largest_part: amount, relay_balance: None };
             return Ok(Some(Response::Quote(Ok(quote))));

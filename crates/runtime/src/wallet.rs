@@ -1,6 +1,7 @@
 //! The typed handle of a node. The HTTP API and the bindings are thin layers on it.
 
 mod channels;
+mod funds;
 mod history;
 mod history_index;
 mod invoices;
@@ -21,9 +22,7 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
 use self::history_index::HistoryIndex;
-use crate::model::{
-    ErrorBody, ErrorCode, Event, Funds, HistoryQuery, Info, PayRequest, Wait, WaitQuery,
-};
+use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
 use crate::runtime::{Command, NodeHandle};
 use crate::{AddressBook, Config};
 
@@ -94,13 +93,6 @@ impl Wallet {
     /// Returns the node's address, funds, warnings and counters.
     pub async fn get_info(&self) -> Answer<Info> {
         self.request_info(Request::GetInfo).await
-    }
-
-    /// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
-    pub async fn get_funds(&self) -> Answer<Funds> {
-        let info = call_node!(self, Request::GetInfo, Response::Info);
-        let funds = info.funds.clone();
-        Ok(Funds::describe(&funds, self.describe_info(*info)))
     }
 
     /// Visits the ledger now: opens agreed channels, submits closes and reads the account.

@@ -157,6 +157,7 @@ impl Node {
                     self.transport.record_urgency(instant, source, &message);
                     self.delayed_acks.handle_received(instant, source, &message);
                 }
+                self.record_contact(now.monotonic, sender.to_address());
                 self.call_engine(now, store, |engine, context| {
                     engine.handle_message(context, sender, boot_nonce, message)
                 })?;

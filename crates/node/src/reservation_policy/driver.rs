@@ -303,10 +303,18 @@ impl Node {
             }
             ReservationMessage::EchoRequest => {
                 if self.policy_driver.echo_bucket.try_consume(instant, ECHO_REPLY_RATE, 1) {
-                    self.send_reservation_message(instant, source, &ReservationMessage::EchoReply);
+                    let mut waits = self.engine.list_voucher_waits();
+                    waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
+                    self.send_reservation_message(
+                        instant,
+                        source,
+                        &ReservationMessage::EchoReply(waits),
+                    );
                 }
             }
-            ReservationMessage::EchoReply => {
+            ReservationMessage::EchoReply(voucher_waits) => {
+                self.record_contact(instant, source);
+                self.contacts.record_answer(instant, source, voucher_waits);
                 self.policy_driver.releaser.handle_echo_reply(EchoTarget::Payee(source));
             }
         }

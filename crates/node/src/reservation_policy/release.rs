@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_mesh::PathEstimate;
 use meshpay_protocol::{
     Amount, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
     ReservationView, Store,
@@ -186,8 +185,7 @@ impl Node {
     /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
     fn may_return_money(&self, now: Instant, view: &ReservationView) -> bool {
         view.path.as_ref().is_some_and(|path| {
-            let may_be_live =
-                |node| self.mesh.estimate_path(now, node, None) != PathEstimate::Unreachable;
+            let may_be_live = |node| self.is_in_reach(now, node);
             self.has_internet_link(now, path.nodes[0])
                 || may_be_live(path.nodes[0]) && may_be_live(view.peer.to_address())
         })

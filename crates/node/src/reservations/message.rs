@@ -1,5 +1,6 @@
 //! The messages about reservations that are no part of the payment protocol. None moves money.
 
+use meshpay_base::Address;
 use meshpay_protocol::ReservationId;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +17,8 @@ pub(crate) enum ReservationMessage {
     Vendors(Vec<Listing>),
     Tunnel(TunnelPacket),
     EchoRequest,
-    EchoReply,
+    /// With some of the last hops through which the sender takes no voucher yet (R1).
+    EchoReply(Vec<Address>),
 }
 
 /// A packet that channel peers pass along the funding locks of a reservation.
@@ -31,6 +33,8 @@ pub(crate) struct TunnelPacket {
 }
 
 impl ReservationMessage {
+    pub const MAX_VOUCHER_WAIT_COUNT: usize = 16;
+
     pub fn is_well_formed(&self) -> bool {
         match self {
             Self::Advert(advert) => advert.is_well_formed(),
@@ -39,7 +43,8 @@ impl ReservationMessage {
                     && listings.iter().all(|listing| listing.advert.is_well_formed())
             }
             Self::Tunnel(packet) => packet.payload.len() <= MAX_TUNNEL_PAYLOAD_BYTES,
-            Self::EchoRequest | Self::EchoReply => true,
+            Self::EchoRequest => true,
+            Self::EchoReply(voucher_waits) => voucher_waits.len() <= Self::MAX_VOUCHER_WAIT_COUNT,
         }
     }
 }

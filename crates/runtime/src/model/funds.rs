@@ -142,18 +142,24 @@ pub struct Peer {
     pub is_in_reach: bool,
     /// When the node last heard of the peer. Null if it has not since its start.
     pub last_heard_at: Option<u64>,
-    /// The two fields above, for display.
+    /// The state of the contact, for display.
     pub contact: String,
     /// This wallet's balance in the channel.
     pub balance_cents: u64,
     /// The most that one payment to this peer can take from reservations, with no relay in reach.
     pub reserved_cents: u64,
+    /// Whether those reservations pay now: the peer is in reach, and is not waiting for its own
+    /// channel peer after a restart.
+    pub takes_vouchers: bool,
 }
 
 impl Peer {
     fn describe(peer: &api::PeerFunds, time: u64) -> Self {
         let silence_s = peer.silence.map(|silence| silence.as_secs());
         let contact = match (peer.is_in_reach, silence_s) {
+            (true, _) if peer.is_suspended => {
+                "in reach, but restarted and waiting for its channel peer".into()
+            }
             (true, Some(..60) | None) => "in reach".into(),
             (true, Some(age_s)) => format!("last heard {} ago", format_duration(age_s.max(90))),
             (false, None) => "out of reach, not heard lately".into(),
@@ -171,6 +177,7 @@ impl Peer {
             contact,
             balance_cents: peer.balance.0,
             reserved_cents: peer.reserved.0,
+            takes_vouchers: peer.is_in_reach && !peer.is_suspended,
         }
     }
 }
@@ -278,7 +285,7 @@ impl Funds {
 
     /// The most that one payment to `payee` can deliver now, from reservations or along routes.
     pub fn find_payable_cents(&self, payee: NodeKey) -> u64 {
-        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
+        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.takes_vouchers);
         self.balance.payable_cents.max(peer.map_or(0, |peer| peer.reserved_cents))
     }
 
@@ -317,7 +324,15 @@ impl Funds {
     /// Explains why less than `amount_cents` can be paid to `payee` now, if the wallet owns more.
     pub(crate) fn explain_shortage(&self, payee: NodeKey, amount_cents: u64) -> Option<String> {
         let (payable_cents, held) = (self.find_payable_cents(payee), self.describe_held_funds());
+        let is_suspended = |it: &Peer| it.key == payee && it.is_in_reach && !it.takes_vouchers;
+        let cause = match self.peers.iter().any(is_suspended) {
+            true => {
+                " The payee has restarted, and takes no payment from a reservation until it has \
+                     been in contact with its channel peer."
+            }
+            false => "",
+        };
         (payable_cents < amount_cents && !held.is_empty())
-            .then(|| format!(" {} can be paid now.{held}", format_amount(payable_cents)))
+            .then(|| format!("{cause} {} can be paid now.{held}", format_amount(payable_cents)))
     }
 }

@@ -13,6 +13,8 @@ use crate::model::{
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
+/// How long a failure waits for its cause. It is within the least margin before a deadline.
+const CAUSE_TIMEOUT: Duration = Duration::from_millis(80);
 
 impl Wallet {
     /// Pays an invoice or an address.
@@ -94,10 +96,20 @@ impl Wallet {
         payee: NodeKey,
         amount: Amount,
     ) {
-        if failure.may_be_shortage()
-            && let Ok(funds) = self.get_funds().await
+        let (true, Ok(mut funds)) = (failure.may_be_shortage(), self.read_funds().await) else {
+            return;
+        };
+        if funds
+            .peers
+            .iter()
+            .any(|peer| peer.key == payee && peer.takes_vouchers && peer.reserved_cents >= amount.0)
         {
-            failure.message.extend(funds.explain_shortage(payee, amount.0));
+            // Only the payee can say why it took no voucher.
+            let probe =
+                self.probe_peers(vec![payee.to_address()], Duration::from_secs(10), Duration::ZERO);
+            tokio::time::timeout(CAUSE_TIMEOUT, probe).await.ok();
+            funds = self.read_funds().await.unwrap_or(funds);
         }
+        failure.message.extend(funds.explain_shortage(payee, amount.0));
     }
 }

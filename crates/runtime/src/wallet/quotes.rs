@@ -1,11 +1,17 @@
 //! The verdict on a payment, before it is made.
 
+use std::time::Duration;
+
 use meshpay_node::api::{self, ApiError, Request, Response};
 use meshpay_protocol::text::Target;
-use meshpay_protocol::{Amount, FundingLimits, NodeKey};
+use meshpay_protocol::{Amount, FailureReason, FundingLimits, NodeKey};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{Failure, Quote, QuoteRequest};
+
+/// How long a quote waits for the payee's echo reply, and how old an earlier one may be.
+const PAYEE_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_PAYEE_ANSWER_AGE: Duration = Duration::from_secs(2);
 
 impl Wallet {
     /// The largest new reservation at `payee`, by the `quote` for the most that can be sent there.
@@ -27,7 +33,30 @@ impl Wallet {
             Target::Invoice(invoice) => (invoice.payee.key, Some(invoice.amount)),
             Target::Address(contact) => (contact.key, amount),
         };
-        Ok(match call_node!(self, Request::Quote { target, amount, max_fee }, Response::Quote) {
+        // The relays answer for a route, and nobody for a voucher, so the payee is asked itself.
+        let probe_payee = async |max_age, timeout| {
+            Answer::Ok(
+                self.probe_peers(vec![payee.to_address()], max_age, timeout).await? == [true],
+            )
+        };
+        let has_answered = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
+        if asked_amount.is_some()
+            && self.list_reservations().await?.iter().any(|it| it.is_automatic)
+        {
+            // Tests the reservations that the payment may have to close.
+            let balance = self.get_info().await?.balance;
+            if asked_amount > Some(Amount(balance.max_sendable_cents))
+                && balance.releasable_cents > 0
+            {
+                self.get_funds().await?;
+            }
+        }
+        let request = Request::Quote { target, amount, max_fee };
+        let mut result = call_node!(self, request, Response::Quote);
+        if result.is_ok() && !has_answered && !probe_payee(Duration::MAX, PAYEE_TIMEOUT).await? {
+            result = Err(FailureReason::Timeout);
+        }
+        Ok(match result {
             Ok(quote) => Quote {
                 amount_cents: quote.amount.0,
                 fee_cents: quote.fee.0,

@@ -1,0 +1,152 @@
+//! Whether other nodes answer now. Beyond a direct link the mesh can only guess that, so a client that
+//! shows a balance or a quote has the node send echo requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
+use meshpay_mesh::PathEstimate;
+use meshpay_protocol::ReservationView;
+
+use crate::node::Node;
+use crate::reservations::ReservationMessage;
+
+/// How long the result of a round of echo requests overrides the mesh's estimate.
+const RESULT_LIFETIME: Duration = Duration::from_secs(30);
+/// A peer that has not answered for this long is out of reach, until it does.
+const REACH_TIMEOUT: Duration = Duration::from_secs(2);
+/// When the requests of one round are due, from its start.
+const REQUEST_OFFSETS_MS: [u64; 4] = [0, 800, 2000, 4000];
+
+/// What a round of echo requests has shown of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contact {
+    /// It has answered.
+    Confirmed,
+    /// It counts as in reach, and its answer is awaited.
+    Expected,
+    /// It counts as out of reach, or its answer is overdue. One may still come.
+    Absent,
+}
+
+#[derive(Debug)]
+struct Round {
+    started_at: Instant,
+    request_count: usize,
+    /// The start of the oldest round since the last answer.
+    unanswered_since: Option<Instant>,
+    answered_at: Option<Instant>,
+    /// The last hops through which the peer takes no voucher yet, by its last answer (R1).
+    voucher_waits: Vec<Address>,
+}
+
+/// The latest round of echo requests to each peer.
+#[derive(Debug, Default)]
+pub(crate) struct Contacts {
+    rounds: BTreeMap<Address, Round>,
+    pruned_at: Instant,
+    /// The last message of each peer with a channel or a reservation.
+    heard_at: BTreeMap<Address, Instant>,
+}
+
+impl Contacts {
+    /// Records the echo reply of `peer`.
+    pub fn record_answer(&mut self, now: Instant, peer: Address, voucher_waits: Vec<Address>) {
+        if let Some(round) = self.rounds.get_mut(&peer) {
+            round.voucher_waits = voucher_waits;
+            (round.unanswered_since, round.answered_at) = (None, Some(now));
+        }
+    }
+
+    /// Returns whether a request to `peer` is due. A round that is older than `max_age` starts again.
+    fn poll_request(&mut self, now: Instant, peer: Address, max_age: Duration) -> bool {
+        if now - self.pruned_at > RESULT_LIFETIME {
+            self.rounds.retain(|_, round| now - round.started_at < RESULT_LIFETIME);
+            self.pruned_at = now;
+        }
+        let new = Round {
+            started_at: now,
+            request_count: 0,
+            unanswered_since: Some(now),
+            answered_at: None,
+            voucher_waits: Vec::new(),
+        };
+        let round = self.rounds.entry(peer).or_insert(new);
+        if now - round.started_at > max_age {
+            (round.started_at, round.request_count) = (now, 0);
+            round.unanswered_since.get_or_insert(now);
+        }
+        let offset =
+            REQUEST_OFFSETS_MS.get(round.request_count).copied().map(Duration::from_millis);
+        let is_due = round.unanswered_since.is_some()
+            && offset.is_some_and(|offset| round.started_at + offset <= now);
+        round.request_count += usize::from(is_due);
+        is_due
+    }
+
+    /// The time since the last message of `peer` in this boot.
+    pub fn get_silence(&self, now: Instant, peer: Address) -> Option<Duration> {
+        Some(now - *self.heard_at.get(&peer)?)
+    }
+
+    /// Whether the beneficiary of `view` has recently said that it takes no voucher on it yet.
+    pub fn is_suspended(&self, now: Instant, view: &ReservationView) -> bool {
+        let last_hop = view.path.as_ref().and_then(|path| path.nodes.iter().nth_back(1));
+        self.rounds.get(&view.peer.to_address()).zip(last_hop).is_some_and(|(round, last_hop)| {
+            now - round.started_at < RESULT_LIFETIME && round.voucher_waits.contains(last_hop)
+        })
+    }
+
+    /// Whether `peer` is in reach, if a recent round says so.
+    fn find_reach(&self, now: Instant, peer: Address) -> Option<bool> {
+        let round = self.rounds.get(&peer).filter(|it| now - it.started_at < RESULT_LIFETIME)?;
+        if round.unanswered_since.is_some_and(|since| now - since >= REACH_TIMEOUT) {
+            return Some(false);
+        }
+        round.answered_at.filter(|&at| now - at < RESULT_LIFETIME).map(|_| true)
+    }
+}
+
+impl Node {
+    /// Records an authenticated message from `sender`.
+    pub(crate) fn record_contact(&mut self, now: Instant, sender: Address) {
+        if let Some(heard_at) = self.contacts.heard_at.get_mut(&sender) {
+            *heard_at = now;
+        } else if self.engine.get_peer_key(sender).is_some()
+            || self.engine.find_reservation_peer_key(sender).is_some()
+        {
+            self.contacts.heard_at.insert(sender, now);
+        }
+    }
+
+    fn has_direct_link(&self, now: Instant, peer: Address) -> bool {
+        self.has_internet_link(now, peer) || self.mesh.iter_neighbors().any(|(it, _)| it == peer)
+    }
+
+    /// Whether a message can reach `peer` without being carried.
+    pub(crate) fn is_in_reach(&self, now: Instant, peer: Address) -> bool {
+        match self.contacts.find_reach(now, peer) {
+            Some(true) if self.mesh.iter_neighbors().next().is_some() => true,
+            Some(_) => self.has_direct_link(now, peer),
+            None => self.mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable,
+        }
+    }
+
+    /// Sends `peer` an echo request if one is due. There is no timer: the client's polls drive a round.
+    pub(crate) fn probe_peer(&mut self, now: Instant, peer: Address, max_age: Duration) -> Contact {
+        if self.mesh.iter_neighbors().next().is_none() && !self.has_internet_link(now, peer) {
+            self.contacts.rounds.remove(&peer);
+            return Contact::Absent;
+        }
+        if self.contacts.poll_request(now, peer, max_age.min(RESULT_LIFETIME)) {
+            self.send_reservation_message(now, peer, &ReservationMessage::EchoRequest);
+        }
+        match self.contacts.rounds[&peer].unanswered_since {
+            None => Contact::Confirmed,
+            Some(since) if now - since < REACH_TIMEOUT && self.is_in_reach(now, peer) => {
+                Contact::Expected
+            }
+            Some(_) => Contact::Absent,
+        }
+    }
+}

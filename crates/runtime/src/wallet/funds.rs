@@ -1,0 +1,59 @@
+//! The wallet's funds, with the reach of their peers tested first.
+
+use std::time::Duration;
+
+use meshpay_base::Address;
+use meshpay_node::api::{Contact, Request, Response};
+
+use super::{Answer, Wallet, call_node};
+use crate::model::Funds;
+
+/// The peers with the most money are tested. The others are judged by the mesh's estimate.
+const MAX_PROBED_PEER_COUNT: usize = 12;
+/// A client that polls the funds causes one round of echo requests in this time.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+/// How long the funds wait for a peer that is believed to be out of reach.
+const ABSENT_PEER_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
+
+impl Wallet {
+    /// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
+    /// It takes up to 2 s if a peer without a direct link has just stopped answering.
+    pub async fn get_funds(&self) -> Answer<Funds> {
+        let funds = self.read_funds().await?;
+        let peers = funds.peers.iter().take(MAX_PROBED_PEER_COUNT);
+        let addresses = peers.map(|peer| peer.short_address).collect();
+        self.probe_peers(addresses, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT).await?;
+        self.read_funds().await
+    }
+
+    /// Returns the funds by what the node knows of its peers already.
+    pub(super) async fn read_funds(&self) -> Answer<Funds> {
+        let info = call_node!(self, Request::GetInfo, Response::Info);
+        let funds = info.funds.clone();
+        Ok(Funds::describe(&funds, self.describe_info(*info)))
+    }
+
+    /// Returns whether each of `peers` answers, or has within `max_age`. After `timeout` it waits only
+    /// for those that still count as in reach.
+    pub(super) async fn probe_peers(
+        &self,
+        peers: Vec<Address>,
+        mut max_age: Duration,
+        timeout: Duration,
+    ) -> Answer<Vec<bool>> {
+        let (deadline, mut delay) =
+            (self.handle.clock.get_instant() + timeout, Duration::from_millis(1));
+        loop {
+            let request = Request::ProbePeers { peers: peers.clone(), max_age };
+            let contacts = call_node!(self, request, Response::Contacts);
+            let answers = Vec::from_iter(contacts.iter().map(|it| *it == Contact::Confirmed));
+            let is_late = deadline <= self.handle.clock.get_instant();
+            if !answers.contains(&false) || is_late && !contacts.contains(&Contact::Expected) {
+                return Ok(answers);
+            }
+            tokio::time::sleep(delay).await;
+            (max_age, delay) = (Duration::MAX, MAX_POLL_DELAY.min(delay * 2));
+        }
+    }
+}
