@@ -1,9 +1,12 @@
 //! Reads and verifies a receipt byte by byte, with none of the project's code.
 
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Signature, VerifyingKey};
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 3;
+
+const BLINDED_TAG: u8 = 2;
 
 /// What a payee signed.
 #[derive(Debug)]
@@ -32,13 +35,17 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
     let (encoded_terms, signature) = bytes.strip_prefix(&[VERSION])?.split_last_chunk()?;
     let rest = &mut &*encoded_terms;
     let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
+    (take_array(rest)? == [BLINDED_TAG]).then_some(())?;
     let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
+    let blinding = take_array::<16>(rest)?;
     let secret_hash = take_array::<20>(rest)?;
     let (amount_cents, _deadline_s) = (take_number(rest)?, take_number(rest)?);
 
     let terms_hash = Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat());
     let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &terms_hash].concat());
-    let key = VerifyingKey::from_bytes(&payee).ok()?;
+    let offset = Sha512::digest([b"meshpay/1/payee-key\0", &blinding[..]].concat());
+    let offset = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order_wide(&offset.into()));
+    let key = VerifyingKey::from(VerifyingKey::from_bytes(&payee).ok()?.to_edwards() + offset);
     key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
     let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents };
     (prefix.as_str() == "mpr" && rest.is_empty()).then_some(terms)

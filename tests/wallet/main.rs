@@ -24,6 +24,7 @@ mod outcomes;
 mod page;
 mod page_faults;
 mod page_outage;
+mod privacy;
 mod process;
 mod recovery;
 mod reservations;

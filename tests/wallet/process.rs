@@ -11,9 +11,10 @@ use serde_json::Value;
 /// Bounds every wait, so that a defect fails a test instead of hanging it.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Returns a `meshpay` command with `arguments`.
+/// Returns a `meshpay` command with `arguments`. `MESHPAY_TEST_BINARY` selects another release.
 pub fn create_command(arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    let binary = std::env::var_os("MESHPAY_TEST_BINARY");
+    let mut command = Command::new(binary.unwrap_or(env!("CARGO_BIN_EXE_meshpay").into()));
     command.args(arguments).env_remove("MESHPAY_HOME");
     command
 }

@@ -10,8 +10,8 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, Engine, FailureReason, Hop, Party, PaymentId, Refusal, ReleaseCause, ReservationId,
-    ReservationOrder, ReservationPhase, ReservationView, Store,
+    Amount, Engine, FailureReason, Party, PaymentId, Refusal, ReleaseCause, ReservationId,
+    ReservationOrder, ReservationPhase, ReservationView, RouteHop, Store,
 };
 
 pub(crate) use self::message::ReservationMessage;
@@ -177,7 +177,7 @@ impl Node {
         now: Now,
         store: &dyn Store,
         id: ReservationId,
-        route: &[Hop],
+        route: &[RouteHop],
     ) {
         let Some(order) = self.reservations.searches.get(&id).map(|it| it.order.clone()) else {
             return;
@@ -189,7 +189,7 @@ impl Node {
             engine.start_reservation(context, &order, route)
         });
         if let Err(cause) = result {
-            let nodes = Vec::from_iter(route.iter().map(|hop| hop.node));
+            let nodes = Vec::from_iter(route.iter().map(|hop| hop.key.to_address()));
             self.report_failed_route(
                 now.monotonic,
                 SearchSubject::Reservation(id),

@@ -42,6 +42,18 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
+/// Encodes `value`, and appends zeros up to a multiple of `block_bytes`, so that its length tells little.
+pub(crate) fn encode_padded<T: Serialize>(value: &T, block_bytes: usize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    bytes.resize(bytes.len().next_multiple_of(block_bytes), 0);
+    bytes
+}
+
+/// Decodes one value from the start of `bytes`.
+pub(crate) fn decode_padded<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+}
+
 /// Encodes `value` after one byte of format `version`.
 pub fn encode_versioned<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
     encode(&(version, value))

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
 use crate::credential::Credential;
-use crate::funding::{FundingClaim, FundingCondition, FundingSet};
+use crate::funding::{FundingClaim, FundingCondition, FundingSet, OpenedCondition};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::VoucherCommit;
@@ -156,7 +156,7 @@ pub enum Action {
     /// Tells the proposer why the account holder does not agree. It may still agree later.
     Refuse { channel: ChannelId, refusal: ProposalRefusal },
     /// Leaves the funder's undecided commit for the beneficiary (V14). It pays nothing.
-    FileCommit { condition: FundingCondition, commit: Box<VoucherCommit> },
+    FileCommit { condition: OpenedCondition, commit: Box<VoucherCommit> },
     /// Asks for the [`FundingFilings`] of a condition (V14).
     QueryFilings { condition: FundingCondition },
     /// Files the proof of a lock that the account holder received on a closed channel, unless that lock

@@ -1,16 +1,17 @@
 //! A lock on one channel, and the reasons to release one.
 
+mod offer;
+
 use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
-use crate::codec::{decode, encode, hash};
-use crate::keys::{Cipher, Identity, NodeKey};
+use crate::keys::Identity;
 use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_PAYLOAD_BYTES, MAX_TIMEOUT};
 use crate::route::Route;
-use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
+use crate::terms::Condition;
 
 define_bytes! {
     /// A prefix of the hash of a channel's opening. The ledger keeps it unique.
@@ -41,26 +42,8 @@ pub struct Lock {
     pub amount: Amount,
     pub deadline: Timestamp,
     pub route: Route,
-    /// The payer's key, then an [`Offer`] that only payer and payee can read.
+    /// The rest of the terms, which only payer and payee can read.
     pub payload: Vec<u8>,
-}
-
-/// The part of the terms that a lock does not show. Its key is derived from the terms hash and the
-/// secret that payer and payee share, so decrypting it proves to the payee who set the terms
-/// (`journal/channel-messages.md`).
-#[derive(Serialize, Deserialize)]
-struct Offer {
-    payment_id: PaymentId,
-    invoice_id: Option<InvoiceId>,
-    payer_locator: Vec<u8>,
-}
-
-/// What follows the [`Offer`] in the plaintext. A lock of version 1 has none.
-#[derive(Serialize, Deserialize)]
-struct OfferExtension {
-    hold_s: u64,
-    /// The amounts of the part and of the whole payment.
-    split: Option<[Amount; 2]>,
 }
 
 /// What a payer tells the payee in a lock, besides the terms.
@@ -124,94 +107,10 @@ impl Lock {
             && self.payload.len() <= MAX_PAYLOAD_BYTES
     }
 
-    /// Builds the payer's lock for `terms`. Returns `None` if the payee's key is invalid or the
-    /// amount with the fees of `route` exceeds [`Amount::MAX`].
-    pub fn new(
-        payer: &Identity,
-        terms: &Terms,
-        route: Vec<Hop>,
-        details: &LockDetails,
-    ) -> Option<Self> {
-        let terms_hash = terms.to_digest();
-        let condition = Condition { hash: terms.hash, terms_hash, payee: terms.payee };
-        let offer = Offer {
-            payment_id: terms.payment_id,
-            invoice_id: terms.invoice_id,
-            payer_locator: details.payer_locator.clone(),
-        };
-        let extension = OfferExtension {
-            hold_s: details.hold_duration.as_secs() + 1,
-            split: details.part.map(|part| [part, terms.amount]),
-        };
-        let sealed = derive_cipher(payer, &terms.payee, &condition)?
-            .encrypt(0, &encode(&(offer, extension)));
-        Some(Self {
-            condition,
-            amount: route.iter().try_fold(details.part.unwrap_or(terms.amount), |sum, hop| {
-                sum.checked_add(hop.fee)
-            })?,
-            deadline: terms.deadline,
-            route: Route::Clear { hops: route, reference: None },
-            payload: [&payer.key().0[..], &sealed].concat(),
-        })
-    }
-
-    /// The payer's terms and details, if `payee` is the lock's payee and the lock agrees
-    /// with the terms in hash, amount and deadline (P4).
-    pub fn open_terms(&self, payee: &Identity) -> Option<(Terms, LockDetails)> {
-        self.open_offer(payee).filter(|(terms, _)| terms.payee == payee.key())
-    }
-
-    /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
-    pub fn open_own_terms(&self, payer: &Identity) -> Option<Terms> {
-        self.open_offer(payer).map(|(terms, _)| terms).filter(|terms| terms.payer == payer.key())
-    }
-
-    fn open_offer(&self, reader: &Identity) -> Option<(Terms, LockDetails)> {
-        let (payer, sealed) = self.payload.split_first_chunk()?;
-        let (payer, payee) = (NodeKey(*payer), self.condition.payee);
-        let other = if reader.key() == payee { &payer } else { &payee };
-        let plaintext = derive_cipher(reader, other, &self.condition)?.decrypt(0, sealed)?;
-        let (offer, rest) = postcard::take_from_bytes::<Offer>(&plaintext).ok()?;
-        let mut details = LockDetails { payer_locator: offer.payer_locator, ..Default::default() };
-        let mut amount = self.amount.checked_sub(self.sum_fees())?;
-        if !rest.is_empty() {
-            let OfferExtension { hold_s, split } = decode(rest).ok()?;
-            details.hold_duration = details.hold_duration.min(Duration::from_secs(hold_s));
-            if let Some([part, whole]) = split {
-                // The terms hash covers only the whole, so a relay could otherwise shrink the part.
-                (part == amount && whole <= Amount::MAX).then_some(())?;
-                (details.part, amount) = (Some(part), whole);
-            }
-        }
-        let terms = Terms {
-            payer,
-            payee,
-            payment_id: offer.payment_id,
-            invoice_id: offer.invoice_id,
-            hash: self.condition.hash,
-            amount,
-            deadline: self.deadline,
-            blinding: None,
-        };
-        (terms.to_digest() == self.condition.terms_hash).then_some((terms, details))
-    }
-
-    /// The fees of the remaining route.
-    pub fn sum_fees(&self) -> Amount {
-        let Route::Clear { hops, .. } = &self.route else { return Amount::ZERO };
-        hops.iter().map(|hop| hop.fee).sum()
-    }
-
     /// The time at which the ledger refunds the lock unless its proof was filed (L1).
     pub fn get_claim_expiry(&self) -> Timestamp {
         self.deadline + CLAIM_PERIOD
     }
-}
-
-/// The secret hash is random per attempt, so each key encrypts one payload.
-fn derive_cipher(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<Cipher> {
-    own.derive_cipher(other, &hash("payload", condition))
 }
 
 /// Why a node releases a lock.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
-use crate::codec::encode;
+use crate::codec::{decode_padded, encode};
 use crate::keys::{Identity, MAC_BYTES, Mac, NodeKey, SharedSecret};
 use crate::limits::MAX_HOP_COUNT;
 use crate::lock::Hop;
@@ -169,7 +169,7 @@ pub fn wrap_report(secret: &SharedSecret, report: &mut [u8]) {
 pub fn read_report<T: DeserializeOwned>(secret: &SharedSecret, slot: &[u8]) -> Option<T> {
     let (mac, content) = slot.split_first_chunk()?;
     secret.verify_mac("report", &[content], mac).then_some(())?;
-    postcard::take_from_bytes(content).ok().map(|(value, _)| value)
+    decode_padded(content)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::amount::Amount;
 use crate::codec::Digest;
 use crate::failure::FailureReason;
-use crate::funding::{FundingCondition, FundingId, compute_payout};
+use crate::funding::{FundingId, OpenedCondition, compute_payout};
 use crate::keys::NodeKey;
 use crate::records::Path;
 
@@ -52,18 +52,18 @@ impl FundingId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReservationKey {
     pub(crate) peer: Address,
-    /// Of the [`FundingCondition`].
+    /// Of the [`FundingCondition`](crate::funding::FundingCondition).
     pub(crate) digest: Digest,
 }
 
 impl ReservationKey {
     pub(crate) const MIN: Self = Self { peer: Address([0; 6]), digest: Digest([0; 32]) };
 
-    pub(crate) fn at_funder(condition: &FundingCondition) -> Self {
+    pub(crate) fn at_funder(condition: &OpenedCondition) -> Self {
         Self { peer: condition.beneficiary.to_address(), digest: condition.to_digest() }
     }
 
-    pub(crate) fn at_beneficiary(condition: &FundingCondition) -> Self {
+    pub(crate) fn at_beneficiary(condition: &OpenedCondition) -> Self {
         Self { peer: condition.funder.to_address(), digest: condition.to_digest() }
     }
 }

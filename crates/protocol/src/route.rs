@@ -155,7 +155,11 @@ impl Route {
     }
 
     /// The identity key and the blinding of the onion's sender, if `receiver` is its last node.
-    pub fn open_sender(&self, receiver: &Identity, name: &[u8]) -> Option<(NodeKey, Blinding)> {
+    pub(crate) fn open_sender(
+        &self,
+        receiver: &Identity,
+        name: &[u8],
+    ) -> Option<(NodeKey, Blinding)> {
         let Self::Sealed(sealed) = self else { return None };
         let Layer::Final(blinding) = sealed.open_layer(receiver, name)? else { return None };
         Some((blinding.unblind_key(End::Payer, &sealed.onion.key)?, blinding))
@@ -168,10 +172,6 @@ impl Route {
         name: &[u8],
         reference: Option<LockReference>,
     ) -> Option<(Hop, Self)> {
-        if let Self::Clear { hops, .. } = self {
-            let (hop, rest) = hops.split_first()?;
-            return Some((*hop, Self::Clear { hops: rest.to_vec(), reference }));
-        }
         let Self::Sealed(sealed) = self else { return None };
         let Layer::Forward(hop, onion) = sealed.open_layer(relay, name)? else { return None };
         Some((hop, Self::seal(relay, onion, reference)))

@@ -90,6 +90,14 @@ impl Terms {
         hash("terms", self)
     }
 
+    /// Signs `digest` with the key that `identity` has as `end` of these terms.
+    pub(crate) fn sign_digest(&self, end: End, identity: &Identity, digest: &Digest) -> Signature {
+        match self.blinding {
+            Some(blinding) => blinding.blind_identity(end, identity).sign(digest),
+            None => identity.sign(digest),
+        }
+    }
+
     /// The key that signs the receipt. `None` if the payee's key is invalid.
     pub fn derive_receipt_key(&self) -> Option<NodeKey> {
         self.blinding.map_or(Some(self.payee), |it| it.blind_key(End::Payee, &self.payee))
@@ -112,10 +120,7 @@ impl Receipt {
     /// Signs `terms` as their payee.
     pub fn sign(payee: &Identity, terms: Terms) -> Self {
         let digest = hash_receipt(&terms.hash, &terms.to_digest());
-        let signature = match terms.blinding {
-            Some(blinding) => blinding.blind_identity(End::Payee, payee).sign(&digest),
-            None => payee.sign(&digest),
-        };
+        let signature = terms.sign_digest(End::Payee, payee, &digest);
         Self { terms, signature }
     }
 

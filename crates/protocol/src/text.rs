@@ -19,6 +19,8 @@ pub const MAX_TEXT_LENGTH: usize = 400;
 const TEXT_VERSION: u8 = 1;
 /// The version of a replacement invoice, which ends with the id of its original.
 const REPLACEMENT_VERSION: u8 = 3;
+/// The version of a receipt whose terms have a blinding.
+const BLINDED_VERSION: u8 = 3;
 const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
@@ -223,9 +225,16 @@ impl std::str::FromStr for Target {
     }
 }
 
+impl Receipt {
+    fn get_text_version(&self) -> u8 {
+        if self.terms.blinding.is_some() { BLINDED_VERSION } else { TEXT_VERSION }
+    }
+}
+
 impl std::fmt::Display for Receipt {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        format_text(formatter, RECEIPT_PREFIX, self)
+        let text = encode_text(RECEIPT_PREFIX, self.get_text_version(), self);
+        formatter.write_str(&text.ok_or(std::fmt::Error)?)
     }
 }
 
@@ -234,7 +243,22 @@ impl std::str::FromStr for Receipt {
 
     /// Parses the receipt; [`Receipt::verify`] checks its signature.
     fn from_str(text: &str) -> Result<Self, TextError> {
-        parse_text(text, (RECEIPT_PREFIX, TEXT_VERSION), "a receipt, which starts with mpr1")
+        let parse_version = |version| {
+            let receipt: Self =
+                parse_text(text, (RECEIPT_PREFIX, version), "a receipt, which starts with mpr1")?;
+            if receipt.get_text_version() == version {
+                Ok(receipt)
+            } else {
+                Err(TextError::NotCanonical)
+            }
+        };
+        match parse_version(BLINDED_VERSION) {
+            Err(TextError::Content(DecodeError::UnsupportedVersion {
+                found: TEXT_VERSION,
+                ..
+            })) => parse_version(TEXT_VERSION),
+            result => result,
+        }
     }
 }
 

@@ -2,22 +2,29 @@
 
 use bech32::Bech32m;
 use bech32::primitives::decode::CheckedHrpstring;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Signature, VerifyingKey};
 use meshpay_history::{Fingerprint, PaymentName, PublicKey};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 
 use crate::{Request, Run};
 
 const TEXT_PREFIX: &str = "mpr";
-const TEXT_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+enum OptionalTerms {
+    None,
+    Invoice([u8; 8]),
+    Blinded(Option<[u8; 8]>, [u8; 16]),
+}
 
 #[derive(Serialize, Deserialize)]
 struct Terms {
     payer: PublicKey,
     payee: PublicKey,
     payment: PaymentName,
-    invoice: Option<[u8; 8]>,
+    optional: OptionalTerms,
     hash: [u8; 20],
     amount: u64,
     deadline: u64,
@@ -36,12 +43,22 @@ fn compute_digest(domain: &str, value: &impl Serialize) -> Result<[u8; 32], Stri
     Ok(hasher.chain_update(bytes).finalize().into())
 }
 
+/// The key with which `payee` signs `terms`.
+fn derive_receipt_key(payee: VerifyingKey, terms: &Terms) -> VerifyingKey {
+    let OptionalTerms::Blinded(_, blinding) = terms.optional else { return payee };
+    let digest =
+        Sha512::new().chain_update("meshpay/1/payee-key\0").chain_update(blinding).finalize();
+    let scalar = Scalar::from_bytes_mod_order_wide(&digest.into());
+    (payee.to_edwards() + EdwardsPoint::mul_base(&scalar)).into()
+}
+
 fn decode_receipt(text: &str) -> Result<Receipt, String> {
     let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| error.to_string())?;
     let bytes: Vec<u8> = checked.byte_iter().collect();
     let receipt: Receipt = postcard::from_bytes_exact(&bytes).map_err(|error| error.to_string())?;
-    if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != TEXT_VERSION {
-        return Err(format!("expected prefix {TEXT_PREFIX} and version {TEXT_VERSION}"));
+    let version = if matches!(receipt.terms.optional, OptionalTerms::Blinded(..)) { 3 } else { 1 };
+    if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != version {
+        return Err(format!("expected prefix {TEXT_PREFIX} and version {version}"));
     }
     Ok(receipt)
 }
@@ -71,6 +88,7 @@ pub(crate) fn verify_receipt(
     }
     let digest = compute_digest("receipt", &(terms.hash, compute_digest("terms", &terms)?))?;
     VerifyingKey::from_bytes(&terms.payee.0)
+        .map(|key| derive_receipt_key(key, &terms))
         .and_then(|key| key.verify_strict(&digest, &Signature::from_components(r_bytes, s_bytes)))
         .map_err(|_| format!("the receipt's signature is not that of payee {}", request.payee))
 }

@@ -8,9 +8,9 @@ use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
-    Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, Hop, IdUse, Identity,
+    Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, IdUse, Identity,
     InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
-    ReleaseCause, RequestError, ReservationId, ReservationOrder, Topic, WriteBatch,
+    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, Topic, WriteBatch,
 };
 
 use crate::TIMEOUT;
@@ -73,16 +73,16 @@ pub(crate) enum Input {
     },
     Part {
         id: PaymentId,
-        route: Vec<Hop>,
+        route: Vec<RouteHop>,
         amount: Amount,
     },
     Attempt {
         id: PaymentId,
-        route: Vec<Hop>,
+        route: Vec<RouteHop>,
     },
     Reserve {
         order: ReservationOrder,
-        route: Vec<Hop>,
+        route: Vec<RouteHop>,
     },
     CloseReservation(ReservationId),
     Voucher(PaymentId),

@@ -86,6 +86,7 @@ struct Environment {
     visits: Memo<Shared<Signed<Visit>>>,
     views: Memo<(Shared<Ledger>, Shared<Signed<AccountView>>)>,
     forgeries: Memo<Option<Packet>>,
+    conditions: Memo<Option<meshpay_protocol::funding::OpenedCondition>>,
     claims: Memo<Arc<meshpay_protocol::funding::FundingClaim>>,
     verdicts: Memo<Result<(), Violation>>,
 }

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
+use meshpay_protocol::funding::{
+    FundingClaim, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
+};
 use meshpay_protocol::ledger::{Action, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
@@ -64,15 +66,15 @@ impl Ledger {
     /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).
     pub(super) fn file_commit(
         &mut self,
-        condition: &FundingCondition,
+        condition: &OpenedCondition,
         commit: &VoucherCommit,
     ) -> Result<(), ActionError> {
         if !commit.verify(condition) {
             return Err(ActionError::InvalidClaim);
         }
         if self.commits.get(condition).is_none_or(|it| it.offer.total < commit.offer.total) {
-            self.commits.insert(*condition, commit.clone());
-            self.mark_changed(RecordKey::Commit(*condition));
+            self.commits.insert(**condition, commit.clone());
+            self.mark_changed(RecordKey::Commit(**condition));
         }
         Ok(())
     }

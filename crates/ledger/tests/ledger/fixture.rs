@@ -59,7 +59,15 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
         deadline: START,
         blinding: None,
     };
-    let lock = Lock::new(&payer, &terms, Vec::new(), &Default::default()).unwrap();
+    // The stored records of format 1 hold this condition.
+    let condition = meshpay_protocol::Condition {
+        hash: terms.hash,
+        terms_hash: terms.to_digest(),
+        payee: terms.payee,
+    };
+    let route = meshpay_protocol::Route::Clear { hops: Vec::new(), reference: None };
+    let lock =
+        Lock { condition, amount: terms.amount, deadline: START, route, payload: Vec::new() };
     (Arc::new(lock), Proof { secret, receipt: Receipt::sign(&payee, terms).signature })
 }
 

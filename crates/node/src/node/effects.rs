@@ -74,22 +74,22 @@ impl Node {
             return self.wait_for_keys(now.monotonic, missing, step);
         }
         match step {
-            Step::Attempt(SearchSubject::Reservation(id), hops) => {
-                self.start_funding_lock(now, store, id, &hops)
+            Step::Attempt(SearchSubject::Reservation(id), _) => {
+                self.start_funding_lock(now, store, id, &route)
             }
             Step::GiveUp(SearchSubject::Reservation(id), reason) => {
                 self.give_up_reservation(now.monotonic, id, reason)
             }
-            Step::Attempt(SearchSubject::Payment(id), hops) => {
+            Step::Attempt(SearchSubject::Payment(id), _) => {
                 self.call_engine(now, store, |engine, context| {
-                    engine.start_attempt(context, id, &hops)
+                    engine.start_attempt(context, id, &route)
                 })
             }
             Step::GiveUp(SearchSubject::Payment(id), reason) => {
                 self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
             }
-            Step::Part(id, hops, amount) => self.call_engine(now, store, |engine, context| {
-                engine.start_part(context, id, &hops, amount)
+            Step::Part(id, _, amount) => self.call_engine(now, store, |engine, context| {
+                engine.start_part(context, id, &route, amount)
             }),
             Step::Quote(id, quote) => {
                 self.outputs.push_back(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })

@@ -19,7 +19,9 @@ use super::reservation_table::{ReservationRecord, ReservationTable};
 use super::{Effect, Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::FundingStep;
-use crate::funding::{FundingClaim, FundingCondition, FundingEntry, get_claim_total};
+use crate::funding::{
+    FundingClaim, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
+};
 use crate::keys::NodeKey;
 use crate::limits::UNREQUESTED_END_DELAY;
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
@@ -47,7 +49,7 @@ pub(super) struct Beneficiary {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct IncomingReservation {
-    condition: FundingCondition,
+    condition: OpenedCondition,
     funder_locator: Vec<u8>,
     /// The channel on which the first funding lock arrived.
     last_hop: ChannelId,
@@ -190,7 +192,8 @@ impl IncomingReservation {
     }
 
     fn describe(&self, channels: &ChannelSet) -> ReservationView {
-        let FundingCondition { id, funder: peer, capacity, expiry, .. } = self.condition;
+        let (FundingCondition { id, capacity, expiry, .. }, peer) =
+            (*self.condition, self.condition.funder);
         let entries = Vec::from_iter(self.iter_locks(channels).map(|known| known.entry));
         let phase = match self.status {
             _ if entries.iter().all(|entry| entry.is_ended) => ReservationPhase::Closed,
@@ -272,8 +275,8 @@ impl Beneficiary {
         let condition = entry.lock.condition;
         // Only a lock from before the upgrade may take vouchers that are not bound (V12).
         let is_allowed = condition.id.requires_binding() || step != FundingStep::Added;
-        let funder_locator = entry.lock.open_terms(&scope.services.identity);
-        let Some(funder_locator) = funder_locator.filter(|_| is_allowed) else {
+        let terms = entry.lock.open_terms(&scope.services.identity);
+        let Some((condition, funder_locator)) = terms.filter(|_| is_allowed) else {
             let reason = entry
                 .lock
                 .route
@@ -459,8 +462,11 @@ impl Beneficiary {
 }
 
 /// Whether this node wants the new funding lock at `location`. If not, it asks for the close (V2).
-fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &FundingCondition) -> bool {
+fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &OpenedCondition) -> bool {
+    // A funder may reserve any share of its own funds.
+    let is_direct = condition.funder == scope.channels[location.channel].peer().key;
     condition.id.requires_binding()
         && scope.check_expiry(condition).is_ok()
-        && !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location)
+        && (is_direct
+            || !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location))
 }

@@ -20,13 +20,17 @@ use super::payer::Payer;
 use super::reservation_table::{ReservationRecord, ReservationTable};
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
+use crate::blinding::End;
 use crate::funding::{
-    FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, get_claim_total,
+    FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, OpenedCondition,
+    get_claim_total,
 };
-use crate::keys::NodeKey;
+use crate::keys::{NodeKey, SharedSecret};
 use crate::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
-use crate::lock::{Hop, ReleaseCause};
+use crate::lock::ReleaseCause;
+use crate::message::CompactCondition;
 use crate::message::VoucherCommit;
+use crate::onion::RouteHop;
 use crate::records::Path;
 use crate::reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
@@ -48,13 +52,15 @@ pub(super) struct Funder {
     queues: BTreeMap<Address, VecDeque<VoucherRequest>>,
     /// For how many upkeeps the first hop has not shown the highest claim, or the close.
     lag_counts: BTreeMap<ReservationKey, u32>,
+    /// The secrets of the onions that this boot has sent, until their reservation has opened or failed.
+    hop_secrets: BTreeMap<ReservationKey, Vec<SharedSecret>>,
     /// The reservations of an earlier boot whose beneficiary has not answered in this one (V13).
     queries: BTreeSet<ReservationKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Reservation {
-    condition: FundingCondition,
+    condition: OpenedCondition,
     path: Path,
     beneficiary_locator: Vec<u8>,
     phase: Phase,
@@ -96,11 +102,8 @@ impl ReservationRecord for Reservation {
 }
 
 impl Reservation {
-    /// The record of `lock`, which this node offers `first_hop`.
-    fn new(lock: &FundingLock, first_hop: Address, phase: Phase) -> Self {
-        let condition = lock.condition;
-        let hops = if let crate::Route::Clear { hops, .. } = &lock.route { &hops[..] } else { &[] };
-        let nodes = [first_hop].into_iter().chain(hops.iter().map(|hop| hop.node)).collect();
+    /// The record of `lock`, which this node offers along `nodes`.
+    fn new(lock: &FundingLock, condition: OpenedCondition, nodes: Vec<Address>) -> Self {
         let fee = lock.amount.saturating_sub(condition.capacity);
         Self {
             condition,
@@ -111,7 +114,7 @@ impl Reservation {
                 reservation: Some(condition.id.to_reservation_id()),
             },
             beneficiary_locator: Vec::new(),
-            phase,
+            phase: Phase::Opening,
             claim: None,
             commit: None,
             is_commit_refused: false,
@@ -158,7 +161,7 @@ impl Reservation {
         let first_hop = self.path.nodes[0];
         let is_uncommitted = channels.iter_with(first_hop).any(|channel| {
             channel.iter_uncommitted_funding_locks().any(|lock| {
-                lock.condition == self.condition && lock.get_reference(&channel.identity).is_none()
+                lock.condition == *self.condition && lock.get_reference(&channel.identity).is_none()
             })
         });
         !is_uncommitted && matches!(channels.classify_absence(first_hop), Absence::Proven)
@@ -174,7 +177,8 @@ impl Reservation {
     }
 
     fn describe(&self, channels: &ChannelSet) -> ReservationView {
-        let FundingCondition { id, beneficiary: peer, capacity, expiry, .. } = self.condition;
+        let (FundingCondition { id, capacity, expiry, .. }, peer) =
+            (*self.condition, self.condition.beneficiary);
         let (redeemed, locked) = match self.find_lock(channels) {
             Some(entry) => (entry.get_total(), entry.get_locked_amount()),
             None if self.has_lock_ended => (self.get_total(), Amount::ZERO),
@@ -232,28 +236,35 @@ impl Funder {
         &mut self,
         scope: &mut Scope<'_>,
         order: &ReservationOrder,
-        route: &[Hop],
+        route: &[RouteHop],
     ) -> Result<(), ReleaseCause> {
         if self.reservations.iter().len() >= MAX_RESERVATION_COUNT {
             return Err(ReleaseCause::TooManyLocks);
         }
-        let (first, rest) = route.split_first().ok_or(ReleaseCause::UnknownPeer)?;
+        let first_hop = route.first().ok_or(ReleaseCause::UnknownPeer)?.key.to_address();
         let lifetime = order.lifetime.min(MAX_EXPIRY_DISTANCE);
-        let condition = FundingCondition {
+        let fields = CompactCondition {
             id: FundingId::new(order.id, scope.services.draw_random()),
-            funder: scope.services.identity.key(),
-            beneficiary: order.beneficiary,
             capacity: order.capacity,
             expiry: scope.services.clock.get_time(scope.now) + lifetime,
         };
         let identity = &scope.services.identity;
-        let lock = FundingLock::new(identity, condition, rest.to_vec(), &order.funder_locator);
-        let lock = Arc::new(lock.ok_or(ReleaseCause::InvalidTerms)?);
-        scope.offer_funding_lock(first.node, lock.clone())?;
+        let condition = OpenedCondition::new(fields, identity, End::Payer, order.beneficiary)
+            .ok_or(ReleaseCause::InvalidTerms)?;
+        let (lock, hop_secrets) =
+            FundingLock::new(identity, &condition, route, &order.funder_locator)
+                .ok_or(ReleaseCause::InvalidTerms)?;
+        let lock = Arc::new(lock);
+        scope.offer_funding_lock(first_hop, lock.clone())?;
         let reservation = Reservation {
             beneficiary_locator: order.beneficiary_locator.clone(),
-            ..Reservation::new(&lock, first.node, Phase::Opening)
+            ..Reservation::new(
+                &lock,
+                condition,
+                route.iter().map(|hop| hop.key.to_address()).collect(),
+            )
         };
+        self.hop_secrets.insert(reservation.get_key(), hop_secrets);
         scope.services.trace_reservation(&condition, &reservation.path);
         self.reservations.put(scope, reservation, false);
         Ok(())
@@ -288,10 +299,15 @@ impl Funder {
         (first_hop, entry): (Address, &FundingEntry),
         reason: Option<ReleaseReason>,
     ) -> Result<(), StoreError> {
-        let key = ReservationKey::at_funder(&entry.lock.condition);
+        let Some((condition, nodes)) =
+            entry.lock.open_own_route(&scope.services.identity, first_hop)
+        else {
+            return Ok(());
+        };
+        let key = ReservationKey::at_funder(&condition);
         // An earlier boot may have paid on a virtual channel of which there is no record (V7).
         let old = (self.reservations.find(scope, key)?)
-            .unwrap_or_else(|| Reservation::new(&entry.lock, first_hop, Phase::Opening));
+            .unwrap_or_else(|| Reservation::new(&entry.lock, condition, nodes));
         let mut reservation = Reservation { has_lock_ended: entry.is_ended, ..old.clone() };
         if self.reservations.get(key).is_none() {
             reservation.close();
@@ -300,8 +316,9 @@ impl Funder {
             reservation.adopt_claim(scope, payer, claim);
         }
         let (identity, route) = (&scope.services.identity, &entry.lock.route);
-        let refusal =
-            reason.map(|it| route.open_report(identity, &[], route.wrap_report(identity, it)));
+        let hop_secrets = self.hop_secrets.get(&key).map_or(&[][..], Vec::as_slice);
+        let refusal = reason
+            .map(|it| route.open_report(identity, hop_secrets, route.wrap_report(identity, it)));
         self.apply(scope, payer, &old, reservation, refusal);
         Ok(())
     }
@@ -314,7 +331,8 @@ impl Funder {
         condition: &FundingCondition,
         cause: ReleaseCause,
     ) {
-        if let Some(old) = self.reservations.get(ReservationKey::at_funder(condition)).cloned() {
+        let old = self.reservations.iter().find(|it| *it.condition == *condition).cloned();
+        if let Some(old) = old {
             let reservation = Reservation { has_lock_ended: true, ..old.clone() };
             self.apply(scope, payer, &old, reservation, Some((0, cause)));
         }
@@ -391,6 +409,9 @@ impl Funder {
             } else {
                 Effect::Reservation(view)
             });
+        }
+        if new.get_public_phase() != ReservationPhase::Opening {
+            self.hop_secrets.remove(&new.get_key());
         }
         let is_finished = new.is_finished();
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;

@@ -27,7 +27,8 @@ use self::recovery::Provenance;
 use super::deadlines::Deadlines;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
-use crate::keys::NodeKey;
+use crate::blinding::Blinding;
+use crate::keys::{Identity, NodeKey, SharedSecret};
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
 use crate::message::{Message, PartSet};
 use crate::records::{
@@ -87,6 +88,8 @@ struct Attempt {
     terms: Terms,
     secret: Secret,
     path: Path,
+    /// Those of its onion, which open the report of a release.
+    hop_secrets: Vec<SharedSecret>,
     /// Its amount, if it is a part.
     part: Option<crate::Amount>,
     /// Whether it is a part that waits for the accepts of the others.
@@ -100,9 +103,10 @@ impl Order {
         Self { id, payee, payee_locator: Vec::new(), invoice_id, amount, memo: String::new() }
     }
 
-    fn make_terms(&self, payer: NodeKey, hash: SecretHash, deadline: Timestamp) -> Terms {
+    fn make_terms(&self, payer: &Identity, hash: SecretHash, deadline: Timestamp) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding: None }
+        let (payer, blinding) = (payer.key(), Some(Blinding::derive(payer, &hash)));
+        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 
     /// Whether a request with these terms repeats this order (S8).

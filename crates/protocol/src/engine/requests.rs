@@ -13,7 +13,8 @@ use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
-use crate::lock::{ChannelId, Hop, ReleaseCause};
+use crate::lock::{ChannelId, ReleaseCause};
+use crate::onion::RouteHop;
 use crate::records::{
     FailureReason, HistoryState, IdUse, InvoiceRecord, InvoiceStatus, Order, Payment,
 };
@@ -59,7 +60,7 @@ impl Engine {
     /// Offers a lock along `route`, which runs from the first hop to the payee. The fee of a hop
     /// goes to the node before it, so that of the first is ignored. If the payment is pending and
     /// the attempt cannot start, [`Effect::AttemptFailed`](super::Effect::AttemptFailed) follows.
-    pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[Hop]) {
+    pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[RouteHop]) {
         let (scope, roles) = &mut self.enter_scope(context);
         roles.payer.start_attempt(scope, id, route, None);
     }
@@ -70,7 +71,7 @@ impl Engine {
         &mut self,
         context: Context<'_>,
         id: PaymentId,
-        route: &[Hop],
+        route: &[RouteHop],
         amount: Amount,
     ) {
         let (scope, roles) = &mut self.enter_scope(context);
@@ -119,7 +120,7 @@ impl Engine {
         &mut self,
         context: Context<'_>,
         order: &ReservationOrder,
-        route: &[Hop],
+        route: &[RouteHop],
     ) -> Result<(), ReleaseCause> {
         let (scope, roles) = &mut self.enter_scope(context);
         roles.funder.start_reservation(scope, order, route)

@@ -1,5 +1,6 @@
 //! Funding locks and their conditions (V1, V6).
 
+mod ends;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -8,6 +9,7 @@ mod voucher;
 
 use std::sync::Arc;
 
+pub use ends::OpenedCondition;
 use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 pub use set::{FundingChange, FundingSet};
@@ -16,7 +18,7 @@ pub use voucher::{Draw, FundingClaim, Voucher, get_claim_total};
 
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
-use crate::keys::{Cipher, Identity, NodeKey};
+use crate::keys::{Identity, NodeKey};
 use crate::limits::{CLAIM_PERIOD, MAX_PAYLOAD_BYTES};
 use crate::lock::{Hop, LockReference};
 use crate::route::Route;
@@ -31,6 +33,7 @@ define_bytes! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FundingCondition {
     pub id: FundingId,
+    /// The one-time keys of the two ends. [`OpenedCondition`] has their identity keys.
     pub funder: NodeKey,
     pub beneficiary: NodeKey,
     /// The highest total that the funder can pay.
@@ -71,44 +74,11 @@ pub struct FundingLock {
     /// The capacity plus the fees of `route`.
     pub amount: Amount,
     pub route: Route,
-    /// The funder's locator, sealed for the beneficiary under a key that depends on the condition.
+    /// What only the two ends can read.
     pub payload: Vec<u8>,
 }
 
 impl FundingLock {
-    /// Builds the funder's lock. `condition.id` must be new, since its key encrypts one payload.
-    /// Returns `None` if the beneficiary's key is invalid or the lock would be malformed.
-    pub fn new(
-        funder: &Identity,
-        condition: FundingCondition,
-        route: Vec<Hop>,
-        locator: &[u8],
-    ) -> Option<Self> {
-        let payload =
-            derive_cipher(funder, &condition.beneficiary, &condition)?.encrypt(0, locator);
-        let amount = sum_amount(&condition, &route)?;
-        Some(Self {
-            condition,
-            amount,
-            route: Route::Clear { hops: route, reference: None },
-            payload,
-        })
-        .filter(Self::is_well_formed)
-    }
-
-    /// The funder's locator, if the funder sealed this condition for `beneficiary`, and this is a
-    /// last hop's lock of exactly the capacity (V2).
-    pub fn open_terms(&self, beneficiary: &Identity) -> Option<Vec<u8>> {
-        let condition = &self.condition;
-        if condition.beneficiary != beneficiary.key()
-            || self.get_next_hop(beneficiary).is_some()
-            || self.amount != condition.capacity
-        {
-            return None;
-        }
-        derive_cipher(beneficiary, &condition.funder, condition)?.decrypt(0, &self.payload)
-    }
-
     /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
     pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
         self.route.get_next_hop(receiver, &self.condition.id.0)
@@ -143,14 +113,6 @@ impl FundingLock {
     pub fn compute_payout(&self, total: Amount) -> Amount {
         self.condition.compute_payout(self.amount, total)
     }
-}
-
-fn sum_amount(condition: &FundingCondition, route: &[Hop]) -> Option<Amount> {
-    route.iter().try_fold(condition.capacity, |sum, hop| sum.checked_add(hop.fee))
-}
-
-fn derive_cipher(own: &Identity, other: &NodeKey, condition: &FundingCondition) -> Option<Cipher> {
-    own.derive_cipher(other, &hash("funding-payload", condition))
 }
 
 /// A funding lock in a state.

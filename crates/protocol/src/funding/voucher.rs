@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::FundingCondition;
 use crate::amount::Amount;
+use crate::blinding::End;
 use crate::codec::{Digest, hash};
 use crate::keys::{Identity, Signature};
 use crate::limits::MAX_DRAW_COUNT;
@@ -73,7 +74,8 @@ impl Voucher {
         terms: &Terms,
     ) -> Self {
         let (hash, terms_hash) = (terms.hash, terms.to_digest());
-        let signature = funder.sign(&hash_voucher(draws, &hash, &terms_hash));
+        let signature =
+            terms.sign_digest(End::Payer, funder, &hash_voucher(draws, &hash, &terms_hash));
         let (total, other_draws) =
             Draw::split_draws(draws.to_vec(), condition).expect("a draw is on the condition");
         Self { total, other_draws, hash, terms_hash, signature }

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
 use crate::amount::Amount;
-use crate::funding::{Draw, DrawsEncoding, FundingClaim, FundingCondition, FundingId, Voucher};
-use crate::keys::{Identity, NodeKey, Signature};
+use crate::funding::{
+    Draw, DrawsEncoding, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher,
+};
+use crate::keys::{Identity, Signature};
 use crate::lock::ReleaseCause;
 use crate::records::HistoryState;
 use crate::state::BootNonce;
@@ -188,12 +190,6 @@ impl CompactCondition {
     pub fn new(condition: &FundingCondition) -> Self {
         Self { id: condition.id, capacity: condition.capacity, expiry: condition.expiry }
     }
-
-    /// Restores the keys.
-    pub fn expand(self, funder: NodeKey, beneficiary: NodeKey) -> FundingCondition {
-        let Self { id, capacity, expiry } = self;
-        FundingCondition { id, funder, beneficiary, capacity, expiry }
-    }
 }
 
 /// A voucher and its terms, without what follows from the condition.
@@ -240,14 +236,23 @@ impl VoucherOffer {
     }
 
     /// The terms of the attempt.
-    pub fn to_terms(&self, condition: &FundingCondition) -> Terms {
+    pub fn to_terms(&self, condition: &OpenedCondition) -> Terms {
         let Self { payment_id, invoice_id, hash, amount, deadline, .. } = *self;
         let (payer, payee) = (condition.funder, condition.beneficiary);
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding: None }
+        Terms {
+            payer,
+            payee,
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding: condition.blinding,
+        }
     }
 
     /// The voucher. It is not verified.
-    pub fn to_voucher(&self, condition: &FundingCondition) -> Voucher {
+    pub fn to_voucher(&self, condition: &OpenedCondition) -> Voucher {
         let terms_hash = self.to_terms(condition).to_digest();
         let Self { total, hash, signature, .. } = *self;
         Voucher { total, other_draws: self.other_draws.clone(), hash, terms_hash, signature }
@@ -263,14 +268,15 @@ pub struct VoucherCommit {
 
 impl VoucherCommit {
     /// Signs a voucher with `draws`, one of which is on `condition`, as their funder. Its hash follows
-    /// from `secret` and the draws (V12), and replaces that of `terms`.
+    /// from `secret` and the draws (V12), and replaces that of `terms`, as the condition's blinding does.
     pub fn sign(
         funder: &Identity,
-        condition: &FundingCondition,
+        condition: &OpenedCondition,
         mut draws: Vec<Draw>,
         (mut terms, secret): (Terms, Secret),
     ) -> Self {
         draws.sort_unstable();
+        terms.blinding = condition.blinding;
         terms.hash = secret.bind_to_draws(&draws).to_hash();
         let Voucher { total, other_draws, hash, signature, .. } =
             Voucher::sign(funder, condition, &draws, &terms);
@@ -289,13 +295,13 @@ impl VoucherCommit {
     }
 
     /// The preimage of the voucher's hash, if the secret yields it on `condition`.
-    pub fn derive_preimage(&self, condition: &FundingCondition) -> Option<Secret> {
+    pub fn derive_preimage(&self, condition: &OpenedCondition) -> Option<Secret> {
         condition.derive_preimage(&self.offer.to_voucher(condition), self.secret)
     }
 
     /// Whether this is a voucher of the funder of `condition`, with its secret.
     #[must_use]
-    pub fn verify(&self, condition: &FundingCondition) -> bool {
+    pub fn verify(&self, condition: &OpenedCondition) -> bool {
         condition.verify_voucher(&self.offer.to_voucher(condition))
             && self.derive_preimage(condition).is_some()
     }
@@ -312,7 +318,7 @@ impl VoucherCommit {
     }
 
     /// The claim that the signature `receipt` completes. It is not verified.
-    pub fn to_claim(&self, condition: &FundingCondition, receipt: Signature) -> FundingClaim {
+    pub fn to_claim(&self, condition: &OpenedCondition, receipt: Signature) -> FundingClaim {
         let proof = crate::terms::Proof { secret: self.secret, receipt };
         FundingClaim { voucher: self.offer.to_voucher(condition), proof }
     }

@@ -11,8 +11,8 @@ use meshpay_protocol::codec::{encode, hash};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::RADIO_SLOT_COUNT;
 use meshpay_protocol::{
-    Amount, Context, Effect, Engine, EngineConfig, FundingLimits, Hop, IdUse, Identity,
-    MemoryStore, Message, Order, PaymentId, PaymentStatus, ReservationOrder,
+    Amount, Context, Effect, Engine, EngineConfig, FundingLimits, IdUse, Identity, MemoryStore,
+    Message, Order, PaymentId, PaymentStatus, ReservationOrder, RouteHop,
 };
 
 pub const RELAY: usize = 0;
@@ -120,8 +120,8 @@ impl Star {
     }
 
     /// The route through the relay to `payee`.
-    pub fn build_route(&self, payee: usize) -> [Hop; 2] {
-        [RELAY, payee].map(|node| Hop { node: self.get_identity(node).address(), fee: Amount(0) })
+    pub fn build_route(&self, payee: usize) -> [RouteHop; 2] {
+        [RELAY, payee].map(|node| RouteHop { key: self.get_identity(node).key(), fee: Amount(0) })
     }
 
     /// Starts a payment of one cent, lets `attempt` start its attempt, and delivers all messages.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::funding::FundingCondition;
+use meshpay_protocol::funding::OpenedCondition;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::message::{FunderRequest, PartSet};
 use meshpay_protocol::state::Operation;
@@ -16,7 +16,7 @@ pub(super) struct Forged {
     /// Of [`Fault::ForgedPayment`] and [`Fault::ForgedVouchers`].
     pub steps: Vec<Step>,
     /// Of the reservation that [`Fault::ForgedAnswers`] names.
-    pub condition: Option<FundingCondition>,
+    pub condition: Option<OpenedCondition>,
 }
 
 /// Two vouchers with one total, the next one, and totals below the amount and above the capacity.

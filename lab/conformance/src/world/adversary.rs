@@ -157,13 +157,13 @@ impl World {
             hash: secret.to_hash(),
             amount: Amount(cents),
             deadline: self.get_time() + TIMEOUT,
-            blinding: None,
+            blinding: Some(meshpay_protocol::Blinding::derive(payer, &secret.to_hash())),
         };
         change(&mut terms);
-        let lock = Lock::new(
+        let (lock, _) = Lock::new(
             payer,
             &terms,
-            self.build_route(&path[2..]),
+            &self.build_route(&path[1..]),
             &LockDetails::new(Vec::new(), TIMEOUT, None),
         )
         .unwrap();

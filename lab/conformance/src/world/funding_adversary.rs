@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use meshpay_protocol::funding::{Draw, FundingClaim, FundingCondition, FundingEntry, FundingLock};
+use meshpay_protocol::funding::{
+    Draw, FundingClaim, FundingCondition, FundingEntry, FundingLock, OpenedCondition,
+};
 use meshpay_protocol::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
     HighestClaim, VoucherCommit, VoucherDecision,
@@ -15,15 +17,28 @@ use super::{DAY, NodeIndex, World};
 impl World {
     /// The condition of the first funding lock on the first hop of `path`.
     #[track_caller]
-    pub fn get_condition(&self, path: &[NodeIndex]) -> FundingCondition {
-        self.list_funding_locks(path[0], path[1])[0].lock.condition
+    pub fn get_condition(&self, path: &[NodeIndex]) -> OpenedCondition {
+        self.open_condition(&self.list_funding_locks(path[0], path[1])[0].lock).unwrap()
+    }
+
+    /// The condition of `lock` as its funder knows it, unless another node has changed it.
+    pub fn open_condition(&self, lock: &FundingLock) -> Option<OpenedCondition> {
+        let open = || {
+            (0..self.hosts.len()).map(|node| self.get_identity(node)).find_map(|funder| {
+                let (condition, _) = lock.open_own_route(funder, funder.address())?;
+                let key =
+                    condition.blinding?.blind_key(meshpay_protocol::End::Payer, &funder.key())?;
+                (key == lock.condition.funder).then_some(condition)
+            })
+        };
+        self.environment.0.conditions.get_or_compute(lock, open)
     }
 
     /// A commit of `cents` by the funder of `condition`, whose voucher states `total`. Equal values
     /// of `seed` give equal secrets and payment ids.
     pub fn forge_commit(
         &self,
-        condition: &FundingCondition,
+        condition: &OpenedCondition,
         [cents, total]: [u64; 2],
         seed: u8,
     ) -> VoucherCommit {
@@ -34,7 +49,7 @@ impl World {
     }
 
     /// A claim of `total` that both ends of `condition` sign together.
-    pub fn forge_claim(&self, condition: &FundingCondition, total: u64) -> Arc<FundingClaim> {
+    pub fn forge_claim(&self, condition: &OpenedCondition, total: u64) -> Arc<FundingClaim> {
         let commit = self.forge_commit(condition, [total, total], 200);
         let beneficiary = self.get_identity(self.find_node(&condition.beneficiary));
         let receipt = Receipt::sign(beneficiary, commit.offer.to_terms(condition));
@@ -45,7 +60,7 @@ impl World {
     /// claim.
     pub fn forge_request(
         &self,
-        condition: &FundingCondition,
+        condition: &OpenedCondition,
         last_hop: NodeIndex,
         request: FunderRequest,
     ) -> Message {
@@ -62,7 +77,7 @@ impl World {
 
     /// What the dishonest beneficiary of `condition` can answer, whatever it has redeemed: each
     /// status, alone and with the refusal of each commit.
-    pub fn forge_answers(&self, condition: &FundingCondition) -> Vec<Message> {
+    pub fn forge_answers(&self, condition: &OpenedCondition) -> Vec<Message> {
         let payments = self.get_engine(self.find_node(&condition.funder)).iter_active_payments();
         let refusals = payments.filter_map(|payment| match payment.status {
             PaymentStatus::Committed { secret, .. } => {
@@ -101,10 +116,10 @@ impl World {
         let mut claims = Vec::new();
         for entry in self.list_known_funding_locks(node) {
             let condition = entry.lock.condition;
-            let is_collusion = [condition.funder, condition.beneficiary]
-                .iter()
-                .all(|key| !self.is_honest(self.find_node(key)));
-            let forged = is_collusion.then(|| {
+            let is_collusion = |it: &OpenedCondition| {
+                [it.funder, it.beneficiary].iter().all(|key| !self.is_honest(self.find_node(key)))
+            };
+            let forged = self.open_condition(&entry.lock).filter(is_collusion).map(|condition| {
                 let forge = || self.forge_claim(&condition, condition.capacity.0);
                 self.environment.0.claims.get_or_compute(&condition, forge)
             });

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_protocol::{
-    Amount, Effect, Hop, IdUse, InvoiceId, InvoiceStatus, Order, PaymentId, PaymentStatus,
-    ReleaseCause, Terms,
+    Amount, Effect, IdUse, InvoiceId, InvoiceStatus, Order, PaymentId, PaymentStatus, ReleaseCause,
+    RouteHop, Terms,
 };
 
 use super::{FEE, NodeIndex, TIMEOUT, World};
@@ -213,9 +213,9 @@ impl World {
     }
 
     /// The hops to `nodes`, each with the standard fee.
-    pub fn build_route(&self, nodes: &[NodeIndex]) -> Vec<Hop> {
+    pub fn build_route(&self, nodes: &[NodeIndex]) -> Vec<RouteHop> {
         let build_hop =
-            |node: &NodeIndex| Hop { node: self.get_identity(*node).address(), fee: Amount(FEE) };
+            |node: &NodeIndex| RouteHop { key: self.get_identity(*node).key(), fee: Amount(FEE) };
         nodes.iter().map(build_hop).collect()
     }
 

@@ -144,7 +144,7 @@ fn late_claim_pays_both_hops_although_the_relay_is_wiped() {
         world.drop_packets();
         (0..3).for_each(|_| world.pass_visit_interval());
         world.advance_time(condition.get_claim_expiry() - world.get_time());
-        world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition, claim }]);
+        world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition: *condition, claim }]);
         world.wipe(RELAY);
         world.exchange(FUNDER, RELAY);
         assert_eq!(world.assert_heals(), [-3, 0, 3]);

@@ -123,7 +123,7 @@ fn silent_relay_costs_no_honest_node_money_at_any_step() {
 }
 
 #[test]
-fn altered_route_pays_the_payee_in_full() {
+fn lock_that_a_relay_diverts_is_released() {
     let detour = 4;
     let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [1, 4], [4, 3]]));
     world.pay(&PATH, AMOUNT);
@@ -131,7 +131,8 @@ fn altered_route_pays_the_payee_in_full() {
     world.drop_packets();
     let lock = build_forward(&world, RELAY_1, PAYER);
     world.deliver_forged_list([RELAY_1, detour], Forgery::Concurrent, &[Add(Arc::new(lock))]);
-    assert_eq!(world.assert_heals(), [-12, 1, 0, 10, 1]);
+    assert_eq!((count_locks(&world, detour, RELAY_1), count_locks(&world, detour, PAYEE)), (1, 0));
+    assert_eq!(world.assert_heals(), [0; 5]);
 }
 
 #[test]
@@ -182,16 +183,17 @@ fn payload_of_another_payer_or_direction_is_refused() {
     let (forger, payee, victim) = (0, 1, 2);
     let mut world = World::new(&Setup::build_line(3));
     let victim_key = world.get_identity(victim).key();
-    let mut impersonating = Lock::clone(
+    let impersonating = Lock::clone(
         &world.forge_lock_with(&[forger, payee], AMOUNT, 1, |terms| terms.payer = victim_key).0,
     );
-    impersonating.payload[..32].copy_from_slice(&victim_key.0);
     // What the payee sealed as a payer to the victim comes back, unchanged or with the roles swapped.
     let (sent, mut terms, _) = world.forge_lock(&[payee, victim], AMOUNT, 2);
     (terms.payer, terms.payee) = (terms.payee, terms.payer);
-    let mut reflected = Lock::clone(&sent);
-    reflected.payload[..32].copy_from_slice(&victim_key.0);
-    reflected.condition.payee = terms.payee;
+    // Even an onion that the victim itself has made does not authenticate the payload.
+    let (genuine, genuine_terms, _) = world.forge_lock(&[victim, payee], AMOUNT, 2);
+    terms.blinding = genuine_terms.blinding;
+    let mut reflected = Lock { route: genuine.route.clone(), ..Lock::clone(&sent) };
+    reflected.condition.payee = genuine.condition.payee;
     let mut rehashed = reflected.clone();
     rehashed.condition.terms_hash = terms.to_digest();
     let list =

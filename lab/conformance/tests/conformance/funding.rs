@@ -111,7 +111,9 @@ fn wiped_relay_gets_every_funding_lock_back_in_pages() {
     let expected = [FUNDER, RELAY].map(|offerer| world.list_funding_locks(offerer, offerer + 1));
     world.wipe(RELAY);
     let sizes = measure_messages(&mut world.clone());
-    assert!(sizes.iter().all(|size| *size < 250 * FUNDING_BATCH_SIZE), "{sizes:?}");
+    // A message holds at most one page and one list, with a few bytes of overhead per lock.
+    let lock_bytes = meshpay_protocol::codec::encode(&expected[0][0]).len() + 4;
+    assert!(sizes.iter().all(|size| *size < 2 * lock_bytes * FUNDING_BATCH_SIZE), "{sizes:?}");
     // Each round delivers four flights, and loses the fifth.
     for _ in 0..3 {
         world.iter_nodes().for_each(|node| world.retransmit(node));
@@ -213,8 +215,15 @@ fn invalid_redeem_is_rejected() {
     Arc::make_mut(&mut raised).voucher.total = Amount(5);
     let mut without_receipt = forge(4);
     Arc::make_mut(&mut without_receipt).proof.receipt = without_receipt.voucher.signature;
-    let mut other_condition = condition;
-    other_condition.id.0[0] ^= 1;
+    let mut fields = meshpay_protocol::message::CompactCondition::new(&condition);
+    fields.id.0[0] ^= 1;
+    let other_condition = meshpay_protocol::funding::OpenedCondition::new(
+        fields,
+        world.get_identity(FUNDER),
+        meshpay_protocol::End::Payer,
+        condition.beneficiary,
+    )
+    .unwrap();
     let end = Operation::End { index: 0, claim: None, reason: None };
     let cases = [
         (vec![redeem(forge(4))], Ok(())),

@@ -146,13 +146,10 @@ fn locks_with_one_hash_are_resolved_independently() {
     let (relay, payees) = (1, [2, 3]);
     let mut world = World::new(&Setup::build_graph(&[[PAYER, relay], [relay, 2], [relay, 3]]));
     let (lock, _, proof) = world.forge_lock(&[PAYER, relay, payees[0]], AMOUNT, 1);
-    let misrouted = Lock {
-        route: meshpay_protocol::Route::Clear {
-            hops: world.build_route(&payees[1..]),
-            reference: None,
-        },
-        ..Lock::clone(&lock)
-    };
+    let route = world.forge_lock(&[PAYER, relay, payees[1]], AMOUNT, 1).0.route.clone();
+    let mut misrouted = Lock { route, ..Lock::clone(&lock) };
+    // A relay forwards one lock per condition.
+    misrouted.condition.terms_hash.0[0] ^= 1;
     world.deliver_forged_list(
         [PAYER, relay],
         Forgery::Concurrent,

@@ -94,8 +94,9 @@ fn receipt_proves_no_other_total_or_condition() {
     let mut world = create_open(3);
     world.reserve(&FUNDING_PATH, CAPACITY);
     world.deliver_all();
-    let conditions =
-        [0, 1].map(|index| world.list_funding_locks(FUNDER, RELAY)[index].lock.condition);
+    let conditions = [0, 1].map(|index| {
+        world.open_condition(&world.list_funding_locks(FUNDER, RELAY)[index].lock).unwrap()
+    });
     let commit = world.forge_commit(&conditions[0], [1, 1], 1);
     let (terms, preimage) =
         (commit.offer.to_terms(&conditions[0]), commit.derive_preimage(&conditions[0]));
@@ -110,7 +111,7 @@ fn receipt_proves_no_other_total_or_condition() {
             let claim = Arc::new(FundingClaim { voucher, proof: Proof { secret, ..proof } });
             assert!(!condition.is_met_by(&claim));
 
-            let filing = Action::FileClaim { condition, claim: claim.clone() };
+            let filing = Action::FileClaim { condition: *condition, claim: claim.clone() };
             assert_eq!(world.submit_actions(FUNDER, vec![filing]).rejections.len(), 1);
             let (state, side) = world.get_state(BENEFICIARY, RELAY);
             let redeem = Operation::Redeem { index: index as u64, claim: claim.clone() };
@@ -143,9 +144,14 @@ fn new_lock_with_an_id_of_the_earlier_format_is_ended() {
     let mut world = World::new(&Setup::build_line(2));
     world.reserve(&[0, 1], CAPACITY);
     world.deliver_all();
-    let mut condition = world.get_condition(&[0, 1]);
+    let mut condition = *world.get_condition(&[0, 1]);
     condition.id = FundingId([7; 16]);
-    let lock = FundingLock::new(world.get_identity(0), condition, Vec::new(), &[]).unwrap();
+    [condition.funder, condition.beneficiary] = [0, 1].map(|node| world.get_identity(node).key());
+    let mut condition = meshpay_protocol::funding::OpenedCondition::from_clear(condition);
+    condition.blinding = Some(meshpay_protocol::Blinding([0; 16]));
+    let (lock, _) =
+        FundingLock::new(world.get_identity(0), &condition, &world.build_route(&[1]), &[]).unwrap();
+    assert!(lock.open_terms(world.get_identity(1)).is_some());
     world.deliver_forged_list(
         [0, 1],
         Forgery::Concurrent,

@@ -12,7 +12,6 @@ use crate::limits::UNVERIFIED_END_DELAY;
 use crate::message::{
     BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest, HighestClaim,
 };
-use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 
 /// The conditions that one visit asks for. Each has about 90 bytes.
@@ -36,7 +35,7 @@ impl Beneficiary {
         let unanswered = self.queries.keys().filter_map(|key| self.reservations.get(*key));
         let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
         let selected = selected.take(MAX_QUERY_COUNT);
-        selected.map(|it| Action::QueryFilings { condition: it.condition }).collect()
+        selected.map(|it| Action::QueryFilings { condition: *it.condition }).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
@@ -48,8 +47,9 @@ impl Beneficiary {
     ) -> Result<(), StoreError> {
         let mut waiting_count = 0;
         for FundingFilings { condition, claim, commit } in &view.funding_filings {
-            let key = ReservationKey::at_beneficiary(condition);
-            let Some(old) = self.reservations.get(key).cloned() else { continue };
+            let old = self.reservations.iter().find(|it| *it.condition == *condition);
+            let Some(old) = old.cloned() else { continue };
+            let key = old.get_key();
             let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
             let message = FunderMessage {
                 condition: CompactCondition::new(condition),

@@ -4,9 +4,11 @@ use meshpay_base::Address;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
+use crate::blinding::End;
 use crate::engine::payee::{Payee, get_history_state};
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Scope};
+use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
@@ -48,7 +50,11 @@ impl Beneficiary {
         message: FunderMessage,
         echo: Option<BootNonce>,
     ) -> Result<(), StoreError> {
-        let condition = message.condition.expand(sender, scope.services.identity.key());
+        let identity = &scope.services.identity;
+        let Some(condition) = OpenedCondition::new(message.condition, identity, End::Payee, sender)
+        else {
+            return Ok(());
+        };
         let key = ReservationKey::at_beneficiary(&condition);
         let Some(old) = self.reservations.find(scope, key)? else {
             answer_without_record(scope, sender, &message);

@@ -115,7 +115,7 @@ impl ChannelSet {
     }
 
     /// Whether the funding locks that came with the one at `location` hold more of their offerer's
-    /// funds than `limits` allow. A funder may reserve any share of its own funds.
+    /// funds than `limits` allow.
     pub fn is_funding_share_exceeded(
         &self,
         limits: &FundingLimits,
@@ -123,10 +123,10 @@ impl ChannelSet {
     ) -> bool {
         let channel = &self[location.channel];
         let offerer = channel.peer_side();
-        channel.get_funding_set(offerer).get_open(location.index).is_some_and(|entry| {
-            entry.lock.condition.funder != channel.peer().key
-                && self.exceeds_limits(limits, channel, offerer, &entry.lock, &[])
-        })
+        channel
+            .get_funding_set(offerer)
+            .get_open(location.index)
+            .is_some_and(|entry| self.exceeds_limits(limits, channel, offerer, &entry.lock, &[]))
     }
 
     /// Whether the committed and `uncommitted` locks of `offerer`, or those among them that have

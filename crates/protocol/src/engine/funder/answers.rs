@@ -6,10 +6,12 @@ use meshpay_base::Address;
 
 use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
+use crate::blinding::End;
 use crate::engine::completeness::Source;
 use crate::engine::payer::Payer;
 use crate::engine::{Defect, Scope, Services};
 use crate::funding::FundingClaim;
+use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
 use crate::lock::ReleaseCause;
 use crate::message::{
@@ -158,7 +160,11 @@ impl Funder {
         message: BeneficiaryMessage,
     ) -> Result<(), StoreError> {
         let own_key = scope.services.identity.key();
-        let condition = message.condition.expand(own_key, sender);
+        let identity = &scope.services.identity;
+        let Some(condition) = OpenedCondition::new(message.condition, identity, End::Payer, sender)
+        else {
+            return Ok(());
+        };
         let key = ReservationKey::at_funder(&condition);
         let Some(old) = self.reservations.find(scope, key)? else {
             answer_without_record(scope, sender, message);

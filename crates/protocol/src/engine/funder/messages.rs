@@ -124,7 +124,7 @@ impl Funder {
             let redeemed =
                 reservation.find_lock(channels).map_or(Amount::ZERO, |it| it.get_total());
             let claim = reservation.claim.clone().filter(|claim| claim.voucher.total > redeemed);
-            actions.extend(claim.map(|claim| Action::FileClaim { condition, claim }));
+            actions.extend(claim.map(|claim| Action::FileClaim { condition: *condition, claim }));
             let commit = reservation.get_presented_commit().cloned().map(Box::new);
             actions.extend(commit.map(|commit| Action::FileCommit { condition, commit }));
         }

@@ -9,8 +9,9 @@ use crate::amount::Amount;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
-use crate::lock::{Hop, Lock, LockDetails, ReleaseCause};
+use crate::lock::{Lock, LockDetails, ReleaseCause};
 use crate::message::{Message, hash_accept};
+use crate::onion::RouteHop;
 use crate::records::{HistoryState, Path, PaymentStatus};
 use crate::route::ReleaseReason;
 use crate::store::StoreError;
@@ -23,7 +24,7 @@ impl Payer {
         // The estimate of the time may have improved since the payment started.
         let date =
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
-        let payer = scope.services.identity.key();
+        let payer = &scope.services.identity;
         (active.payment.order.make_terms(payer, secret.to_hash(), date), secret)
     }
 
@@ -32,7 +33,7 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         id: PaymentId,
-        route: &[Hop],
+        route: &[RouteHop],
         part: Option<Amount>,
     ) {
         let Some(active) = self.active.get(&id) else { return };
@@ -42,7 +43,7 @@ impl Payer {
         }
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
         let (terms, secret) = self.draw_attempt(scope, id);
-        let nodes: Vec<Address> = route.iter().map(|hop| hop.node).collect();
+        let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
         let path = Path {
             part_count: 1,
             nodes,
@@ -57,21 +58,33 @@ impl Payer {
         );
         details.part = part;
         let max_count = if part.is_some() { MAX_PART_COUNT } else { MAX_PARALLEL_ATTEMPT_COUNT };
-        let is_channel_usable = scope.channels.get_newest(first.node).is_some_and(|channel| {
-            scope.services.completeness.is_among_first(channel.id, active.channel_count)
-        });
-        let result = match Lock::new(&scope.services.identity, &terms, rest.to_vec(), &details) {
+        let is_channel_usable =
+            scope.channels.get_newest(first.key.to_address()).is_some_and(|channel| {
+                scope.services.completeness.is_among_first(channel.id, active.channel_count)
+            });
+        let (lock, hop_secrets) =
+            Lock::new(&scope.services.identity, &terms, route, &details).unzip();
+        let result = match lock {
             _ if attempt_count >= max_count => Err(ReleaseCause::TooManyLocks),
             _ if part.is_some_and(|part| part.0 == 0 || part > self.get_unassigned_amount(id)) => {
                 Err(ReleaseCause::InvalidTerms)
             }
-            Some(lock) if is_channel_usable && route.len() <= MAX_HOP_COUNT => {
-                scope.offer_lock(first.node, Arc::new(lock), deadline)
+            Some(lock) if is_channel_usable => {
+                scope.offer_lock(first.key.to_address(), Arc::new(lock), deadline)
             }
             _ => Err(ReleaseCause::UnknownPeer),
         };
-        let (hash, attempt) =
-            (terms.hash, Attempt { terms, secret, path, part, is_accepted: false });
+        let (hash, attempt) = (
+            terms.hash,
+            Attempt {
+                terms,
+                secret,
+                path,
+                hop_secrets: hop_secrets.unwrap_or_default(),
+                part,
+                is_accepted: false,
+            },
+        );
         if let Err(cause) = result {
             return report_failed_attempt(scope, attempt, 0, cause);
         }
@@ -146,8 +159,9 @@ impl Payer {
         lock: &Lock,
         reason: ReleaseReason,
     ) {
-        if self.attempts.contains_key(&lock.condition.hash) {
-            let (hop_index, cause) = lock.route.open_report(&scope.services.identity, &[], reason);
+        if let Some(attempt) = self.attempts.get(&lock.condition.hash) {
+            let (hop_index, cause) =
+                lock.route.open_report(&scope.services.identity, &attempt.hop_secrets, reason);
             self.fail_attempt(scope, lock.condition.hash, hop_index, cause);
         }
         self.fail_refused_payments(scope);

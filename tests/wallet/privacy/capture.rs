@@ -1,0 +1,142 @@
+//! Records the datagrams between two nodes, and decrypts what a node's own key opens.
+//!
+//! It reads the frames as `docs/mesh.md` defines them, and looks for an envelope at every offset. So it
+//! depends on no header's layout, and works on the formats of earlier releases too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use meshpay_protocol::codec::decode;
+use meshpay_protocol::envelope::{COMPACT_KIND, ENVELOPE_VERSION, PeerSession, Sealer};
+use meshpay_protocol::onion::{Layer, Onion};
+use meshpay_protocol::state::{BootNonce, Operation};
+use meshpay_protocol::{Identity, Message, NodeKey};
+
+/// `"MP"`, the version, the variant and two sessions.
+const DATAGRAM_HEADER_BYTES: usize = 20;
+const FRAME_TAG_BYTES: usize = 4;
+const MAX_PACKET_HEADER_BYTES: usize = 64;
+
+/// The datagrams that one node has received on one link.
+#[derive(Clone, Default)]
+pub struct Recording(Arc<Mutex<Vec<Vec<u8>>>>);
+
+impl Recording {
+    /// Passes what arrives at `input` through `output` to `receiver`, until the recording is dropped.
+    pub fn start(input: &UdpSocket, output: &UdpSocket, receiver: SocketAddr) -> Self {
+        let [input, output] = [input, output].map(|socket| socket.try_clone().unwrap());
+        input.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        let recording = Self::default();
+        let datagrams = Arc::downgrade(&recording.0);
+        std::thread::spawn(move || {
+            let mut buffer = [0; 1500];
+            while let Some(datagrams) = datagrams.upgrade() {
+                if let Ok(length) = input.recv(&mut buffer) {
+                    datagrams.lock().unwrap().push(buffer[..length].to_vec());
+                    output.send_to(&buffer[..length], receiver).ok();
+                }
+            }
+        });
+        recording
+    }
+
+    /// The packets and link messages, reassembled from their fragments.
+    pub fn list_messages(&self) -> Vec<Vec<u8>> {
+        let (mut messages, mut partial_messages) = (Vec::new(), BTreeMap::<u8, Vec<u8>>::new());
+        let datagrams = self.0.lock().unwrap();
+        let mut seen_frames = BTreeSet::new();
+        let frames = datagrams.iter().filter_map(|datagram| read_frame(datagram));
+        for (_, mut records) in frames.filter(|frame| seen_frames.insert(*frame)) {
+            while let Some((&[high, low], rest)) = records.split_first_chunk() {
+                let length = usize::from(u16::from_be_bytes([high & 7, low]));
+                // A frame of an authenticated link ends with a tag.
+                if records.len() == FRAME_TAG_BYTES && length != rest.len() {
+                    break;
+                }
+                let fragment;
+                (fragment, records) = rest.split_at(length);
+                let message = partial_messages.entry(high >> 5).or_default();
+                if high & 0x10 != 0 {
+                    message.clear();
+                }
+                message.extend(fragment);
+                messages.extend((high & 0x08 != 0).then(|| std::mem::take(message)));
+            }
+        }
+        messages
+    }
+}
+
+/// The sequence number and the records of the frame in `datagram`, if it has any.
+fn read_frame(datagram: &[u8]) -> Option<(u8, &[u8])> {
+    let body = datagram.get(DATAGRAM_HEADER_BYTES..).filter(|_| datagram[3] == 0)?;
+    let frame: &[u8] = postcard::from_bytes_exact(body).unwrap();
+    let flags = *frame.first().filter(|flags| *flags & 1 != 0)?;
+    let sequence_index = 2 + usize::from(flags & 4 != 0);
+    Some((frame[sequence_index], &frame[sequence_index + 1 + usize::from(flags & 2)..]))
+}
+
+/// Everything that one node has received or can decrypt.
+pub struct View {
+    /// As they crossed the radio.
+    pub messages: Vec<Vec<u8>>,
+    /// The content of every envelope that the node's key opens.
+    pub plaintexts: Vec<Vec<u8>>,
+    /// The content of those that do not show their sender, and of payloads without encryption.
+    pub anonymous_plaintexts: Vec<Vec<u8>>,
+    /// From the updates of its channel peers.
+    pub operations: Vec<Operation>,
+}
+
+impl View {
+    /// Decrypts `messages` as `identity`, which knows the `keys` of all nodes.
+    pub fn new(identity: &Identity, keys: &[NodeKey], messages: Vec<Vec<u8>>) -> Self {
+        let sealer = Sealer::new(identity.clone(), BootNonce([0; 8]));
+        let anonymous = iter_suffixes(&messages).filter_map(|it| sealer.open_anonymous(None, it));
+        let anonymous_plaintexts = Vec::from_iter(anonymous.map(|(_, plaintext)| plaintext));
+        let (mut plaintexts, mut sessions, mut updates) = (Vec::new(), Vec::new(), Vec::new());
+        let envelopes = iter_suffixes(&messages).chain(iter_suffixes(&anonymous_plaintexts));
+        for bytes in envelopes.filter(|bytes| (1..=ENVELOPE_VERSION).contains(&bytes[0])) {
+            let bytes = [&[ENVELOPE_VERSION], &bytes[1..]].concat();
+            let open = |key: &NodeKey| sealer.open(key.to_address(), Some(*key), &bytes).ok();
+            let Some(opened) = keys.iter().find_map(open) else { continue };
+            let echo = match decode(&opened.plaintext) {
+                Ok(Message::Handshake(handshake)) => handshake.echo,
+                Ok(Message::Update { echo, update }) => {
+                    updates.push(update);
+                    Some(echo)
+                }
+                _ => None,
+            };
+            let (sender, boot_nonce) = (opened.sender, opened.boot_nonce);
+            sessions.extend(echo.map(|echo| PeerSession { sender, boot_nonce, echo }));
+            plaintexts.push(opened.plaintext);
+        }
+        for bytes in iter_suffixes(&messages).filter(|it| (0x41..=COMPACT_KIND).contains(&it[0])) {
+            let bytes = [&[COMPACT_KIND], &bytes[1..]].concat();
+            updates.extend(sessions.iter().find_map(|session| sealer.open_update(session, &bytes)));
+        }
+        plaintexts.extend(updates.iter().map(meshpay_protocol::codec::encode));
+        let lists = updates.into_iter().flat_map(|update| [update.last_list, update.pending_list]);
+        let operations = lists.flatten().flatten().collect();
+        Self { messages, plaintexts, anonymous_plaintexts, operations }
+    }
+}
+
+/// The layers of the onions in `plaintext` that `identity` opens with `associated_data`.
+pub fn open_onions(identity: &Identity, plaintext: &[u8], associated_data: &[u8]) -> Vec<Layer> {
+    let onions = (0..plaintext.len()).filter_map(|offset| {
+        let (onion, _) = postcard::take_from_bytes::<Onion>(&plaintext[offset..]).ok()?;
+        onion.is_well_formed().then_some(onion)
+    });
+    onions.filter_map(|it| it.open_layer(&it.derive_secret(identity)?, associated_data)).collect()
+}
+
+/// Each of `messages` from every offset at which a payload can start.
+fn iter_suffixes(messages: &[Vec<u8>]) -> impl Iterator<Item = &[u8]> {
+    messages.iter().flat_map(|message| {
+        (0..message.len().min(MAX_PACKET_HEADER_BYTES)).map(|offset| &message[offset..])
+    })
+}
