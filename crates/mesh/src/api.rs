@@ -69,12 +69,12 @@ impl PurgeToken {
 /// How widely a message is replicated if it has no live route.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spread {
-    /// Toward fresher news of the destination.
+    /// Toward lower ages of the destination.
     #[default]
     Narrow,
     /// The same with three times the slack.
     Wide,
-    /// To every node, whatever the news says, which may be false.
+    /// To every node, whatever the ages, which may be false.
     Epidemic,
 }
 

@@ -51,7 +51,7 @@ impl MeshConfig {
 pub struct MeshOptions {
     /// Whether messages cross more than one link. Off, this is the direct-contact-only baseline.
     pub relay: bool,
-    /// How much older than the freshest news that a replica has passed a node's news may be, for the
+    /// How much older than the freshest report that a replica has passed a node's report may be, for the
     /// node to pass the replica on. More slack is faster and costs radio time; 65535 ignores
     /// the gradient (`journal/replication.md`).
     pub replica_slack_s: u16,

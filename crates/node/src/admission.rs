@@ -13,7 +13,7 @@ use crate::pathfinding::MeshRadio;
 
 /// How long a lock with a near deadline waits for its turn on the channel.
 const URGENT_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The carry delay assumed toward an unreachable peer of which the mesh has no news.
+/// The carry delay assumed toward an unreachable peer of which the mesh has no report.
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(120);
 /// A peer that has not answered for this long beyond four carry delays is taken to be down.
 const SILENCE_MARGIN: Duration = Duration::from_secs(900);

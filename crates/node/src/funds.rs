@@ -79,7 +79,7 @@ impl Node {
     fn describe_peer(&self, now: Instant, key: NodeKey) -> PeerFunds {
         let silence = match self.mesh.estimate_path(now, key.to_address(), None) {
             PathEstimate::Live { hop_count: 0, .. } => Some(Duration::ZERO),
-            _ => self.mesh.get_news_age(now, key.to_address()),
+            _ => self.mesh.get_contact_age(now, key.to_address()),
         };
         let silence =
             silence.into_iter().chain(self.contacts.get_silence(now, key.to_address())).min();

@@ -61,8 +61,8 @@ impl Radio for MeshRadio<'_> {
         self.mesh.is_congested(self.now)
     }
 
-    fn get_news_age(&self, destination: Address) -> Option<std::time::Duration> {
-        self.mesh.get_news_age(self.now, destination)
+    fn get_contact_age(&self, destination: Address) -> Option<std::time::Duration> {
+        self.mesh.get_contact_age(self.now, destination)
     }
 
     fn filter_nearby_kiosks(&self, kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {

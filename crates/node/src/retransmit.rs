@@ -26,9 +26,9 @@ const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(2400);
 /// The first timeout of such a message, in expected one-way delays.
 const CARRY_DELAYS_PER_TIMEOUT: u32 = 4;
-/// The carry delay that is assumed where the mesh has no news.
+/// The carry delay that is assumed where the mesh has no report.
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(150);
-/// The spreads of a message's repeats, in a cycle. One that ignores the news defeats false news.
+/// The spreads of a message's repeats, in a cycle. One that ignores the ages defeats false ages.
 const RETRY_SPREADS: [Spread; 4] = [Spread::Narrow, Spread::Wide, Spread::Wide, Spread::Epidemic];
 
 /// How widely to spread a message after `loss_count` carried transmissions have timed out.

@@ -90,8 +90,8 @@ pub trait Radio {
         false
     }
 
-    /// The age of the freshest news of `destination`, if there is any.
-    fn get_news_age(&self, _destination: Address) -> Option<Duration> {
+    /// The age of the freshest report of `destination`, if there is any.
+    fn get_contact_age(&self, _destination: Address) -> Option<Duration> {
         None
     }
 

@@ -18,7 +18,7 @@ const CARRY_MS_PER_SCALE: u32 = 2000;
 const RARE_OUTAGE_LIVE_SHARE: f32 = 0.8;
 /// Added to a carried hop for the way between its ends, which their distances do not show.
 const CARRY_BASE_MS: u32 = 40_000;
-/// A message to a phone that is no hub is carried longer, since few nodes have news of it.
+/// A message to a phone that is no hub is carried longer, since few nodes have a report of it.
 const PHONE_FACTOR: f32 = 1.5;
 /// The share of the sum of two nodes' latencies that is expected between them.
 const LATENCY_SUM_FACTOR: f32 = 0.7;

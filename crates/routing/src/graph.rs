@@ -31,7 +31,7 @@ impl Vertex {
         self.kind == NodeKind::Kiosk
     }
 
-    /// Whether many routes pass through the node, and the mesh keeps news of it.
+    /// Whether many routes pass through the node, and the mesh keeps its age.
     pub fn is_hub(&self) -> bool {
         self.is_kiosk() || self.degree >= MIN_HUB_DEGREE
     }

@@ -1,6 +1,6 @@
 //! How soon a message from this node would reach each node of a graph.
 //!
-//! The mesh has news of kiosks and hubs, and of few other phones. Nothing here assumes that the
+//! The mesh has ages of kiosks and hubs, and of few other phones. Nothing here assumes that the
 //! town is connected or that it is not (`journal/reachability-routing.md`).
 
 use meshpay_base::Address;
@@ -8,14 +8,14 @@ use meshpay_base::Address;
 use crate::graph::Graph;
 use crate::{PathEstimate, Radio};
 
-/// The least delay assumed to a hub that is unreachable and of which the mesh has no news.
+/// The least delay assumed to a hub that is unreachable and of which the mesh has no report.
 const SILENT_HUB_DELAY_MS: u32 = 120_000;
-/// The same for any other phone, of which the mesh rarely has news.
+/// The same for any other phone, of which the mesh rarely has a report.
 const SILENT_PHONE_DELAY_MS: u32 = 30_000;
-/// A hub without news is probably off, so it counts as this many times as far as the median one.
+/// A hub without a report is probably off, so it counts as this many times as far as the median one.
 const SILENT_HUB_FACTOR: u32 = 4;
-/// The delay to a phone that may be live, as a share of the age of its news.
-const NEWS_DELAY_FACTOR: f32 = 0.5;
+/// The delay to a phone that may be live, as a share of the age of its report.
+const AGE_DELAY_FACTOR: f32 = 0.5;
 /// The hubs from which [`is_mostly_live`] judges.
 const SAMPLE_COUNT: usize = 15;
 
@@ -93,15 +93,15 @@ pub fn estimate_reaches(graph: &Graph, own: Address, radio: &dyn Radio) -> Reach
             PathEstimate::Live { latency, .. } => Reach::Live { latency_ms: to_ms(latency) },
             PathEstimate::Carried { delay } => Reach::Carried { delay_ms: to_ms(delay) },
             PathEstimate::Unknown if vertices[index].is_kiosk() => {
-                // Where most hubs are carried, a kiosk without any news is probably cut off.
+                // Where most hubs are carried, a kiosk without any report is probably cut off.
                 let is_silent =
-                    median_ms > 0 && radio.get_news_age(vertices[index].address).is_none();
+                    median_ms > 0 && radio.get_contact_age(vertices[index].address).is_none();
                 Reach::Guessed { delay_ms: if is_silent { silent_hub_ms } else { 0 } }
             }
             PathEstimate::Unknown => {
-                let age = radio.get_news_age(vertices[index].address);
-                let news_ms = age.map(|age| (to_ms(age) as f32 * NEWS_DELAY_FACTOR) as u32);
-                Reach::Guessed { delay_ms: news_ms.unwrap_or(u32::MAX).min(guess_ms) }
+                let age = radio.get_contact_age(vertices[index].address);
+                let age_ms = age.map(|age| (to_ms(age) as f32 * AGE_DELAY_FACTOR) as u32);
+                Reach::Guessed { delay_ms: age_ms.unwrap_or(u32::MAX).min(guess_ms) }
             }
             PathEstimate::Unreachable if vertices[index].is_hub() => {
                 Reach::Carried { delay_ms: silent_hub_ms }

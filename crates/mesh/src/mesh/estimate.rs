@@ -19,14 +19,14 @@ const DEFAULT_BACKBONE_HOP_COUNT: u32 = 10;
 /// The length that a phone assumes for a host route.
 const HOST_ROUTE_HOP_COUNT: u32 = 3;
 
-/// News this fresh has probably come over a path that still exists.
-const MAX_LIVE_NEWS_AGE: Duration = Duration::from_secs(12);
-/// A phone whose news would be older than this is not in the same cloud of phones.
-const MAX_NEARBY_NEWS_AGE: Duration = Duration::from_secs(60);
+/// A report this fresh has probably come over a path that still exists.
+const MAX_LIVE_AGE: Duration = Duration::from_secs(12);
+/// A phone whose report would be older than this is not in the same cloud of phones.
+const MAX_NEARBY_AGE: Duration = Duration::from_secs(60);
 /// That limit grows by this for each kiosk in the component.
-const NEWS_AGE_PER_KIOSK: Duration = Duration::from_secs(10);
-/// What a link adds to the age of news, with the wait for the next update.
-const NEWS_AGE_PER_LINK: Duration = Duration::from_secs(3);
+const AGE_PER_KIOSK: Duration = Duration::from_secs(10);
+/// What a link adds to the age of a report, with the wait for the next update.
+const AGE_PER_LINK: Duration = Duration::from_secs(3);
 /// The least delay of a packet that has no live route.
 const MIN_CARRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -77,11 +77,11 @@ impl Mesh {
         {
             return PathEstimate::Unreachable;
         }
-        let news_age = self.replicator.get_news_age(now, destination);
-        let by_news = news_age
-            .filter(|age| *age <= MAX_LIVE_NEWS_AGE)
-            .map(|age| age.div_duration_f32(NEWS_AGE_PER_LINK) as u32 + 1);
-        if self.is_absent(destination) && by_news.is_none() {
+        let contact_age = self.replicator.get_contact_age(now, destination);
+        let by_age = contact_age
+            .filter(|age| *age <= MAX_LIVE_AGE)
+            .map(|age| age.div_duration_f32(AGE_PER_LINK) as u32 + 1);
+        if self.is_absent(destination) && by_age.is_none() {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
@@ -120,12 +120,12 @@ impl Mesh {
         };
         let by_packet = observed_hop_count
             .filter(|_| matches!(self.role, Role::Phone(_)) && location.is_recently_live(now));
-        if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_news) {
+        if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_age) {
             return self.estimate_hops(hop_count);
         }
         // A kiosk in the same cloud of phones would have offered itself.
         let is_cut_off = endpoint.get_phone().is_none() && self.get_kiosk_hop_count().is_none();
-        // Without demand, news ages even on live paths.
+        // Without demand, ages grow even on live paths.
         let is_far = self.is_far(now, endpoint)
             && (self.replicator.has_demand() || self.get_reachable_kiosk_count() <= 1);
         let is_unmapped = endpoint.get_phone().is_none()
@@ -148,7 +148,7 @@ impl Mesh {
             && self.find_host_link(now, phone).is_none()
     }
 
-    /// The expected delay of a carried message to `destination`, if this node has news of it or of
+    /// The expected delay of a carried message to `destination`, if this node has a report of it or of
     /// the kiosk that it was last near.
     pub fn estimate_carry_delay(
         &self,
@@ -157,18 +157,18 @@ impl Mesh {
         locator: Option<Locator>,
     ) -> Option<Duration> {
         let endpoint = self.resolve_endpoint(now, destination, locator);
-        Some(self.replicator.estimate_news_age(now, endpoint)? + MIN_CARRY_DELAY)
+        Some(self.replicator.estimate_contact_age(now, endpoint)? + MIN_CARRY_DELAY)
     }
 
-    /// The age of the freshest news of `address`: seconds if a live path exists, and otherwise about
+    /// The age of the freshest report of `address`: seconds if a live path exists, and otherwise about
     /// the time that its packets need to get here. Of a phone with few channels, only this node's own
-    /// contacts and the packets that it has seen are news.
-    pub fn get_news_age(&self, now: Instant, address: Address) -> Option<Duration> {
+    /// contacts and the packets that it has seen count.
+    pub fn get_contact_age(&self, now: Instant, address: Address) -> Option<Duration> {
         if self.links.find_radio_link(address).is_some() {
             return Some(Duration::ZERO);
         }
-        let sighting_age = || Some(self.replicator.find_sighting(now, address)?.1);
-        self.replicator.get_news_age(now, address).or_else(sighting_age)
+        let location_age = || Some(self.replicator.find_location(now, address)?.1);
+        self.replicator.get_contact_age(now, address).or_else(location_age)
     }
 
     /// About how many kiosks this node has a live route to, itself included.
@@ -205,11 +205,11 @@ impl Mesh {
         }
     }
 
-    /// Whether the news shows that no flood of this node's component would find `destination`.
+    /// Whether the report shows that no flood of this node's component would find `destination`.
     pub(super) fn is_far(&self, now: Instant, destination: Endpoint) -> bool {
-        let age = self.replicator.estimate_news_age(now, destination);
+        let age = self.replicator.estimate_contact_age(now, destination);
         age.is_some_and(|age| {
-            age > MAX_NEARBY_NEWS_AGE + NEWS_AGE_PER_KIOSK * self.get_reachable_kiosk_count() as u32
+            age > MAX_NEARBY_AGE + AGE_PER_KIOSK * self.get_reachable_kiosk_count() as u32
         })
     }
 

@@ -46,8 +46,8 @@ use crate::{
     PurgeToken,
 };
 
-/// A sighting must be this much later than a live packet to replace its location.
-const SIGHTING_MARGIN: Duration = Duration::from_secs(5);
+/// A carried location must be this much later than a live packet to override it.
+const LOCATION_MARGIN: Duration = Duration::from_secs(5);
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
 
 /// The mesh of one node. It keeps no durable state.
@@ -430,13 +430,13 @@ impl Mesh {
             Some(destination.into())
         } else {
             let location = self.peers.get(now, destination);
-            // A sighting is only near the phone's home kiosk, so a recent live packet knows better.
-            let sighting = self.replicator.find_sighting(now, destination).filter(|(_, age)| {
+            // A carried location is only near the phone's home kiosk, so a recent live packet knows better.
+            let carried = self.replicator.find_location(now, destination).filter(|(_, age)| {
                 locator.is_none()
-                    && location.get_age(now).is_none_or(|other| *age + SIGHTING_MARGIN < other)
+                    && location.get_age(now).is_none_or(|other| *age + LOCATION_MARGIN < other)
             });
-            sighting
-                .map(|sighting| sighting.0)
+            carried
+                .map(|(kiosk, _)| kiosk)
                 .or_else(|| location.select_kiosk(now, locator.map(|locator| locator.kiosk)))
         };
         Endpoint::new(destination, kiosk)

@@ -74,7 +74,7 @@ impl Mesh {
     }
 
     /// Takes a packet for the alias under which this node has written to `peer`. Any other packet than
-    /// a reply from `peer` or news of it could draw an answer that names this node.
+    /// a reply from `peer` or a report of it could draw an answer that names this node.
     fn deliver_to_alias(&mut self, now: Instant, peer: Address, packet: Packet) {
         match packet.get_control() {
             Some(Control::Unreachable { destination, .. }) if destination == peer => {

@@ -13,21 +13,21 @@ const SCALED_BYTES_PER_HOUR: f32 = 4_000_000.0;
 const KIOSK_BUDGET_FACTOR: u64 = 4;
 /// A node may spend the budget of this many seconds at once.
 const BURST_TIME_S: u64 = 300;
-/// The bytes of news that a node may send without any demand, divided by the kiosks that it reaches.
-const BASE_NEWS_RATE: Rate = Rate::per_second(10, 1000);
-/// A node that reaches more kiosks sends no news without demand.
-const MAX_BASE_NEWS_KIOSK_COUNT: usize = 10;
+/// The bytes of reports that a node may send without any demand, divided by the kiosks that it reaches.
+const BASE_REPORT_RATE: Rate = Rate::per_second(10, 1000);
+/// A node that reaches more kiosks sends no report without demand.
+const MAX_BASE_REPORT_KIOSK_COUNT: usize = 10;
 /// A cut of a connected town is usually brief, and ends before a replica would cross it. So after
 /// [`COVERAGE_TIME`] in one, a replica costs this many times its size. The same time without coverage
 /// undoes that.
 const COVERED_COST_FACTOR: u32 = 32;
 const COVERAGE_TIME: Duration = Duration::from_secs(1200);
-const MAX_NEWS_CREDIT_BYTES: i64 = 32_768;
+const MAX_REPORT_CREDIT_BYTES: i64 = 32_768;
 const DEMAND_TIME: Duration = Duration::from_secs(120);
 const STEADY_DEMAND_LEVEL: f32 = 10.0;
 const HEAVY_DEMAND_LEVEL: f32 = 40.0;
 
-/// Replicas have a fixed rate. News only saves replicas, so it is paid for by those that arrive:
+/// Replicas have a fixed rate. Reports only save replicas, so they are paid for by those that arrive:
 /// where live routes deliver everything, nodes exchange almost none.
 #[derive(Debug)]
 pub(crate) struct Budget {
@@ -35,9 +35,9 @@ pub(crate) struct Budget {
     kind_factor: u64,
     replica_rate: Rate,
     replica_bucket: TokenBucket,
-    base_news_bucket: TokenBucket,
+    base_report_bucket: TokenBucket,
     /// What the replicas that arrived have paid for. It may be negative.
-    news_credit_bytes: i64,
+    report_credit_bytes: i64,
     /// The time with live routes to most of the town less the time without, up to [`COVERAGE_TIME`].
     coverage: Duration,
     coverage_recorded_at: Instant,
@@ -48,17 +48,17 @@ impl Budget {
         let mut budget = Self {
             configured_bytes_per_hour: config.options.replica_bytes_per_hour,
             kind_factor: if config.kind == NodeKind::Kiosk { KIOSK_BUDGET_FACTOR } else { 1 },
-            replica_rate: BASE_NEWS_RATE,
+            replica_rate: BASE_REPORT_RATE,
             replica_bucket: TokenBucket::default(),
-            base_news_bucket: TokenBucket::default(),
-            news_credit_bytes: 0,
+            base_report_bucket: TokenBucket::default(),
+            report_credit_bytes: 0,
             coverage: Duration::ZERO,
             coverage_recorded_at: now,
         };
         budget.set_scale(1.0);
-        // A node sends no news in its first 10 s, in which it may turn out to reach many kiosks.
-        let debt_bytes = BASE_NEWS_RATE.burst_token_count as usize + 100;
-        budget.base_news_bucket.consume(now, BASE_NEWS_RATE, debt_bytes);
+        // A node sends no report in its first 10 s, in which it may turn out to reach many kiosks.
+        let debt_bytes = BASE_REPORT_RATE.burst_token_count as usize + 100;
+        budget.base_report_bucket.consume(now, BASE_REPORT_RATE, debt_bytes);
         budget
     }
 
@@ -95,28 +95,28 @@ impl Budget {
         self.replica_bucket.consume(now, self.replica_rate, byte_count * factor.max(1) as usize);
     }
 
-    /// Whether a node that reaches `kiosk_count` kiosks live may send news.
-    pub fn has_news_credit(&self, now: Instant, kiosk_count: usize) -> bool {
-        self.news_credit_bytes > 0 || self.has_base_credit(now, kiosk_count)
+    /// Whether a node that reaches `kiosk_count` kiosks live may send a report.
+    pub fn has_report_credit(&self, now: Instant, kiosk_count: usize) -> bool {
+        self.report_credit_bytes > 0 || self.has_base_credit(now, kiosk_count)
     }
 
-    pub fn earn_news_credit(&mut self, byte_count: usize) {
-        self.news_credit_bytes =
-            (self.news_credit_bytes + byte_count as i64).min(MAX_NEWS_CREDIT_BYTES);
+    pub fn earn_report_credit(&mut self, byte_count: usize) {
+        self.report_credit_bytes =
+            (self.report_credit_bytes + byte_count as i64).min(MAX_REPORT_CREDIT_BYTES);
     }
 
-    pub fn spend_on_news(&mut self, now: Instant, kiosk_count: usize, byte_count: usize) {
-        if self.news_credit_bytes <= 0 && self.has_base_credit(now, kiosk_count) {
-            self.base_news_bucket.consume(now, BASE_NEWS_RATE, byte_count * kiosk_count.max(1));
+    pub fn spend_on_reports(&mut self, now: Instant, kiosk_count: usize, byte_count: usize) {
+        if self.report_credit_bytes <= 0 && self.has_base_credit(now, kiosk_count) {
+            self.base_report_bucket.consume(now, BASE_REPORT_RATE, byte_count * kiosk_count.max(1));
         } else {
-            self.news_credit_bytes =
-                (self.news_credit_bytes - byte_count as i64).max(-MAX_NEWS_CREDIT_BYTES);
+            self.report_credit_bytes =
+                (self.report_credit_bytes - byte_count as i64).max(-MAX_REPORT_CREDIT_BYTES);
         }
     }
 
     fn has_base_credit(&self, now: Instant, kiosk_count: usize) -> bool {
-        kiosk_count <= MAX_BASE_NEWS_KIOSK_COUNT
-            && self.base_news_bucket.get_ready_time(BASE_NEWS_RATE) <= now
+        kiosk_count <= MAX_BASE_REPORT_KIOSK_COUNT
+            && self.base_report_bucket.get_ready_time(BASE_REPORT_RATE) <= now
     }
 }
 

@@ -1,27 +1,27 @@
-//! The exchange between two neighbors: news, inventory, request, replicas, purges.
+//! The exchange between two neighbors: ages, inventory, request, replicas, purges.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
+use super::ages::LINK_AGE_S;
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
-use super::news::LINK_AGE_S;
 use super::quota::limit_budget_share;
-use super::replica::Sighting;
+use super::replica::PhoneLocation;
 use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
 use crate::CONGESTED_QUEUE_DELAY;
 use crate::link::{Flow, LinkTable};
 use crate::timer::schedule_earliest;
 use crate::wire::control::LinkMessage;
-use crate::wire::replication::{DeltaList, LandmarkId, News, ReplicationMessage};
+use crate::wire::replication::{AgeReport, DeltaList, LandmarkId, ReplicationMessage};
 
 /// Lets the inputs of one instant share a flush.
 pub(super) const URGENT_DELAY: Duration = Duration::from_millis(1);
-/// How long after a new link or route the store is scanned. The neighbor's news arrives meanwhile.
+/// How long after a new link or route the store is scanned. The neighbor's report arrives meanwhile.
 pub(super) const SCAN_DELAY: Duration = Duration::from_millis(150);
-/// The interval of news updates on the links that stay up.
+/// The interval of age updates on the links that stay up.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
 /// In a crowd they are this many batch delays apart, and purges without an inventory that many.
 const BATCHES_PER_UPDATE: u32 = 20;
@@ -37,7 +37,7 @@ const FRAME_COST_BYTES: usize = 50;
 
 impl Replicator {
     /// Starts the exchange with `neighbor`, whose radio link has become usable. One that is
-    /// not `is_new` has only stalled, and gets no second news table.
+    /// not `is_new` has only stalled, and gets no second age table.
     pub fn open_session(
         &mut self,
         now: Instant,
@@ -80,7 +80,7 @@ impl Replicator {
         message: ReplicationMessage,
     ) {
         match message {
-            ReplicationMessage::News(news) => self.handle_news(now, links, link, &news),
+            ReplicationMessage::Ages(report) => self.handle_ages(now, links, link, &report),
             ReplicationMessage::Inventory { sequence, digests } => {
                 self.answer_inventory(now, links, link, sequence, &digests)
             }
@@ -149,73 +149,79 @@ impl Replicator {
     /// Records that `neighbor` is one link away.
     fn observe_neighbor(&mut self, now: Instant, neighbor: Address) {
         let (hub, now_s) = (LandmarkId::from_phone(neighbor), to_seconds(now));
-        if self.news.get_age_s(now_s, hub) < UNKNOWN_AGE_S {
-            self.news.observe(now_s, hub, LINK_AGE_S);
+        if self.ages.get_age_s(now_s, hub) < UNKNOWN_AGE_S {
+            self.ages.observe(now_s, hub, LINK_AGE_S);
         }
-        if let Some(kiosk) = self.news.get_nearest_kiosk() {
-            self.record_sighting(now, neighbor, Sighting { kiosk, seen_at: now_s });
+        if let Some(kiosk) = self.ages.get_nearest_kiosk() {
+            self.record_location(now, neighbor, PhoneLocation { kiosk, seen_at: now_s });
         }
     }
 
     fn observe_self(&mut self, now: Seconds) {
         if let Some(landmark) = self.landmark {
-            self.news.observe(now, landmark, 0);
+            self.ages.observe(now, landmark, 0);
         }
     }
 
-    /// Sends the whole news table on `link`, or on all links, unless it has been exchanged there.
+    /// Sends the whole age table on `link`, or on all links, unless it has been exchanged there.
     fn send_tables(&mut self, now: Instant, links: &mut LinkTable, link: Option<LinkId>) {
         for index in 0..self.sessions.len() {
             let session = &mut self.sessions[index];
             if self.may_relay
-                && !session.has_news
+                && !session.has_ages
                 && link.is_none_or(|link| link == session.link)
-                && self.budget.has_news_credit(now, self.attachment.kiosk_count)
+                && self.budget.has_report_credit(now, self.attachment.kiosk_count)
             {
-                session.has_news = true;
+                session.has_ages = true;
                 let link = session.link;
                 self.observe_self(to_seconds(now));
-                self.send_news(now, links, link, self.news.build_complete(to_seconds(now)));
+                self.send_ages(now, links, link, self.ages.build_complete(to_seconds(now)));
             }
         }
     }
 
     fn send_update(&mut self, now: Instant, links: &mut LinkTable) {
         if self.sessions.is_empty()
-            || !self.budget.has_news_credit(now, self.attachment.kiosk_count)
+            || !self.budget.has_report_credit(now, self.attachment.kiosk_count)
         {
             return;
         }
         self.observe_self(to_seconds(now));
-        let Some(news) = self.news.build_update(to_seconds(now)) else { return };
+        let Some(report) = self.ages.build_update(to_seconds(now)) else { return };
         for index in 0..self.sessions.len() {
-            self.send_news(now, links, self.sessions[index].link, news.clone());
+            self.send_ages(now, links, self.sessions[index].link, report.clone());
         }
     }
 
-    fn send_news(&mut self, now: Instant, links: &mut LinkTable, link: LinkId, news: News) {
-        self.budget.spend_on_news(
+    fn send_ages(&mut self, now: Instant, links: &mut LinkTable, link: LinkId, report: AgeReport) {
+        self.budget.spend_on_reports(
             now,
             self.attachment.kiosk_count,
-            FRAME_COST_BYTES + 3 * news.ages.len(),
+            FRAME_COST_BYTES + 3 * report.ages.len(),
         );
-        send_message(links, link, ReplicationMessage::News(news));
+        send_message(links, link, ReplicationMessage::Ages(report));
     }
 
-    fn handle_news(&mut self, now: Instant, links: &mut LinkTable, link: LinkId, news: &News) {
+    fn handle_ages(
+        &mut self,
+        now: Instant,
+        links: &mut LinkTable,
+        link: LinkId,
+        report: &AgeReport,
+    ) {
         let now_s = to_seconds(now);
         let session = self.sessions.iter_mut().find(|session| session.link == link);
-        if news.is_complete
-            && session.is_some_and(|session| !std::mem::replace(&mut session.has_news, true))
+        if report.is_complete
+            && session.is_some_and(|session| !std::mem::replace(&mut session.has_ages, true))
         {
             self.observe_self(now_s);
-            let answer = self.news.build_answer(now_s, news);
+            let answer = self.ages.build_answer(now_s, report);
             if answer.ages.len() > 0 {
-                self.send_news(now, links, link, answer);
+                self.send_ages(now, links, link, answer);
             }
         }
-        if self.news.merge(now_s, news) {
-            let delay = if news.is_complete {
+        if self.ages.merge(now_s, report) {
+            let delay = if report.is_complete {
                 SCAN_DELAY
             } else {
                 BATCHES_PER_SCAN * self.get_batch_delay()

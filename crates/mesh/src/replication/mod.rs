@@ -1,14 +1,14 @@
-//! Replication: delivery of the packets that have no live route. docs/custody.md describes it.
+//! Replication: delivery of the packets that have no live route. docs/replication.md describes it.
 //!
-//! Every node knows how old its freshest news of each landmark is. A replica records the lowest such
+//! Every node knows the age of its freshest report of each landmark. A replica records the lowest such
 //! age that it has passed, and its holder offers it to all neighbors while its own age is not much
 //! higher. The destination ends the replicas with a token that only it and the source can compute.
 
+mod ages;
 mod budget;
 mod clock;
 mod estimate;
 mod exchange;
-mod news;
 mod offers;
 mod quota;
 mod replica;
@@ -20,12 +20,12 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
+use self::ages::{AgeTable, LINK_AGE_S};
 use self::budget::{Budget, Demand};
 use self::clock::{Seconds, to_seconds};
-use self::news::{LINK_AGE_S, NewsTable};
 use self::quota::Quotas;
 pub(crate) use self::replica::ReplicaId;
-use self::replica::{Replica, Sighting};
+use self::replica::{PhoneLocation, Replica};
 use self::session::Session;
 use self::store::{Record, Store};
 use crate::expiring_map::ExpiringMap;
@@ -41,7 +41,7 @@ const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
 /// that pass one node grow with the town's diameter.
 const BASE_KIOSK_COUNT: f32 = 64.0;
 const MAX_TOWN_SCALE: f32 = 2.0;
-const MAX_SIGHTING_COUNT: usize = 1024;
+const MAX_LOCATION_COUNT: usize = 1024;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
 /// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
@@ -80,8 +80,8 @@ pub(crate) struct Replicator {
     attachment: Attachment,
     /// Since when the node has reached a kiosk without a gap. `Seconds::MAX` while it reaches none.
     attached_at: Seconds,
-    news: NewsTable,
-    sightings: ExpiringMap<Address, Sighting, MAX_SIGHTING_COUNT>,
+    ages: AgeTable,
+    locations: ExpiringMap<Address, PhoneLocation, MAX_LOCATION_COUNT>,
     store: Store,
     sessions: Vec<Session>,
     budget: Budget,
@@ -115,8 +115,8 @@ impl Replicator {
             may_relay: config.options.relay,
             attachment: Attachment::default(),
             attached_at: Seconds::MAX,
-            news: NewsTable::default(),
-            sightings: ExpiringMap::default(),
+            ages: AgeTable::default(),
+            locations: ExpiringMap::default(),
             store: Store::new(if is_kiosk { KIOSK_STORE_BYTES } else { PHONE_STORE_BYTES }),
             sessions: Vec::new(),
             budget: Budget::new(now, config),
@@ -157,7 +157,7 @@ impl Replicator {
     ) {
         let ages =
             kiosks.map(|(kiosk, link_count)| (kiosk, LINK_AGE_S * Seconds::from(link_count)));
-        self.news.set_live_kiosks(to_seconds(now), ages);
+        self.ages.set_live_kiosks(to_seconds(now), ages);
         self.budget.record_coverage(now, self.is_covered(now));
         self.attachment = attachment;
         self.attached_at = match attachment.kiosk_count {
@@ -300,9 +300,9 @@ impl Replicator {
         self.store.eviction_count
     }
 
-    /// The size of the news and the sightings.
+    /// The size of the ages and the locations.
     pub fn get_size_bytes(&self) -> usize {
-        self.news.get_size_bytes() + self.sightings.get_size_bytes()
+        self.ages.get_size_bytes() + self.locations.get_size_bytes()
     }
 
     /// If `packet` is this node's and has a topic, returns the token of its predecessor.
@@ -320,15 +320,15 @@ impl Replicator {
         replica.is_origin = is_origin;
         replica.is_at_kiosk =
             if is_origin { self.attachment.kiosk_count > 0 } else { replica.is_at_kiosk };
-        if replica.needs_sighting() {
+        if replica.needs_location() {
             self.locate_destination(now, &mut replica);
         }
         // A hedge must not count as demand, or hedging would sustain itself.
         if !replica.packet.is_urgent {
             self.demand.add_replica(now);
-            // A district looks like the whole town until news of the others arrives.
+            // A district looks like the whole town until a report of the others arrives.
             if self.demand.is_steady(now) || !self.is_covered(now) {
-                self.budget.earn_news_credit(size_bytes);
+                self.budget.earn_report_credit(size_bytes);
                 self.update_at.get_or_insert(now + exchange::URGENT_DELAY);
             }
         }
@@ -340,7 +340,7 @@ impl Replicator {
 
     fn adapt_to_town_size(&mut self) {
         let scale =
-            (self.news.count_kiosks() as f32 / BASE_KIOSK_COUNT).sqrt().clamp(1.0, MAX_TOWN_SCALE);
+            (self.ages.count_kiosks() as f32 / BASE_KIOSK_COUNT).sqrt().clamp(1.0, MAX_TOWN_SCALE);
         self.store.set_scale(scale);
         self.budget.set_scale(scale);
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use meshpay_base::Instant;
 
 use super::Replicator;
+use super::ages::AgeCache;
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
-use super::news::AgeCache;
 use super::quota::limit_budget_share;
 use super::replica::{Holder, Replica};
 use crate::Priority;
@@ -45,7 +45,7 @@ impl Replicator {
             self.store.remove_expired(now);
             self.store.wake_all(std::mem::take(&mut self.closed_bits));
         }
-        let mut ages = AgeCache::new(&self.news, now_s);
+        let mut ages = AgeCache::new(&self.ages, now_s);
         let new_indices = self.new_ids.drain(..).filter_map(|id| self.store.wake_replica(id));
         let mut indices = Vec::from_iter(new_indices);
         if is_scan {
@@ -118,7 +118,7 @@ impl Replicator {
             slack_s: if is_congested { 0 } else { slack_s },
             is_covered: self.is_covered(now),
             is_hedging: self.is_hedging_useful(now) && !is_congested,
-            has_kiosk_news: self.news.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_AGE_S,
+            has_kiosk_age: self.ages.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_AGE_S,
         }
     }
 }

@@ -9,11 +9,11 @@ use crate::wire::replication::{AgeCode, Commitment, LandmarkId, ReplicaTag, hash
 use crate::{Priority, Spread};
 
 /// A phone may have walked from its last known kiosk: the area that gets replicas grows by one second
-/// of news age per this many seconds of the location's age.
+/// of age per this many seconds of the location's age.
 const LOCATION_AGE_PER_RADIUS: Seconds = 5;
 const MAX_RADIUS_S: Seconds = 100;
-/// A sighting near another kiosk must be this much later: a phone between two alternates.
-const MIN_SIGHTING_GAIN_S: Seconds = 20;
+/// A location near another kiosk must be this much later: a phone between two alternates.
+const MIN_LOCATION_GAIN_S: Seconds = 20;
 /// How long a node whose live routes cover the town spreads a replica that began at it, and how long
 /// it keeps any other.
 const COVERED_SPREAD_TIME_S: Seconds = 30;
@@ -32,7 +32,7 @@ const ROUTE_RETRY_DELAY_S: Seconds = 2;
 /// The slack of an urgent replica, which no budget shrinks.
 const URGENT_SLACK_S: Seconds = 20;
 const MAX_URGENT_AGE_S: Seconds = 4;
-const MAX_NEAR_NEWS_AGE_S: Seconds = 20;
+const MAX_NEAR_AGE_S: Seconds = 20;
 
 /// Names a packet in all stores: 16 bits of its commitment, then 48 bits of a hash of its content.
 /// So a purge finds it, and an altered copy cannot pass for it.
@@ -70,13 +70,13 @@ pub(crate) fn get_prefix(commitment: Commitment) -> u16 {
 
 /// Where a phone was seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Sighting {
+pub(crate) struct PhoneLocation {
     /// The nearest kiosk at the time.
     pub kiosk: KioskId,
     pub seen_at: Seconds,
 }
 
-/// How far from its kiosk, in seconds of news age, a phone may be `location_age_s` after a sighting.
+/// How far from its kiosk, in seconds of age, a phone may be `location_age_s` after it was located.
 pub(crate) fn compute_radius_s(location_age_s: Seconds) -> Seconds {
     (location_age_s / LOCATION_AGE_PER_RADIUS).min(MAX_RADIUS_S)
 }
@@ -85,15 +85,15 @@ pub(crate) fn compute_radius_s(location_age_s: Seconds) -> Seconds {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Holder {
     pub now: Seconds,
-    /// How much older than a replica's best news the holder's may be.
+    /// How much older than a replica's best report the holder's may be.
     pub slack_s: Seconds,
     /// Whether the holder's live routes lead to most kiosks. What they cannot deliver has a destination
     /// that is off or out of range, which a flood would not find either.
     pub is_covered: bool,
     /// Whether the holder floods urgent replicas.
     pub is_hedging: bool,
-    /// Without news of any kiosk, nothing shows progress, and a replica spreads until it expires.
-    pub has_kiosk_news: bool,
+    /// Without a report of any kiosk, nothing shows progress, and a replica spreads until it expires.
+    pub has_kiosk_age: bool,
 }
 
 /// A replica cannot spread while the age of its target exceeds `max_age_s`, plus the holder's slack
@@ -197,32 +197,32 @@ impl Replica {
     }
 
     /// Whether the destination is a phone that is not known to be a landmark.
-    pub fn needs_sighting(&self) -> bool {
+    pub fn needs_location(&self) -> bool {
         self.located_at.is_some()
     }
 
-    /// Follows `sighting` of the destination if it is the latest.
-    pub fn follow_sighting(&mut self, now: Seconds, sighting: Sighting) {
-        let is_move = self.target != Some(LandmarkId::from_kiosk(sighting.kiosk));
-        let min_gain_s = if is_move { MIN_SIGHTING_GAIN_S } else { 0 };
+    /// Follows `location` of the destination if it is the latest.
+    pub fn follow_location(&mut self, now: Seconds, location: PhoneLocation) {
+        let is_move = self.target != Some(LandmarkId::from_kiosk(location.kiosk));
+        let min_gain_s = if is_move { MIN_LOCATION_GAIN_S } else { 0 };
         if self
             .located_at
-            .is_some_and(|at| at + min_gain_s < sighting.seen_at || self.target.is_none())
+            .is_some_and(|at| at + min_gain_s < location.seen_at || self.target.is_none())
         {
-            self.located_at = Some(sighting.seen_at);
-            self.packet.destination.kiosk = Some(sighting.kiosk);
+            self.located_at = Some(location.seen_at);
+            self.packet.destination.kiosk = Some(location.kiosk);
             self.is_at_kiosk &= !is_move;
-            self.set_target(now, LandmarkId::from_kiosk(sighting.kiosk));
+            self.set_target(now, LandmarkId::from_kiosk(location.kiosk));
         }
     }
 
-    /// Follows the news of the destination itself.
+    /// Follows the report of the destination itself.
     pub fn follow_hub(&mut self, now: Seconds) {
         self.located_at = None;
         self.set_target(now, LandmarkId::from_phone(self.destination));
     }
 
-    /// Follows the news of the destination, which has turned out to be a kiosk.
+    /// Follows the report of the destination, which has turned out to be a kiosk.
     pub fn follow_kiosk(&mut self, now: Seconds) {
         let kiosk = self.destination.into();
         (self.located_at, self.packet.destination.kiosk) = (None, Some(kiosk));
@@ -235,10 +235,10 @@ impl Replica {
         }
     }
 
-    /// The age gradient. Given the age of the holder's news of the target, returns whether every
+    /// The age gradient. Given the age of the holder's report of the target, returns whether every
     /// neighbor is to be offered the replica.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
-        let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_news } = holder;
+        let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age } = holder;
         if is_covered && self.spread != Spread::Epidemic {
             self.best_age_s = self.best_age_s.min(age_s);
             let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
@@ -254,18 +254,18 @@ impl Replica {
         if self.is_origin && !self.is_copied {
             self.improved_at = now;
         }
-        // News is too slow to show the paths that exist for a few seconds.
+        // Reports are too slow to show the paths that exist for a few seconds.
         if is_hedging && self.is_urgent(now) {
             return age_s <= self.best_age_s + URGENT_SLACK_S;
         }
-        let has_stopped = now - self.improved_at > self.get_max_idle_time_s(now) && has_kiosk_news;
+        let has_stopped = now - self.improved_at > self.get_max_idle_time_s(now) && has_kiosk_age;
         !has_stopped && (self.is_origin || age_s <= self.compute_max_age_s(now, slack_s))
     }
 
     /// When the replica may next spread, until the time `end`.
     pub fn compute_wake_condition(&self, holder: Holder, end: Seconds) -> WakeCondition {
         if holder.is_covered
-            || !holder.has_kiosk_news
+            || !holder.has_kiosk_age
             || self.is_origin
             || self.is_urgent(holder.now)
         {
@@ -325,7 +325,7 @@ impl Replica {
 
     /// Whether the replica is new and its target so near that batches would be most of its delay.
     pub fn is_near(&self, now: Seconds) -> bool {
-        now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_NEAR_NEWS_AGE_S
+        now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_NEAR_AGE_S
     }
 
     /// Whether a kiosk may send a copy on a live route. Of the kiosks that reach each other, only the
@@ -375,5 +375,34 @@ impl Replica {
 
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>() + size_of::<Packet>() + self.payload_byte_count as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::wire::packet::Endpoint;
+
+    proptest! {
+        #[test]
+        fn wake_condition_never_hides_a_replica_that_would_spread(
+            best_age_s in 0..600, idle_time_s in 0..400, delay_s in 0..=120, slack_s in 0..300,
+            spread in prop::sample::select(vec![Spread::Narrow, Spread::Wide, Spread::Epidemic]),
+        ) {
+            let create_holder = |now, slack_s| Holder { now, slack_s, is_covered: false, is_hedging: false, has_kiosk_age: true };
+            let (address, end) = (Address([1; 6]), idle_time_s + 120);
+            let endpoint = Endpoint::new(address, Some(KioskId(7)));
+            for age_s in (0..1500).step_by(7) {
+                let packet = Packet::new(Priority::Lock, endpoint, endpoint, Instant(u64::MAX), Vec::new());
+                let mut replica = Replica::new(Instant(0), ReplicaId(1), address, Packet { spread, ..packet });
+                replica.apply_gradient(create_holder(0, 0), best_age_s);
+                let condition = replica.compute_wake_condition(create_holder(idle_time_s, 0), end);
+                let is_awake = age_s - slack_s * Seconds::from(condition.adds_slack) <= condition.max_age_s;
+                let holder = create_holder(idle_time_s + delay_s, slack_s);
+                prop_assert!(is_awake || !replica.apply_gradient(holder, age_s), "age_s is {age_s}");
+            }
+        }
     }
 }

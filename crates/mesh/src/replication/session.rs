@@ -17,8 +17,8 @@ pub(crate) struct Session {
     pub neighbor: Address,
     /// This session's bit in [`Replica::offered_bits`](super::replica::Replica::offered_bits).
     pub bit: u64,
-    /// Whether either end has sent its whole news table.
-    pub has_news: bool,
+    /// Whether either end has sent its whole age table.
+    pub has_ages: bool,
     /// The replicas for the next inventory.
     pub unlisted_ids: Vec<ReplicaId>,
     /// Whether one of them must not wait for the batch.
@@ -35,13 +35,13 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(link: LinkId, neighbor: Address, bit: u64, has_news: bool) -> Self {
+    pub fn new(link: LinkId, neighbor: Address, bit: u64, has_ages: bool) -> Self {
         let (unlisted_ids, unsent_tokens, requested_ids, open_inventories) = Default::default();
         Self {
             link,
             neighbor,
             bit,
-            has_news,
+            has_ages,
             is_urgent: false,
             has_waited: false,
             flushed_at: None,

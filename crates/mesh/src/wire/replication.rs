@@ -12,7 +12,7 @@ use crate::id::KioskId;
 /// A link message of the replication.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicationMessage {
-    News(News),
+    Ages(AgeReport),
     /// Replicas that the sender would pass on: 16 bits of each id, and a checksum of the id that
     /// `sequence` salts.
     Inventory {
@@ -30,12 +30,12 @@ pub enum ReplicationMessage {
     Purge(Vec<PurgeToken>),
 }
 
-/// How old the sender's freshest news of some landmarks is.
+/// The sender's ages of some landmarks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct News {
+pub struct AgeReport {
     /// Whether `ages` is the whole table. The receiver then answers with what it knows better.
     pub is_complete: bool,
-    /// The kiosk of which the sender has the freshest news.
+    /// The kiosk of which the sender has the freshest report.
     pub nearest_kiosk: Option<KioskId>,
     /// The [`AgeCode`] of each [`LandmarkId`].
     pub ages: DeltaList,
@@ -68,7 +68,7 @@ impl FromIterator<(u32, u8)> for DeltaList {
     }
 }
 
-/// Names a node whose news spreads through the town: 19 bits of its address's hash, and a last bit
+/// Names a node whose report spreads through the town: 19 bits of its address's hash, and a last bit
 /// that is set for a phone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LandmarkId(pub u32);
@@ -94,7 +94,7 @@ pub struct AgeCode(pub u8);
 impl AgeCode {
     pub const UNKNOWN: Self = Self(u8::MAX);
 
-    /// Rounds up, so that news that circles can only get older. Over 80 minutes is `UNKNOWN`.
+    /// Rounds up, so that a report that circles can only get older. Over 80 minutes is `UNKNOWN`.
     pub fn from_seconds(age_s: i32) -> Self {
         let code = match age_s.max(0).cast_unsigned() {
             age_s @ ..=256 => age_s.div_ceil(2),
@@ -147,7 +147,7 @@ pub struct ReplicaTag {
     pub is_excess: bool,
     /// The seconds since the replication began.
     pub age_s: u16,
-    /// The freshest news of the target that this copy has passed.
+    /// The freshest report of the target that this copy has passed.
     pub best_age: AgeCode,
     /// The time since `best_age` last fell.
     pub idle_time: AgeCode,

@@ -57,13 +57,13 @@ fn different_walkers_carry_a_packet_across_two_gaps() {
 }
 
 #[test]
-fn news_tells_how_far_a_kiosk_is() {
+fn age_tells_how_far_a_kiosk_is() {
     let network = build_road();
     let (mesh, now) = (&network.meshes[0], network.now);
     let delays = [1, 2, 3, 4].map(|kiosk| mesh.estimate_carry_delay(now, get_address(kiosk), None));
     assert!(delays[0].is_some() && delays.is_sorted_by(|near, far| near < far), "{delays:?}");
     assert_eq!(mesh.estimate_path(now, get_address(1), None), PathEstimate::Unreachable);
-    assert_eq!(mesh.get_news_age(now, get_address(15)), None);
+    assert_eq!(mesh.get_contact_age(now, get_address(15)), None);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn a_phone_with_many_channels_is_a_landmark() {
     (10..16).for_each(|peer| network.meshes[0].add_peer(get_key(peer), NodeKind::Phone));
     network.run_for_ms(60_000);
     walk_past(&mut network, 2, &[0, 1, 3]);
-    let get_age = |node| network.meshes[3].get_news_age(network.now, get_address(node));
+    let get_age = |node| network.meshes[3].get_contact_age(network.now, get_address(node));
     assert!(get_age(0).is_some_and(|age| (200..230).contains(&age.as_secs())), "{:?}", get_age(0));
     assert_eq!(get_age(1), None);
 }
@@ -91,7 +91,7 @@ fn only_an_epidemic_spreads_away_from_the_destination() {
 }
 
 #[test]
-fn a_packet_follows_the_sightings_of_a_phone_that_has_walked_on() {
+fn a_packet_follows_the_locations_of_a_phone_that_has_walked_on() {
     let mut network = build_road();
     walk_past(&mut network, 7, &[1]);
     let locator = network.meshes[7].get_locator();

@@ -28,7 +28,7 @@ const MIN_DELAY_FACTOR: f32 = 0.15;
 const HEDGE_DELAY_FACTORS: [f32; 2] = [1.5, 2.0];
 /// A hop that failed on a carried route is excluded for at least this share of the route's delay.
 const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
-/// No probe goes to a node whose news is older. Younger news may only be late in spreading.
+/// No probe goes to a node whose report is older. A younger one may only be late in spreading.
 const MAX_PROBED_DELAY_MS: u32 = 600_000;
 const MAX_PROBE_COUNT: usize = 48;
 /// The probes in flight for an interactive payment, by the number of unlocated relays on the best

@@ -129,7 +129,7 @@ fn invoice_with_a_long_timeout_is_hedged_within_seconds() {
 }
 
 #[test]
-fn carried_lock_avoids_a_kiosk_without_news() {
+fn carried_lock_avoids_a_kiosk_without_report() {
     for (unknown_kiosk, expected_kiosk) in [(1, 2), (2, 1)] {
         let pairs = [[4, 0], [0, 1], [0, 2], [1, 3], [2, 3], [3, 5]];
         let mut network = create_network(4, &pairs, RouterOptions::default());

@@ -31,7 +31,7 @@ pub struct Mesh {
     pub kinds: Vec<NodeKind>,
     pub has_internet: bool,
     pub congested_nodes: BTreeSet<usize>,
-    /// The mesh has no estimate and no news of these nodes.
+    /// The mesh has no estimate and no report of these nodes.
     pub unknown_nodes: BTreeSet<usize>,
     /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
     pub carry_delay: Option<Duration>,

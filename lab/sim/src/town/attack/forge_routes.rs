@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use meshpay_base::LinkId;
 use meshpay_mesh::interception::{
-    Binding, Boot, Control, Endpoint, KioskId, KioskRecord, LandmarkId, LinkMessage, News, Offer,
-    Packet, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control, hash_payload,
+    AgeReport, Binding, Boot, Control, Endpoint, KioskId, KioskRecord, LandmarkId, LinkMessage,
+    Offer, Packet, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control, hash_payload,
 };
 use meshpay_mesh::{Priority, PurgeToken};
 use rand::RngExt;
@@ -68,11 +68,11 @@ impl Behavior for RouteForger {
         let hubs = knowledge.payees.iter().map(|payee| LandmarkId::from_phone(payee.0.address));
         let ages =
             BTreeMap::from_iter(kiosks.map(LandmarkId::from_kiosk).chain(hubs).map(|id| (id.0, 0)));
-        let news =
-            News { is_complete: false, nearest_kiosk: home, ages: ages.into_iter().collect() };
+        let report =
+            AgeReport { is_complete: false, nearest_kiosk: home, ages: ages.into_iter().collect() };
         let messages = [
             LinkMessage::Advertisement(offers.collect()),
-            LinkMessage::Replication(ReplicationMessage::News(news)),
+            LinkMessage::Replication(ReplicationMessage::Ages(report)),
             LinkMessage::Replication(ReplicationMessage::Purge(vec![PurgeToken(
                 device.random.random(),
             )])),

@@ -1,17 +1,17 @@
-//! How old a node's freshest news of each landmark is. The landmarks are the kiosks and the phones
+//! The age of each landmark at this node. The landmarks are the kiosks and the phones
 //! with many channels.
 //!
-//! News spreads as fast as an epidemic, so its age is about the time that a replicated packet needs
+//! Reports spread as fast as an epidemic, so an age is about the time that a replicated packet needs
 //! for the way back.
 
 use super::clock::{Seconds, UNKNOWN_AGE_S};
 use crate::id::KioskId;
-use crate::wire::replication::{AgeCode, DeltaList, LandmarkId, News};
+use crate::wire::replication::{AgeCode, AgeReport, DeltaList, LandmarkId};
 
 const MAX_LANDMARK_COUNT: usize = 1024;
 /// What crossing one link adds to an age.
 pub(crate) const LINK_AGE_S: Seconds = 2;
-/// Links that are already up get news that is fresher by this much, plus a share of its age.
+/// Links that are already up get a report that is fresher by this much, plus a share of its age.
 const MIN_UPDATE_GAIN_S: Seconds = 6;
 const AGE_PER_UPDATE_GAIN: Seconds = 6;
 
@@ -32,20 +32,20 @@ impl Entry {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct NewsTable {
+pub(crate) struct AgeTable {
     /// Sorted by landmark.
     entries: Vec<Entry>,
     kiosk_count: usize,
     nearest_kiosk: Option<KioskId>,
 }
 
-impl NewsTable {
-    /// [`UNKNOWN_AGE_S`] if there is no news of `landmark`.
+impl AgeTable {
+    /// [`UNKNOWN_AGE_S`] if there is no report of `landmark`.
     pub fn get_age_s(&self, now: Seconds, landmark: LandmarkId) -> Seconds {
         self.find_index(landmark).map_or(UNKNOWN_AGE_S, |index| self.entries[index].get_age_s(now))
     }
 
-    /// The kiosk of which this node has the freshest news.
+    /// The kiosk of which this node has the freshest report.
     pub fn get_nearest_kiosk(&self) -> Option<KioskId> {
         self.nearest_kiosk
     }
@@ -89,10 +89,10 @@ impl NewsTable {
         }
     }
 
-    /// Adopts what is fresher in `news`. Returns whether anything was.
-    pub fn merge(&mut self, now: Seconds, news: &News) -> bool {
+    /// Adopts what is fresher in `report`. Returns whether anything was.
+    pub fn merge(&mut self, now: Seconds, report: &AgeReport) -> bool {
         let (mut index, mut has_changed) = (0, false);
-        for (key, code) in news.ages.iter().take(MAX_LANDMARK_COUNT) {
+        for (key, code) in report.ages.iter().take(MAX_LANDMARK_COUNT) {
             let Some(age_s) = AgeCode(code).to_seconds() else { continue };
             let (landmark, age_s) = (LandmarkId(key), age_s + LINK_AGE_S);
             index += self.entries[index..].iter().take_while(|old| old.landmark < landmark).count();
@@ -109,18 +109,18 @@ impl NewsTable {
         }
         let get_age_s = |kiosk: &KioskId| self.get_age_s(now, LandmarkId::from_kiosk(*kiosk));
         self.nearest_kiosk =
-            self.nearest_kiosk.into_iter().chain(news.nearest_kiosk).min_by_key(get_age_s);
+            self.nearest_kiosk.into_iter().chain(report.nearest_kiosk).min_by_key(get_age_s);
         has_changed
     }
 
     /// The whole table, for a new neighbor.
-    pub fn build_complete(&self, now: Seconds) -> News {
+    pub fn build_complete(&self, now: Seconds) -> AgeReport {
         let ages = encode_ages(now, self.entries.iter());
-        News { is_complete: true, nearest_kiosk: self.nearest_kiosk, ages }
+        AgeReport { is_complete: true, nearest_kiosk: self.nearest_kiosk, ages }
     }
 
     /// What the sender of the table `complete` lacks.
-    pub fn build_answer(&self, now: Seconds, complete: &News) -> News {
+    pub fn build_answer(&self, now: Seconds, complete: &AgeReport) -> AgeReport {
         let mut others = complete.ages.iter().peekable();
         let fresher = self.entries.iter().filter(|entry| {
             while others.next_if(|other| other.0 < entry.landmark.0).is_some() {}
@@ -130,11 +130,11 @@ impl NewsTable {
             other_age_s.is_none_or(|other_s| age_s + age_s / 32 + 2 * LINK_AGE_S < other_s)
         });
         let ages = encode_ages(now, fresher);
-        News { is_complete: false, nearest_kiosk: self.nearest_kiosk, ages }
+        AgeReport { is_complete: false, nearest_kiosk: self.nearest_kiosk, ages }
     }
 
     /// What has become much fresher since the last update, if anything.
-    pub fn build_update(&mut self, now: Seconds) -> Option<News> {
+    pub fn build_update(&mut self, now: Seconds) -> Option<AgeReport> {
         let fresher = self.entries.iter_mut().filter_map(|entry| {
             let age_s = entry.get_age_s(now);
             let gain_s = now - age_s - entry.announced_at;
@@ -144,7 +144,7 @@ impl NewsTable {
             })
         });
         let ages = encode_ages(now, fresher);
-        (ages.len() > 0).then_some(News {
+        (ages.len() > 0).then_some(AgeReport {
             is_complete: false,
             nearest_kiosk: self.nearest_kiosk,
             ages,
@@ -163,7 +163,7 @@ impl NewsTable {
         self.entries.binary_search_by_key(&landmark, |entry| entry.landmark)
     }
 
-    /// A full table forgets its oldest news.
+    /// A full table forgets its oldest report.
     fn get_or_insert(&mut self, now: Seconds, landmark: LandmarkId) -> &mut Entry {
         let index = self.find_index(landmark).unwrap_or_else(|mut index| {
             if self.entries.len() >= MAX_LANDMARK_COUNT {
@@ -190,13 +190,13 @@ fn encode_ages<'a>(now: Seconds, entries: impl Iterator<Item = &'a Entry>) -> De
 
 /// Answers the many lookups of one scan without a search for each.
 pub(crate) struct AgeCache<'a> {
-    table: &'a NewsTable,
+    table: &'a AgeTable,
     now: Seconds,
     slots: [(u32, Seconds); 256],
 }
 
 impl<'a> AgeCache<'a> {
-    pub fn new(table: &'a NewsTable, now: Seconds) -> Self {
+    pub fn new(table: &'a AgeTable, now: Seconds) -> Self {
         Self { table, now, slots: [(u32::MAX, 0); 256] }
     }
 
