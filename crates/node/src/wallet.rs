@@ -83,7 +83,7 @@ impl Node {
                         engine.create_invoice(context, amount, memo, lifetime)
                     })
                     .map_err(convert_request_error)?;
-                self.observe_sale(now, amount);
+                self.observe_sale(now, record.id, amount, lifetime);
                 return self.describe_invoice(now, store, record.id);
             }
             Request::ReplaceInvoice { id, amount, memo, lifetime } => {

@@ -27,7 +27,7 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(4);
 const BATCHES_PER_UPDATE: u32 = 20;
 const BATCHES_PER_PURGE: u32 = 6;
 /// A scan follows an update by this many.
-const BATCHES_PER_SCAN: u32 = 16;
+const BATCHES_PER_SCAN: u32 = 40;
 /// How long a request to one neighbor defers those to others. After that it defers none.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_MEMORY: Duration = Duration::from_secs(10);

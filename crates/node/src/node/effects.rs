@@ -156,6 +156,7 @@ impl Node {
                     self.handle_failed_funding(instant, *view, hop_index, cause)
                 }
                 Effect::Received(receipt) => {
+                    self.policy_driver.handle_receipt(&receipt);
                     self.outputs.push_back(Output::Wallet(WalletEvent::Received(receipt)))
                 }
                 Effect::Invoice(id) => {

@@ -6,8 +6,8 @@ use meshpay_base::{Address, Instant, NodeKind, Now, Rate, Timestamp, TokenBucket
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Amount, ChannelPhase, ChannelView, Engine, NodeKey, Payment, PaymentId, Refusal,
-    ReservationId, ReservationPhase, ReservationView, Store, StoreError,
+    Activity, Amount, ChannelPhase, ChannelView, Engine, InvoiceId, NodeKey, Payment, PaymentId,
+    Receipt, Refusal, ReservationId, ReservationPhase, ReservationView, Store, StoreError,
 };
 
 use super::advert::{Advertiser, Inbound};
@@ -82,6 +82,12 @@ impl PolicyDriver {
             self.store_at,
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    pub fn handle_receipt(&mut self, receipt: &Receipt) {
+        if let Some(id) = receipt.terms.invoice_id {
+            self.advertiser.handle_paid_invoice(id);
+        }
     }
 
     pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
@@ -234,7 +240,14 @@ impl Node {
     }
 
     /// Tells the policy of a new invoice.
-    pub(crate) fn observe_sale(&mut self, now: Now, amount: Amount) {
+    pub(crate) fn observe_sale(
+        &mut self,
+        now: Now,
+        id: InvoiceId,
+        amount: Amount,
+        lifetime: Duration,
+    ) {
+        self.policy_driver.advertiser.handle_invoice(id, now.monotonic + lifetime);
         self.policy_driver.policy.record.history.record_sale(self.engine.get_time(now), amount);
         self.schedule_record_write(now.monotonic);
     }
