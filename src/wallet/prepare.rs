@@ -86,8 +86,8 @@ fn describe_preparation(
         Some(result) => get_variant_name(result.phase),
         None if planned.id.is_some() => "closed".into(),
         None if planned.amount_cents > 0 => "planned".into(),
-        None if planned.existing_cents > 0 => "enough".into(),
-        None => "over budget".into(),
+
+        None => "unchanged".into(),
     };
     let rows = plan.reservations.iter().map(|planned| {
         [

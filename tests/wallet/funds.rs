@@ -3,10 +3,11 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
-use crate::process::{assert_contains, wait_until};
+use crate::process::{Process, assert_contains, wait_until};
 use crate::reservations::{start_town_of, trigger_automatic_reservation};
 
 /// Returns `fields` of the balance, after checking that its parts add up to what the wallet owns.
@@ -57,7 +58,9 @@ fn owned_figure_moves_only_by_what_is_paid_or_received() {
 fn balance_quote_and_payment_agree_while_the_kiosk_is_off() {
     let mut network = start_town_of(3);
     network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+    assert_eq!(get_figures(&network.nodes[0], ["max_receivable_cents"]), [DEPOSIT_CENTS]);
     stop_kiosk(&mut network);
+    network.nodes[0].run(&["pay", "Water", "--all", "--quote"]).expect_code(3);
     network.nodes[2].run(&["invoice", "18.00"]).expect_error(0, "is out of reach, last heard");
     for has_restarted in [false, true] {
         if has_restarted {
@@ -224,5 +227,44 @@ fn customer_learns_that_a_restarted_vendor_waits_for_its_kiosk() {
     for option in ["--quote", "--timeout=5"] {
         let exit = network.nodes[0].run(&["pay", "Water", "1.00", option]).expect_code(3);
         assert_contains(&exit.stdout, "in contact with its channel peer. 0.00 can be paid now.");
+    }
+}
+
+#[test]
+fn saved_payment_is_not_owned_while_its_lock_is_still_open() {
+    let mut network = start_town_of(4);
+    // The payer's secret reaches the payee only after the first relay is off.
+    network.nodes[3].get_process().send_signal(Signal::STOP);
+    let arguments = ["pay", "Water", "10.00", "--timeout=80"];
+    let mut payment = Process::spawn(network.nodes[0].create_command(&arguments));
+    wait_until("the lock is forwarded", || {
+        get_figures(&network.nodes[2], ["locked_cents"]) == [1000]
+    });
+    network.nodes[1].kill();
+    network.nodes[3].get_process().send_signal(Signal::CONT);
+    assert_eq!(payment.wait_for_exit(), Some(0));
+    let figures = [0, 2].map(|it| get_figures(&network.nodes[it], ["owned_cents", "locked_cents"]));
+    let cost_cents = 1000 + 2 * FEE_CENTS;
+    assert_eq!(
+        figures,
+        [[DEPOSIT_CENTS - cost_cents, cost_cents], [2 * DEPOSIT_CENTS + FEE_CENTS, 0]]
+    );
+}
+
+#[test]
+fn crossing_proposal_that_asks_for_more_moves_no_money() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let addresses = [0, 1].map(|index| network.nodes[index].get_address());
+    for address in &addresses {
+        network.run_ledger_command(&["fund", address, "50.00"]);
+    }
+    network.nodes[0].run_json(&["channel", "open", &addresses[1], "30.00", "--peer-deposit=25.00"]);
+    let exit = network.nodes[1].run(&["channel", "open", &addresses[0], "20.00"]);
+    exit.expect_error(0, "accepting one drops the other");
+    for index in [0, 1, 0] {
+        let channels = network.nodes[index].run_json(&["channel", "sync"]);
+        assert_eq!([&channels[0]["phase"], &channels[1]["phase"]], ["proposed"; 2]);
+        assert_eq!(get_figures(&network.nodes[index], ["account_cents"]), [5000]);
     }
 }

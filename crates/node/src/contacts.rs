@@ -33,6 +33,8 @@ pub enum Contact {
 struct Round {
     started_at: Instant,
     request_count: usize,
+    /// Whether the peer had a direct link. The round says nothing once that changes.
+    is_direct: bool,
     /// The start of the oldest round since the last answer.
     unanswered_since: Option<Instant>,
     answered_at: Option<Instant>,
@@ -59,7 +61,12 @@ impl Contacts {
     }
 
     /// Returns whether a request to `peer` is due. A round that is older than `max_age` starts again.
-    fn poll_request(&mut self, now: Instant, peer: Address, max_age: Duration) -> bool {
+    fn poll_request(
+        &mut self,
+        now: Instant,
+        (peer, is_direct): (Address, bool),
+        max_age: Duration,
+    ) -> bool {
         if now - self.pruned_at > RESULT_LIFETIME {
             self.rounds.retain(|_, round| now - round.started_at < RESULT_LIFETIME);
             self.pruned_at = now;
@@ -67,12 +74,17 @@ impl Contacts {
         let new = Round {
             started_at: now,
             request_count: 0,
+            is_direct,
             unanswered_since: Some(now),
             answered_at: None,
             voucher_waits: Vec::new(),
         };
+        if self.rounds.get(&peer).is_some_and(|round| round.is_direct != is_direct) {
+            self.rounds.remove(&peer);
+        }
         let round = self.rounds.entry(peer).or_insert(new);
-        if now - round.started_at > max_age {
+        let is_waiting = round.unanswered_since.is_none() && !round.voucher_waits.is_empty();
+        if now - round.started_at > if is_waiting { max_age.min(REACH_TIMEOUT) } else { max_age } {
             (round.started_at, round.request_count) = (now, 0);
             round.unanswered_since.get_or_insert(now);
         }
@@ -97,9 +109,12 @@ impl Contacts {
         })
     }
 
-    /// Whether `peer` is in reach, if a recent round says so.
+    /// Whether `peer` is in reach without a direct link, if a recent round says so.
     fn find_reach(&self, now: Instant, peer: Address) -> Option<bool> {
-        let round = self.rounds.get(&peer).filter(|it| now - it.started_at < RESULT_LIFETIME)?;
+        let round = self
+            .rounds
+            .get(&peer)
+            .filter(|it| !it.is_direct && now - it.started_at < RESULT_LIFETIME)?;
         if round.unanswered_since.is_some_and(|since| now - since >= REACH_TIMEOUT) {
             return Some(false);
         }
@@ -138,7 +153,11 @@ impl Node {
             self.contacts.rounds.remove(&peer);
             return Contact::Absent;
         }
-        if self.contacts.poll_request(now, peer, max_age.min(RESULT_LIFETIME)) {
+        if self.contacts.poll_request(
+            now,
+            (peer, self.has_direct_link(now, peer)),
+            max_age.min(RESULT_LIFETIME),
+        ) {
             self.send_reservation_message(now, peer, &ReservationMessage::EchoRequest);
         }
         match self.contacts.rounds[&peer].unanswered_since {

@@ -75,6 +75,10 @@ impl Funds {
     }
 }
 
+fn is_closing(channel: &ChannelView) -> bool {
+    !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+}
+
 impl Node {
     fn describe_peer(&self, now: Instant, key: NodeKey) -> PeerFunds {
         let silence = match self.mesh.estimate_path(now, key.to_address(), None) {
@@ -107,6 +111,24 @@ impl Node {
         (!views.any(|view| self.contacts.is_suspended(now, &view))).then_some(fee)
     }
 
+    /// A channel peer that is out of reach, if the other channels hold less than `amount`.
+    pub(crate) fn find_missing_peer(&self, now: Instant, mut amount: Amount) -> Option<Address> {
+        let mut missing = None;
+        for channel in
+            self.engine.iter_channels().filter(|it| !is_closing(it) && it.own_balance.0 > 0)
+        {
+            let peer = channel.peer.to_address();
+            match self.is_in_reach(now, peer) {
+                true => amount = amount.saturating_sub(channel.own_balance),
+                false => missing = Some(peer),
+            }
+            if amount == Amount::ZERO {
+                return None;
+            }
+        }
+        missing
+    }
+
     fn list_peers(&self, now: Instant, channels: &[&ChannelView]) -> BTreeMap<NodeKey, PeerFunds> {
         let mut peers = BTreeMap::new();
         for channel in channels {
@@ -133,8 +155,6 @@ impl Node {
         let sum_balances = |filter: &dyn Fn(&ChannelView) -> bool| -> Amount {
             channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
         };
-        let is_closing =
-            |it: &ChannelView| !matches!(it.phase, ChannelPhase::Open | ChannelPhase::Resuming);
         let usable = channels.iter().filter(|it| !is_closing(it) && peers[&it.peer].is_in_reach);
 
         let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));

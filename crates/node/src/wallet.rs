@@ -8,8 +8,8 @@ use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
 use meshpay_protocol::{
     Amount, ChannelId, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId, InvoiceRecord,
-    InvoiceStatus, Order, Payment, PaymentId, PaymentStatus, Refusal, RequestError, Store,
-    StoreError,
+    InvoiceStatus, Order, Party, Payment, PaymentId, PaymentStatus, Refusal, ReleaseCause,
+    RequestError, Store, StoreError,
 };
 
 use crate::api::{
@@ -346,6 +346,18 @@ impl Node {
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
         let released_cents =
             if is_max { BTreeMap::new() } else { self.predict_release(now, amount) };
+        // The router also prices routes that are carried, which is not what can be paid now.
+        let own_hops = released_cents.iter().filter(|(hop, _)| hop[0] == self.key.to_address());
+        let released = Amount(own_hops.map(|(_, cents)| cents).sum());
+        let needed = if is_max { Amount(1) } else { amount.saturating_sub(released) };
+        if self.mesh.iter_neighbors().next().is_some()
+            && let Some(peer) = self.find_missing_peer(now.monotonic, needed)
+        {
+            let receiver =
+                if peer == payee.key.to_address() { Party::Payee } else { Party::Relay(peer) };
+            let (sender, cause) = (Party::Payer, ReleaseCause::Unreachable);
+            return refuse(FailureReason::HopFailed { sender, receiver, cause });
+        }
         self.pathfinder.start_search_with(
             &radio,
             SearchSubject::Quote(request_id, is_max),

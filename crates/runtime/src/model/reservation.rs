@@ -98,7 +98,9 @@ impl From<&ReservationView> for Reservation {
             Source::Closing => (ReservationPhase::Closing, None),
             Source::Closed => (ReservationPhase::Closed, None),
             Source::Failed(reason) => {
-                (ReservationPhase::Failed, Some(Failure::new(reason, view.capacity)))
+                let mut failure = Failure::new(reason, view.capacity);
+                failure.message = failure.message.replace("The payment", "The reservation");
+                (ReservationPhase::Failed, Some(failure))
             }
         };
         Self {
