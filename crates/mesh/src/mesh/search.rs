@@ -201,7 +201,13 @@ impl Mesh {
     ) {
         let Query { id, origin, target, hop_limit, bypass } = query;
         let hop_cost = if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_COST } else { 1 };
-        let remaining_limit = hop_limit.min(MAX_HOP_LIMIT).checked_sub(hop_cost);
+        // Only a phone that reaches no kiosk has a reason to search far.
+        let max_hop_limit = match (bypass, self.get_kiosk_hop_count()) {
+            (Some(_), _) => BYPASS_HOP_LIMITS[1],
+            (None, Some(_)) => KIOSK_HOP_LIMITS[1],
+            (None, None) => MAX_HOP_LIMIT,
+        };
+        let remaining_limit = hop_limit.min(max_hop_limit).checked_sub(hop_cost);
         let target_link = self.links.find_radio_link(target);
         let is_target = target == self.config.address;
         if (remaining_limit.is_none() && target_link.is_none() && !is_target && bypass.is_none())

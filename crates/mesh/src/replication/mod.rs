@@ -268,12 +268,14 @@ impl Replicator {
     ) -> Vec<Packet> {
         let now_s = to_seconds(now);
         let is_covered = self.is_covered(now);
-        let take = |replica: &mut Replica, is_destination_local: bool| {
+        let quotas = &mut self.quotas;
+        let mut take = |replica: &mut Replica, is_destination_local: bool| {
             // The directory reports an absent phone's return, so no other copy needs to ask it.
             let is_due = replica.may_route(now_s, is_destination_local)
                 && (is_destination_local || !(replica.is_absent && is_covered))
                 && replica.expires_at > now
-                && has_route(&replica.packet);
+                && has_route(&replica.packet)
+                && quotas.admit_routed_copy(now, replica);
             let copy = is_due.then(|| replica.take_routed_copy(now_s));
             replica.is_at_kiosk = true;
             copy
@@ -323,8 +325,8 @@ impl Replicator {
         if replica.needs_location() {
             self.locate_destination(now, &mut replica);
         }
-        // A hedge must not count as demand, or hedging would sustain itself.
-        if !replica.packet.is_urgent {
+        // A hedge must not count as demand, or hedging would sustain itself. Nor must a flood.
+        if !replica.packet.is_urgent && !replica.is_excess {
             self.demand.add_replica(now);
             // A district looks like the whole town until a report of the others arrives.
             if self.demand.is_steady(now) || !self.is_covered(now) {

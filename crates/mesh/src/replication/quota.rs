@@ -14,14 +14,29 @@ use crate::wire::packet::Packet;
 
 /// The bytes of new, narrowly spread replicas from one neighbor.
 const QUOTA: Rate = Rate::per_second(200, 24 * 1024);
+/// The bytes of marked replicas that a kiosk sends on live routes.
+const ROUTED_EXCESS_RATE: Rate = Rate::per_second(250, 32 * 1024);
 const QUOTA_MEMORY: Duration = Duration::from_secs(120);
 /// The share of a node's byte budget that marked replicas leave unspent.
 const RESERVED_BUDGET_SHARE: f32 = 0.6;
 
 #[derive(Debug, Default)]
-pub(super) struct Quotas(ExpiringMap<Option<Address>, TokenBucket, 512>);
+pub(super) struct Quotas {
+    by_neighbor: ExpiringMap<Option<Address>, TokenBucket, 512>,
+    routed_bucket: TokenBucket,
+}
 
 impl Quotas {
+    /// Whether a kiosk may send a copy of `replica` on a live route now.
+    pub fn admit_routed_copy(&mut self, now: Instant, replica: &Replica) -> bool {
+        !replica.is_excess
+            || self.routed_bucket.try_consume(
+                now,
+                ROUTED_EXCESS_RATE,
+                replica.packet.get_size_bytes(),
+            )
+    }
+
     /// Marks the replica `packet` if it exceeds the quota of `neighbor`.
     pub fn mark_excess(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
         let copy_factor = match packet.spread {
@@ -32,11 +47,11 @@ impl Quotas {
         };
         let cost_bytes = copy_factor * packet.get_size_bytes();
         let Some(tag) = packet.replica.as_mut().filter(|tag| !tag.is_excess) else { return };
-        let mut bucket = self.0.get(now, &neighbor).copied().unwrap_or_default();
+        let mut bucket = self.by_neighbor.get(now, &neighbor).copied().unwrap_or_default();
         tag.is_excess = (bucket.count_tokens(now, QUOTA) as usize) < cost_bytes;
         if !tag.is_excess {
             bucket.consume(now, QUOTA, cost_bytes);
-            self.0.insert(now, neighbor, bucket, now + QUOTA_MEMORY);
+            self.by_neighbor.insert(now, neighbor, bucket, now + QUOTA_MEMORY);
         }
     }
 }

@@ -347,7 +347,8 @@ impl Replica {
     pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
         let mut packet = (*self.packet).clone();
         packet.restart();
-        packet.priority = if is_routed { self.priority } else { Priority::Replica };
+        packet.priority =
+            if is_routed && !self.is_excess { self.priority } else { Priority::Replica };
         packet.replica = Some(self.build_tag(now, is_routed));
         packet
     }

@@ -220,3 +220,44 @@ fn delivered_packet_is_not_copied() {
     assert!(network.is_payment_delivered(0, 4, 5000));
     assert_eq!(network.iter_deliveries(4).count(), 1);
 }
+
+#[test]
+fn search_does_not_flood_a_connected_town() {
+    let mut network = Network::new("PKKKKK");
+    let links = network.connect_path(&[0, 1, 2, 3, 4, 5]);
+    network.run_for_ms(100_000);
+    let frame_count = network.links[links[3]].frames.len();
+    let query = Query::new(QueryId(1), get_address(0), get_address(9), u8::MAX);
+    network.meshes[0].inject_message(LinkId(0), &LinkMessage::Query(query));
+    network.drain_outputs(0);
+    network.run_for_ms(500);
+    assert_eq!(network.links[links[3]].frames.len(), frame_count);
+}
+
+#[test]
+fn replicas_from_one_neighbor_do_not_displace_a_carried_message() {
+    let mut network = Network::new("PPPP");
+    let link = network.connect(0, 1);
+    network.send(0, create_carried_message(3, b"honest"));
+    network.run_for_ms(10_000);
+    network.disconnect(link);
+    let link = network.connect(2, 1);
+    network.run_for_ms(1000);
+    for index in 0..1500 {
+        let [source, destination] = [8, 9].map(|node| Endpoint::new(get_address(node), None));
+        let expires_at = network.now + Duration::from_secs(3600);
+        let packet = Packet {
+            commitment: Some(Commitment(index << 48)),
+            replica: Some(ReplicaTag::INITIAL),
+            ..Packet::new(Priority::Replica, source, destination, expires_at, vec![0; 1000])
+        };
+        network.meshes[2].inject_packet(network.now, LinkId(link as u32), packet);
+        network.drain_outputs(2);
+        network.run_for_ms(300);
+    }
+    assert!(network.meshes[1].get_statistics().replica_eviction_count > 0);
+    network.disconnect(link);
+    network.connect(1, 3);
+    network.run_for_ms(10_000);
+    assert!(network.find_delivery(3, b"honest").is_some());
+}
