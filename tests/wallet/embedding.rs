@@ -61,7 +61,7 @@ impl TcpRadio {
             }
         });
         let (kind, mtu_bytes, mut header) = (LinkKind::Radio, 244, [0; 2]);
-        self.events.push_event(LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps: None });
+        self.events.push_event(LinkEvent::LinkUp { link, kind, mtu_bytes });
         while stream.read_exact(&mut header).is_ok() {
             let mut bytes = vec![0; u16::from_be_bytes(header).into()];
             if stream.read_exact(&mut bytes).is_ok() {

@@ -15,7 +15,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// `link` carries frames of at most `mtu_bytes` from now on, at up to `rate_bps` if known.
-    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize, rate_bps: Option<u64> },
+    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize },
     /// `link` has ended.
     LinkDown { link: LinkId },
     /// A frame has arrived on `link`.
@@ -84,11 +84,11 @@ impl Client {
 
     fn handle_notice(&mut self, notice: Notice) {
         self.events.push_back(match notice {
-            Notice::LinkUp { link, is_radio, mtu_bytes, rate_bps } => {
+            Notice::LinkUp { link, is_radio, mtu_bytes } => {
                 self.links.insert(link);
                 let kind = if is_radio { LinkKind::Radio } else { LinkKind::Internet };
                 let mtu_bytes = MAX_FRAME_BYTES.min(mtu_bytes as usize);
-                Event::LinkUp { link: LinkId(link), kind, mtu_bytes, rate_bps }
+                Event::LinkUp { link: LinkId(link), kind, mtu_bytes }
             }
             Notice::LinkDown { link } => {
                 self.links.remove(&link);

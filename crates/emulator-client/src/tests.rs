@@ -24,15 +24,9 @@ fn poll_request(client: &mut Client, now: Instant) -> Option<Packet<Request>> {
 fn connect_client() -> Client {
     let mut client = Client::new(NODE, SESSION, Instant(0));
     poll_request(&mut client, Instant(0)).unwrap();
-    let link_up =
-        Notice::LinkUp { link: 3, is_radio: true, mtu_bytes: 512, rate_bps: Some(90_000) };
+    let link_up = Notice::LinkUp { link: 3, is_radio: true, mtu_bytes: 512 };
     client.handle_datagram(Instant(0), &encode_notices(SESSION, vec![link_up])).unwrap();
-    let expected = Event::LinkUp {
-        link: LinkId(3),
-        kind: LinkKind::Radio,
-        mtu_bytes: 512,
-        rate_bps: Some(90_000),
-    };
+    let expected = Event::LinkUp { link: LinkId(3), kind: LinkKind::Radio, mtu_bytes: 512 };
     assert_eq!(client.poll_event(), Some(expected));
     poll_request(&mut client, Instant(0)).unwrap();
     client

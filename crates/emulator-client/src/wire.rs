@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every envelope.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 /// The size of a receive buffer that holds any datagram.
 pub const MAX_DATAGRAM_BYTES: usize = 65_507;
 /// The largest frame payload that a session carries.
@@ -123,7 +123,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// A link carries frames from now on.
-    LinkUp { link: u32, is_radio: bool, mtu_bytes: u32, rate_bps: Option<u64> },
+    LinkUp { link: u32, is_radio: bool, mtu_bytes: u32 },
     /// A link has ended.
     LinkDown { link: u32 },
     /// A frame has arrived.

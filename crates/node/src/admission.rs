@@ -27,13 +27,13 @@ const MAX_FUNDING_DELAY: Duration = Duration::from_secs(1800);
 pub(crate) struct Policy<'a> {
     mesh: &'a Mesh,
     now: Instant,
-    /// The peers for whose resume a lock waits.
-    pub awaited_peers: RefCell<Vec<Address>>,
+    /// The locks that were judged, for which the node hastens their channels' exchanges.
+    pub offers: RefCell<Vec<LockOffer>>,
 }
 
 impl<'a> Policy<'a> {
     pub fn new(mesh: &'a Mesh, now: Instant) -> Self {
-        Self { mesh, now, awaited_peers: RefCell::default() }
+        Self { mesh, now, offers: RefCell::default() }
     }
 }
 
@@ -57,7 +57,7 @@ impl Admission for Policy<'_> {
     }
 
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
-        self.awaited_peers.borrow_mut().extend((!offer.is_resumed).then_some(offer.peer));
+        self.offers.borrow_mut().push(*offer);
         let radio = MeshRadio { mesh: self.mesh, now: self.now };
         let delay = match radio.estimate_path(offer.peer) {
             // The router has judged the whole route, and may know better from a probe.
@@ -91,6 +91,7 @@ mod tests {
 
     const RELAYED: LockOffer = LockOffer {
         peer: Address([1; 6]),
+        hash: meshpay_protocol::SecretHash([0; 20]),
         amount: Amount(100),
         is_own: false,
         time_left: Duration::from_secs(1000),

@@ -16,9 +16,8 @@ pub struct RequestId(pub u64);
 pub enum Input {
     /// The node's operator has set these fees.
     Fees(meshpay_protocol::FeePolicy),
-    /// A link started to carry frames of at most `mtu_bytes`. `rate_bps` is the most that it
-    /// carries in both directions together, if the driver knows.
-    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize, rate_bps: Option<u64> },
+    /// A link started to carry frames of at most `mtu_bytes`.
+    LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize },
     /// A link ended.
     LinkDown { link: LinkId },
     /// A frame arrived.

@@ -23,6 +23,7 @@ mod reservations;
 mod reserved_funds;
 mod retransmit;
 mod transport;
+mod urgency;
 mod visits;
 mod waiters;
 mod wallet;

@@ -33,6 +33,7 @@ use crate::reservation_policy::PolicyDriver;
 use crate::reservations::Reservations;
 use crate::retransmit::Retransmitter;
 use crate::transport::Transport;
+use crate::urgency::Urgency;
 use crate::visits::Visits;
 use crate::waiters::Waiters;
 
@@ -59,6 +60,7 @@ pub struct Node {
     key_waiters: KeyWaiters<Step>,
     probes: Probes,
     retransmitter: Retransmitter,
+    urgency: Urgency,
     booted_at: Instant,
     delayed_acks: DelayedAcks,
     challenge_limit: ChallengeLimit,
@@ -143,6 +145,7 @@ impl Node {
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),
             retransmitter: Retransmitter::default(),
+            urgency: Urgency::default(),
             booted_at: now.monotonic,
             delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
             challenge_limit: ChallengeLimit::default(),
@@ -165,12 +168,9 @@ impl Node {
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
         match input {
-            Input::LinkUp { link, kind, mtu_bytes, rate_bps } => {
+            Input::LinkUp { link, kind, mtu_bytes } => {
                 self.links.insert(link);
                 self.mesh.handle_link_up(instant, link, kind, mtu_bytes);
-                if let Some(rate_bps) = rate_bps {
-                    self.mesh.set_link_rate(link, rate_bps);
-                }
             }
             Input::LinkDown { link } => {
                 self.links.remove(&link);
@@ -291,8 +291,8 @@ impl Node {
     ) -> T {
         let admission = &Policy::new(&self.mesh, now.monotonic);
         let result = call(&mut self.engine, Context { now, store, admission });
-        for peer in admission.awaited_peers.take() {
-            self.retransmitter.expedite_resume(now.monotonic, peer);
+        for offer in admission.offers.take() {
+            self.expedite_exchange(now.monotonic, offer);
         }
         result
     }

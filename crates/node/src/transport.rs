@@ -15,7 +15,7 @@ use meshpay_mesh::{Alias, Carry, Locator, Mesh, Priority, PurgeToken, Spread};
 use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
-use meshpay_protocol::state::{BootNonce, Operation};
+use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 use crate::advice::{Advice, Disclosure, OutgoingAdvice};
@@ -117,6 +117,7 @@ impl Transport {
         &mut self,
         now: Instant,
         outgoing: &Outgoing,
+        priority: Priority,
         retry_count: u32,
         spread: Spread,
     ) -> Option<meshpay_mesh::Message> {
@@ -140,7 +141,7 @@ impl Transport {
         Some(meshpay_mesh::Message {
             destination: *receiver,
             locator: decode_locator(locator),
-            priority: get_priority(message),
+            priority,
             lifetime: PAYMENT_MESSAGE_LIFETIME,
             carry: is_worth_carrying(message).then_some(Carry { purge_token, spread, is_urgent }),
             topic: get_mesh_topic(message),
@@ -380,21 +381,6 @@ fn has_urgent_lock(message: &Message) -> bool {
     })
 }
 
-/// What ends a lock goes before what only starts one.
-fn get_priority(message: &Message) -> Priority {
-    let is_resolution = |operation: &Operation| {
-        matches!(operation, Operation::Settle { .. } | Operation::Release { .. })
-    };
-    match message {
-        Message::Update { update, .. }
-            if update.pending_list.as_ref().is_some_and(|list| !list.iter().any(is_resolution)) =>
-        {
-            Priority::Lock
-        }
-        _ => Priority::Resolve,
-    }
-}
-
 /// Messages with one topic make their predecessors useless. Should the topics of two attempts
 /// collide, one message is lost, and retransmitted like any other.
 fn get_mesh_topic(message: &Message) -> Option<u32> {
@@ -455,7 +441,10 @@ mod tests {
                 message: create_update(version),
                 topic: None,
             };
-            self.sender.pack(Instant(0), &outgoing, 0, Spread::Narrow).unwrap().payload
+            self.sender
+                .pack(Instant(0), &outgoing, Priority::Lock, 0, Spread::Narrow)
+                .unwrap()
+                .payload
         }
 
         fn unpack_message(

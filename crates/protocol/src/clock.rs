@@ -70,6 +70,8 @@ pub struct LockTiming {
     pub min_receiver_uptime: Ticks,
     /// For each lock that the update's lists add, in their order.
     pub times_left: Vec<Ticks>,
+    /// Which of them a person waits for. Only the transport sets and reads it.
+    pub urgency_bits: u64,
 }
 
 /// A difference between this node's wall clock and another. Either may be the wrong one.
@@ -228,7 +230,12 @@ impl Clock {
         (!times_left.is_empty()).then(|| {
             let uptime = self.transits.get(&peer).map(|it| it.get_min_uptime(nonce, now));
             let min_receiver_uptime = Ticks::new(uptime.unwrap_or_default());
-            LockTiming { uptime: self.get_uptime(now), min_receiver_uptime, times_left }
+            LockTiming {
+                uptime: self.get_uptime(now),
+                min_receiver_uptime,
+                times_left,
+                urgency_bits: 0,
+            }
         })
     }
 
@@ -353,6 +360,7 @@ mod tests {
             uptime: Ticks(0),
             min_receiver_uptime: Ticks::new(Duration::from_secs(50)),
             times_left: vec![Ticks::new(Duration::from_secs(sent_left_s))],
+            urgency_bits: 0,
         };
         let date = Timestamp((SIGNED.0 + 100 + sent_left_s).saturating_add_signed(clock_error_s));
         let (now, peer) = (create_now(300, SIGNED.0 + 300), (Address([0; 6]), BootNonce([0; 8])));

@@ -126,25 +126,14 @@ impl Wallet {
     }
 
     /// Reports that a connection carries frames of up to `mtu_bytes`. The host chooses `link`.
-    #[uniffi::method(default(rate_bps = None))]
-    pub fn report_link_up(
-        &self,
-        link: u32,
-        mtu_bytes: u16,
-        rate_bps: Option<u64>,
-    ) -> Result<(), WalletError> {
+    pub fn report_link_up(&self, link: u32, mtu_bytes: u16) -> Result<(), WalletError> {
         let (link, mtu_bytes) = (LinkId(link), usize::from(mtu_bytes));
-        if mtu_bytes < MIN_MTU_BYTES || rate_bps == Some(0) {
+        if mtu_bytes < MIN_MTU_BYTES {
             return Err(WalletError::reject(format!(
-                "mtu_bytes is {mtu_bytes} and rate_bps {rate_bps:?}; expected at least {MIN_MTU_BYTES} and 1"
+                "mtu_bytes is {mtu_bytes}; expected at least {MIN_MTU_BYTES}"
             )));
         }
-        self.radio_events.push_event(LinkEvent::LinkUp {
-            link,
-            kind: LinkKind::Radio,
-            mtu_bytes,
-            rate_bps,
-        });
+        self.radio_events.push_event(LinkEvent::LinkUp { link, kind: LinkKind::Radio, mtu_bytes });
         Ok(())
     }
 

@@ -57,8 +57,6 @@ pub enum LinkEventKind {
         kind: LinkKind,
         /// The largest frame payload.
         mtu_bytes: u32,
-        /// The most that a radio link carries, in both directions together.
-        rate_bps: Option<u64>,
     },
     /// The link's end was detected. No further event names this link.
     Down,

@@ -179,13 +179,9 @@ fn links_between_kiosks_use_the_backbone_radio() {
     });
     let mut model = start_model(&scenario);
     let events = collect_events(&mut model, 2000);
-    let build_up = |mtu_bytes, rate_bps| LinkEventKind::Up {
-        kind: LinkKind::Radio,
-        mtu_bytes,
-        rate_bps: Some(rate_bps),
-    };
-    assert_eq!((events[0].time_us, &events[0].kind), (1100 * MS, &build_up(1200, 2_000_000)));
-    assert_eq!((events[2].time_us, &events[2].kind), (2000 * MS, &build_up(512, 125_000)));
+    let build_up = |mtu_bytes| LinkEventKind::Up { kind: LinkKind::Radio, mtu_bytes };
+    assert_eq!((events[0].time_us, &events[0].kind), (1100 * MS, &build_up(1200)));
+    assert_eq!((events[2].time_us, &events[2].kind), (2000 * MS, &build_up(512)));
     for event in [&events[2], &events[0]] {
         send_payload(&mut model, 2000, 0, event.link).unwrap();
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId};
+use meshpay_base::{Address, Instant};
 
 use super::Mesh;
 use crate::CONGESTED_QUEUE_DELAY;
@@ -19,7 +19,4 @@ impl Mesh {
     pub fn is_congested(&self, now: Instant) -> bool {
         self.links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY
     }
-
-    /// Has no effect: rates are measured.
-    pub fn set_link_rate(&mut self, _link: LinkId, _rate_bps: u64) {}
 }

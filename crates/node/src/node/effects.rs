@@ -41,7 +41,13 @@ impl Node {
             }
         }
         while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
+            if let Step::Attempt(SearchSubject::Payment(id), ..) | Step::Part(id, ..) = step {
+                let payment = self.engine.get_payment(store, id).ok().flatten();
+                self.urgency.is_paying_invoice =
+                    payment.is_some_and(|it| it.order.invoice_id.is_some());
+            }
             self.take_step(now, store, step);
+            self.urgency.is_paying_invoice = false;
         }
     }
 

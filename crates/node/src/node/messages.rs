@@ -4,9 +4,9 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind, Now};
-use meshpay_mesh::PathEstimate;
+use meshpay_mesh::{CONGESTED_QUEUE_DELAY, PathEstimate};
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
-use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError, Topic};
+use meshpay_protocol::{LockOffer, Message, NodeKey, Outgoing, Store, StoreError, Topic};
 
 use super::Node;
 use crate::pseudonyms::HiddenSource;
@@ -156,6 +156,7 @@ impl Node {
                 if peer_key == Some(sender) {
                     self.transport.record_urgency(instant, source, &message);
                     self.delayed_acks.handle_received(instant, source, &message);
+                    self.urgency.handle_received(source, &message);
                 }
                 self.record_contact(now.monotonic, sender.to_address());
                 self.call_engine(now, store, |engine, context| {
@@ -175,6 +176,21 @@ impl Node {
         };
         self.counters.rejected_message_count += u64::from(!is_valid);
         Ok(sender)
+    }
+
+    /// Hastens the resume or the deferred list for which the lock of `offer` must wait.
+    pub(super) fn expedite_exchange(&mut self, now: Instant, offer: LockOffer) {
+        if !offer.is_resumed {
+            self.retransmitter.expedite_resume(now, offer.peer);
+        }
+        if self.urgency.handle_offer(offer.hash)
+            && !offer.pending_duration.is_zero()
+            && (3 * self.mesh.get_queue_delay(now, offer.peer) >= CONGESTED_QUEUE_DELAY
+                || self.mesh.is_congested(now))
+            && let Some(topic) = self.urgency.promote_exchange(offer.peer)
+        {
+            self.engine.retransmit(topic);
+        }
     }
 
     /// Whether `peer` is a phone whose channel has no lock and no pending list.
@@ -215,7 +231,9 @@ impl Node {
             self.transport.remember_key(receiver, key);
         }
         self.transport.record_urgency(now, receiver, &outgoing.message);
-        let Some(mut message) = self.transport.pack(now, outgoing, retry_count, spread) else {
+        let (priority, marked) = self.urgency.classify_message(outgoing);
+        let Some(mut message) = self.transport.pack(now, &marked, priority, retry_count, spread)
+        else {
             return;
         };
         message.carry.take_if(|_| is_live_only);

@@ -42,6 +42,7 @@ pub trait Admission {
 #[derive(Clone, Copy, Debug)]
 pub struct LockOffer {
     pub peer: Address,
+    pub hash: crate::terms::SecretHash,
     pub amount: Amount,
     /// Whether this node is the payer.
     pub is_own: bool,

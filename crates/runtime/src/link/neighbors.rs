@@ -197,12 +197,7 @@ impl NeighborTable {
         self.by_session.insert(neighbor.own_session, key);
         self.by_link.insert(id, key);
         let kind = if key.1 { LinkKind::Internet } else { LinkKind::Radio };
-        self.events.push_back(LinkEvent::LinkUp {
-            link: id,
-            kind,
-            mtu_bytes: MTU_BYTES,
-            rate_bps: None,
-        });
+        self.events.push_back(LinkEvent::LinkUp { link: id, kind, mtu_bytes: MTU_BYTES });
         self.log_change(now, key, "link up");
     }
 

@@ -105,8 +105,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         while let Some(event) = self.links.poll_event() {
             event_count += 1;
             self.give_input(match event {
-                LinkEvent::LinkUp { link, kind, mtu_bytes, rate_bps } => {
-                    Input::LinkUp { link, kind, mtu_bytes, rate_bps }
+                LinkEvent::LinkUp { link, kind, mtu_bytes } => {
+                    Input::LinkUp { link, kind, mtu_bytes }
                 }
                 LinkEvent::LinkDown { link } => Input::LinkDown { link },
                 LinkEvent::Drained { link, frame_count } => {

@@ -185,9 +185,8 @@ impl LinkModel<'_> {
         link.usage.open(time_us, settings.rate_bps);
         let Pair { nodes, kind } = link.pair;
         let mtu_bytes = link.get_mtu_bytes(&self.settings);
-        let rate_bps = (kind == LinkKind::Radio).then(|| settings.get_max_rate_bps());
         for node in nodes {
-            let kind = LinkEventKind::Up { kind, mtu_bytes, rate_bps };
+            let kind = LinkEventKind::Up { kind, mtu_bytes };
             self.events.push_back(LinkEvent { time_us, node, link: id, kind });
         }
     }

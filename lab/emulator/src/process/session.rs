@@ -59,9 +59,9 @@ impl Session {
     /// Queues an event of the link model. Returns `false` for a frame that does not fit.
     pub fn push_event(&mut self, LinkId(link): LinkId, kind: LinkEventKind) -> bool {
         let notice = match kind {
-            LinkEventKind::Up { kind, mtu_bytes, rate_bps } => {
+            LinkEventKind::Up { kind, mtu_bytes } => {
                 self.links.push(link);
-                Notice::LinkUp { link, is_radio: kind == LinkKind::Radio, mtu_bytes, rate_bps }
+                Notice::LinkUp { link, is_radio: kind == LinkKind::Radio, mtu_bytes }
             }
             LinkEventKind::Down => {
                 self.links.retain(|other| *other != link);

@@ -239,11 +239,8 @@ impl Process {
     fn apply_input(&mut self, now: Instant, input: Input<Command>) -> anyhow::Result<()> {
         match input {
             Input::PowerOn | Input::PowerLoss(_) => {}
-            Input::Link(link, LinkEventKind::Up { kind, mtu_bytes, rate_bps }) => {
+            Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
                 self.mesh.handle_link_up(now, link, kind, mtu_bytes as usize);
-                if let Some(rate_bps) = rate_bps {
-                    self.mesh.set_link_rate(link, rate_bps);
-                }
             }
             Input::Link(link, LinkEventKind::Down) => self.mesh.handle_link_down(now, link),
             Input::Link(link, LinkEventKind::Frame(bytes)) => {

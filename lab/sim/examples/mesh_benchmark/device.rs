@@ -104,11 +104,8 @@ impl Device for MeshDevice {
         let (now, time_us) = (context.get_now().monotonic, context.get_time_us());
         let earlier_hop_count = mesh.get_statistics().delivered_hop_count;
         match input {
-            Input::Link(link, LinkEventKind::Up { kind, mtu_bytes, rate_bps }) => {
+            Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
                 mesh.handle_link_up(now, link, kind, mtu_bytes as usize);
-                if let Some(rate_bps) = rate_bps {
-                    mesh.set_link_rate(link, rate_bps);
-                }
             }
             Input::Link(link, LinkEventKind::Down) => mesh.handle_link_down(now, link),
             Input::Link(link, LinkEventKind::Frame(bytes)) => mesh.handle_frame(now, link, &bytes),

@@ -132,11 +132,11 @@ impl Machine {
                 self.disk.lose_power(&fault);
                 return Ok(());
             }
-            engine::Input::Link(link, LinkEventKind::Up { kind, mtu_bytes, rate_bps }) => {
+            engine::Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
                 if let (Some(recorder), LinkKind::Radio) = (&mut self.recorder, kind) {
                     recorder.start_recording(link, mtu_bytes as usize);
                 }
-                Input::LinkUp { link, kind, mtu_bytes: mtu_bytes as usize, rate_bps }
+                Input::LinkUp { link, kind, mtu_bytes: mtu_bytes as usize }
             }
             engine::Input::Link(link, LinkEventKind::Down) => {
                 self.report_recordings(context, Some(link));

@@ -37,12 +37,7 @@ impl Recording {
     pub fn into_inputs(self) -> impl Iterator<Item = Input> {
         let link = REPLAY_LINK;
         let frames = self.frames.into_iter().map(move |bytes| Input::Frame { link, bytes });
-        let up = Input::LinkUp {
-            link,
-            kind: LinkKind::Radio,
-            mtu_bytes: self.mtu_bytes,
-            rate_bps: None,
-        };
+        let up = Input::LinkUp { link, kind: LinkKind::Radio, mtu_bytes: self.mtu_bytes };
         [up].into_iter().chain(frames).chain([Input::LinkDown { link }])
     }
 }

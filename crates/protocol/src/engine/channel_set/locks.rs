@@ -39,7 +39,7 @@ impl ChannelSet {
         let time_left = deadline - now.monotonic;
         let wait = context.admission.admit(&LockOffer {
             peer,
-
+            hash: lock.condition.hash,
             amount: lock.amount,
             is_own: lock.get_reference(&channel.identity).is_none(),
             time_left,

@@ -1,0 +1,106 @@
+//! Which updates hold a lock that a person waits for, and so go before those of remote payments.
+//!
+//! A channel has one pending list, so a counter lock may queue behind a remote one that is still on its
+//! way. That list then inherits the priority: it is sent again as urgent, and so is its answer.
+
+use std::borrow::Cow;
+
+use meshpay_base::Address;
+use meshpay_mesh::Priority;
+use meshpay_protocol::state::Operation;
+use meshpay_protocol::{Message, Outgoing, SecretHash, Topic};
+
+use crate::fifo_map::FifoMap;
+
+/// The bit of `LockTiming::urgency_bits` that asks for an urgent answer. The locks' bits follow it.
+const URGENT_ANSWER_BIT: u64 = 1;
+
+/// What is special about the exchange with one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Exchange {
+    Ordinary,
+    /// The last update, which has this topic, was sent as `RemoteLock`.
+    Deferred(Topic),
+    /// The next update is urgent whatever it holds. If this end `is_waiting`, so is its answer.
+    Promoted {
+        is_waiting: bool,
+    },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Urgency {
+    urgent_hashes: FifoMap<SecretHash, (), 1024>,
+    exchanges: FifoMap<Address, Exchange, 1024>,
+    /// Whether the engine is starting an attempt of an invoice's payment, whose lock is urgent.
+    pub is_paying_invoice: bool,
+}
+
+impl Urgency {
+    /// Notes the urgent locks in a `message` from the channel peer `sender`.
+    pub fn handle_received(&mut self, sender: Address, message: &Message) {
+        let Message::Update { update, .. } = message else { return };
+        let bits = update.timing.as_ref().map_or(0, |timing| timing.urgency_bits);
+        if bits & URGENT_ANSWER_BIT != 0 {
+            self.exchanges.insert(sender, Exchange::Promoted { is_waiting: false });
+        }
+        for (lock, index) in update.iter_added_locks().zip(1..u64::BITS) {
+            if bits >> index & 1 != 0 {
+                self.urgent_hashes.insert(lock.condition.hash, ());
+            }
+        }
+    }
+
+    /// Notes that the lock with `hash` is queued, and returns whether it is urgent.
+    pub fn handle_offer(&mut self, hash: SecretHash) -> bool {
+        if self.is_paying_invoice {
+            self.urgent_hashes.insert(hash, ());
+        }
+        self.urgent_hashes.get(&hash).is_some()
+    }
+
+    /// If the last update to `peer` was deferred, makes its repeat urgent and returns its topic.
+    pub fn promote_exchange(&mut self, peer: Address) -> Option<Topic> {
+        let &Exchange::Deferred(topic) = self.exchanges.get(&peer)? else { return None };
+        self.exchanges.insert(peer, Exchange::Promoted { is_waiting: true });
+        Some(topic)
+    }
+
+    /// Returns the class of `outgoing`, and the message with its urgent locks marked.
+    pub fn classify_message<'a>(
+        &mut self,
+        outgoing: &'a Outgoing,
+    ) -> (Priority, Cow<'a, Outgoing>) {
+        let mut marked = Cow::Borrowed(outgoing);
+        let Message::Update { update, .. } = &outgoing.message else {
+            return (Priority::Resolve, marked);
+        };
+        let (is_promoted, mut bits) = match self.exchanges.get(&outgoing.receiver) {
+            Some(Exchange::Promoted { is_waiting: true }) => (true, URGENT_ANSWER_BIT),
+            Some(Exchange::Promoted { is_waiting: false }) => (true, 0),
+            _ => (false, 0),
+        };
+        for (lock, index) in update.iter_added_locks().zip(1..u64::BITS) {
+            bits |= u64::from(self.urgent_hashes.get(&lock.condition.hash).is_some()) << index;
+        }
+        let priorities =
+            update.pending_list.iter().flatten().filter_map(|operation| match operation {
+                Operation::Settle { .. } | Operation::Release { .. } => Some(Priority::Resolve),
+                Operation::Add(_) | Operation::AddFunding(_) if bits == 0 && !is_promoted => {
+                    Some(Priority::RemoteLock)
+                }
+                Operation::Drop { .. } => None,
+                _ => Some(Priority::Lock),
+            });
+        let priority = priorities.min().unwrap_or(Priority::Resolve);
+        let topic = outgoing.topic.filter(|_| priority == Priority::RemoteLock);
+        self.exchanges
+            .insert(outgoing.receiver, topic.map_or(Exchange::Ordinary, Exchange::Deferred));
+        if bits != 0
+            && let Message::Update { update, .. } = &mut marked.to_mut().message
+            && let Some(timing) = &mut update.timing
+        {
+            timing.urgency_bits = bits;
+        }
+        (priority, marked)
+    }
+}
