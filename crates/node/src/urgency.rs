@@ -104,3 +104,81 @@ impl Urgency {
         (priority, marked)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use meshpay_base::Timestamp;
+    use meshpay_protocol::clock::{LockTiming, Ticks};
+    use meshpay_protocol::codec::hash;
+    use meshpay_protocol::message::{Token, Update};
+    use meshpay_protocol::{Amount, Condition, Identity, Lock, Route};
+
+    use super::*;
+
+    const PEER: Address = Address([1; 6]);
+    const TOPIC: Topic = Topic::ChannelQuery(PEER);
+    const COUNTER_HASH: SecretHash = SecretHash([1; 20]);
+    const REMOTE_HASH: SecretHash = SecretHash([2; 20]);
+
+    /// Passes a list that adds locks with `hashes` from `sender` to `receiver`, and returns its class.
+    fn send_locks(sender: &mut Urgency, receiver: &mut Urgency, hashes: &[SecretHash]) -> Priority {
+        let (terms_hash, payee) = (hash("terms", &0), Identity::from_seed(&[0; 32]).key());
+        let operations = hashes.iter().map(|&hash| {
+            Operation::Add(Arc::new(Lock {
+                condition: Condition { hash, terms_hash, payee },
+                amount: Amount(1),
+                deadline: Timestamp(0),
+                route: Route::Clear { hops: Vec::new(), reference: None },
+                payload: Vec::new(),
+            }))
+        });
+        let timing = LockTiming {
+            uptime: Ticks(0),
+            min_receiver_uptime: Ticks(0),
+            times_left: Vec::new(),
+            urgency_bits: 0,
+        };
+        let update = Update {
+            version: 0,
+            last_list: None,
+            pending_list: Some(operations.collect()),
+            signature: None,
+            timing: Some(timing),
+        };
+        let message = Message::Update { echo: Token([0; 8]), update };
+        let outgoing = Outgoing {
+            receiver: PEER,
+            receiver_key: None,
+            locator: Vec::new(),
+            message,
+            topic: Some(TOPIC),
+        };
+        let (priority, marked) = sender.classify_message(&outgoing);
+        receiver.handle_received(PEER, &marked.message);
+        priority
+    }
+
+    #[test]
+    fn relay_learns_which_lock_of_a_list_is_urgent() {
+        let (mut payer, mut relay) = (Urgency::default(), Urgency::default());
+        payer.is_paying_invoice = true;
+        assert!(payer.handle_offer(COUNTER_HASH));
+        assert_eq!(
+            send_locks(&mut payer, &mut relay, &[REMOTE_HASH, COUNTER_HASH]),
+            Priority::Lock
+        );
+        assert_eq!([REMOTE_HASH, COUNTER_HASH].map(|hash| relay.handle_offer(hash)), [false, true]);
+    }
+
+    #[test]
+    fn deferred_list_and_its_answer_inherit_the_priority_once() {
+        let (mut relay, mut peer) = (Urgency::default(), Urgency::default());
+        assert_eq!(send_locks(&mut relay, &mut peer, &[REMOTE_HASH]), Priority::RemoteLock);
+        assert_eq!([(); 2].map(|()| relay.promote_exchange(PEER)), [Some(TOPIC), None]);
+        assert_eq!(send_locks(&mut relay, &mut peer, &[REMOTE_HASH]), Priority::Lock);
+        assert_eq!(send_locks(&mut peer, &mut relay, &[REMOTE_HASH]), Priority::Lock);
+        assert_eq!(send_locks(&mut relay, &mut peer, &[REMOTE_HASH]), Priority::RemoteLock);
+    }
+}

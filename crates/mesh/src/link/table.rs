@@ -322,6 +322,14 @@ impl LinkTable {
         }
     }
 
+    /// Notes the congestion that `packet` has met, and adds that of the way back over link `id`.
+    pub fn record_arrival(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
+        if let Some(slot) = self.find_slot(id) {
+            packet.progress.mark_queue_delay(slot.link.scheduler.queue_delay.get(now));
+        }
+        self.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+    }
+
     /// Whether link `id` and the radios at its ends have time left for optional traffic.
     pub fn is_idle(&self, now: Instant, id: LinkId) -> bool {
         self.find_index(id).is_some_and(|index| {

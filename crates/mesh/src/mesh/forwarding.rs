@@ -25,7 +25,7 @@ impl Mesh {
         if self.is_destination(&packet) || may_relay {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
-            self.links.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+            self.links.record_arrival(now, link, &mut packet);
             if !packet.is_for_store() {
                 self.return_paths.record_packet(now, link, &packet);
             }

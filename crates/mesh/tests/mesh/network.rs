@@ -75,6 +75,11 @@ pub struct Network {
     pub duplicate_rate: f64,
     pub max_jitter: Duration,
     pub mtu_bytes: usize,
+    /// A node whose links together carry only as much as one.
+    pub shared_radio_node: Option<usize>,
+    shared_radio_busy_until: Instant,
+    /// Whether a frame is reported as drained before it is sent, as on UDP.
+    pub is_drained_at_once: bool,
     /// The options of the meshes that are created from now on.
     pub options: MeshOptions,
     pub events: Vec<(Instant, usize, Event)>,
@@ -101,6 +106,9 @@ impl Network {
             duplicate_rate: 0.0,
             max_jitter: Duration::ZERO,
             mtu_bytes: 512,
+            shared_radio_node: None,
+            shared_radio_busy_until: Instant(0),
+            is_drained_at_once: false,
             options: MeshOptions::default(),
             events: Vec::new(),
             uncertified_nodes: Vec::new(),
@@ -284,9 +292,14 @@ impl Network {
             assert!(frame.bytes.len() <= self.mtu_bytes, "a frame exceeds the MTU");
             let duration = BYTE_TIME * (frame.bytes.len() + FRAME_OVERHEAD_BYTES) as u32;
             link.busy_until = link.busy_until.max(self.now) + duration;
+            if self.shared_radio_node.is_some_and(|node| link.ends.contains(&node)) {
+                link.busy_until = self.shared_radio_busy_until.max(self.now) + duration;
+                self.shared_radio_busy_until = link.busy_until;
+            }
             link.frames.push((link.busy_until, node, frame.payment_byte_count));
             self.scheduled_count += 3;
-            self.schedule.insert((link.busy_until, self.scheduled_count), (node, index, None));
+            let drained_at = if self.is_drained_at_once { self.now } else { link.busy_until };
+            self.schedule.insert((drained_at, self.scheduled_count), (node, index, None));
             if !link.is_silent && !self.rng.random_bool(self.loss_rate) {
                 let is_duplicated =
                     self.duplicate_rate > 0.0 && self.rng.random_bool(self.duplicate_rate);

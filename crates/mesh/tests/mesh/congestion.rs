@@ -1,0 +1,107 @@
+//! Overloaded links and radios.
+
+use std::time::Duration;
+
+use meshpay_mesh::{CONGESTED_QUEUE_DELAY, Event, Message, PathEstimate, Priority};
+
+use crate::network::{Network, create_carried_message, create_message, get_address};
+
+/// For `duration_ms`, each first node of `pairs` offers the second 40 kB/s, which no link carries.
+fn flood_pairs(network: &mut Network, pairs: &[[usize; 2]], priority: Priority, duration_ms: u64) {
+    for _ in 0..duration_ms / 10 {
+        for &[source, destination] in pairs {
+            network.send(source, Message { priority, ..create_message(destination, &[0; 400]) });
+        }
+        network.run_for_ms(10);
+    }
+}
+
+fn build_line(kinds: &str) -> Network {
+    let mut network = Network::new(kinds);
+    network.connect_path(&Vec::from_iter(0..kinds.len()));
+    network.run_for_ms(10_000);
+    network
+}
+
+/// 8 kB take 0.3 s of the radio, and nine times as long if its links take equal turns.
+#[test]
+fn neighbors_get_most_of_a_radio_that_transit_traffic_fills() {
+    let mut network = Network::new("KPPPPPPPPP");
+    network.shared_radio_node = Some(0);
+    (1..10).for_each(|phone| _ = network.connect(0, phone));
+    network.run_for_ms(10_000);
+    let pairs = Vec::from_iter((2..10).map(|phone| [phone, phone ^ 1]));
+    flood_pairs(&mut network, &pairs, Priority::Resolve, 5000);
+    for (round, [source, destination]) in (1..).zip([[0, 1], [1, 0]].repeat(3)) {
+        let (payload, sent_at) = ([round; 8000], network.now);
+        network.send(source, create_message(destination, &payload));
+        flood_pairs(&mut network, &pairs, Priority::Resolve, 5000);
+        let delay = network.find_delivery(destination, &payload).unwrap() - sent_at;
+        assert!(delay < Duration::from_millis(1200), "{delay:?} in round {round}");
+    }
+}
+
+#[test]
+fn round_trips_pace_a_radio_whose_driver_hides_its_queue() {
+    let mut network = Network::new("KPPPPPPPPP");
+    (network.shared_radio_node, network.is_drained_at_once) = (Some(0), true);
+    (1..10).for_each(|phone| _ = network.connect(0, phone));
+    network.run_for_ms(10_000);
+    let pairs = Vec::from_iter((2..10).map(|phone| [phone, phone ^ 1]));
+    flood_pairs(&mut network, &pairs, Priority::Resolve, 10_000);
+    let delays = (1..=20).map(|round| {
+        let (payload, sent_at) = ([round; 100], network.now);
+        network.send(1, create_message(0, &payload));
+        flood_pairs(&mut network, &pairs, Priority::Resolve, 3000);
+        network.find_delivery(0, &payload).unwrap() - sent_at
+    });
+    let mean_delay = delays.sum::<Duration>() / 20;
+    assert!(mean_delay < Duration::from_millis(600), "{mean_delay:?}");
+}
+
+#[test]
+fn congestion_reaches_the_source_and_is_no_missing_route() {
+    let mut network = build_line("PKKP");
+    flood_pairs(&mut network, &[[0, 3], [1, 3]], Priority::RemoteLock, 10_000);
+    network.send(0, create_carried_message(3, b"lock"));
+    assert!(network.is_delivered(3, 0, 500));
+    assert!(network.find_delivery(3, b"lock").is_some());
+    let (source, now, destination) = (&network.meshes[0], network.now, get_address(3));
+    assert!(source.get_statistics().queue_drop_count > 0);
+    assert!(source.get_queue_delay(now, destination) >= CONGESTED_QUEUE_DELAY);
+    assert!(matches!(source.estimate_path(now, destination, None), PathEstimate::Live { .. }));
+    assert!(!network.events.iter().any(|event| matches!(event.2, Event::Undeliverable { .. })));
+    assert!(network.meshes.iter().all(|mesh| mesh.get_statistics().replica_count == 0));
+    assert!(network.meshes[3].is_congested(now));
+    network.run_for_ms(15_000);
+    assert_eq!(network.meshes[0].get_queue_delay(network.now, destination), Duration::ZERO);
+    assert!(!network.meshes[3].is_congested(network.now));
+}
+
+#[test]
+fn background_traffic_leaves_a_third_of_a_link_idle() {
+    let delivery_counts = [Priority::Background, Priority::Discovery].map(|priority| {
+        let mut network = build_line("PP");
+        flood_pairs(&mut network, &[[0, 1]], priority, 20_000);
+        network.iter_deliveries(1).count()
+    });
+    let percent = 100 * delivery_counts[0] / delivery_counts[1];
+    assert!((50..70).contains(&percent), "{delivery_counts:?}");
+}
+
+/// Without duplicates, each loss costs a timeout of about 40 ms.
+#[test]
+fn duplicates_hide_most_of_the_delay_of_losses() {
+    let [lossless, lossy] = [0.0, 0.08].map(|loss_rate| {
+        let mut network = build_line("KKKKKKKKKKK");
+        network.loss_rate = loss_rate;
+        let mut delays = Vec::from_iter((0..=200).map(|round| {
+            let (payload, sent_at) = ([round; 50], network.now);
+            network.send(0, create_message(10, &payload));
+            network.run_for_ms(3000);
+            network.find_delivery(10, &payload).unwrap() - sent_at
+        }));
+        *delays.select_nth_unstable(150).1
+    });
+    assert!(lossy < lossless + Duration::from_millis(20), "{lossy:?} against {lossless:?}");
+}
