@@ -1,8 +1,9 @@
-//! Bursts that fill every lock slot, on short contacts and on slow links.
+//! Bursts that fill every lock slot or the radio, on short contacts and on slow links.
 
 use std::fmt::Write;
 use std::process::Command;
 
+use meshpay_scenario::{GeneratorOptions, Method, Preset, SECOND_US, generate_scenario};
 use tempfile::TempDir;
 
 const DURATION_S: usize = 300;
@@ -42,11 +43,15 @@ fn simulate_scenario(files: impl IntoIterator<Item = (&'static str, String)>) ->
     for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
     }
+    run_simulator(&directory);
+    directory
+}
+
+fn run_simulator(directory: &TempDir) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
-    command.current_dir(&directory).env("XDG_CACHE_HOME", directory.path());
+    command.current_dir(directory).env("XDG_CACHE_HOME", directory.path());
     let output = command.args(["sim", ".", "--out", "out"]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
-    directory
 }
 
 /// The link needs minutes for the burst's messages, which the checker must not call a violation.
@@ -66,4 +71,34 @@ fn full_channels_resume_over_short_contacts() {
     let rows = results.unwrap().into_records();
     let statuses = rows.skip(BURST_PAYMENT_COUNT).map(|row| row.unwrap()[1].to_owned());
     assert_eq!(Vec::from_iter(statuses), ["saved"; 2], "the payments after the burst");
+}
+
+/// Without congestion control, the share from the burst on is half of that before it.
+#[test]
+fn counter_payments_survive_a_burst_of_remote_ones() {
+    let options = GeneratorOptions {
+        node_count: Some(420),
+        duration_s: Some(480.0),
+        payments_per_hour: Some(3000.0),
+        ..GeneratorOptions::new(Preset::Payday, 1)
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    scenario.settings.link.rate_bps = 40_000;
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    run_simulator(&directory);
+    let mut results = csv::Reader::from_path(directory.path().join("out/results.csv")).unwrap();
+    let column = results.headers().unwrap().iter().position(|name| name == "on_time").unwrap();
+    let mut counts = [(0.0, 0.0); 2];
+    for (payment, row) in scenario.payments.iter().zip(results.records()) {
+        if payment.method == Method::Invoice {
+            let (on_time_count, offered_count) =
+                &mut counts[usize::from(payment.time_us >= 240 * SECOND_US)];
+            *on_time_count += f64::from(&row.unwrap()[column] == "true");
+            *offered_count += 1.0;
+        }
+    }
+    let [before, after] =
+        counts.map(|(on_time_count, offered_count)| on_time_count / offered_count);
+    assert!(before >= 0.65 && after >= 0.75 * before, "{counts:?}");
 }

@@ -181,7 +181,7 @@ impl Link {
             && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY / 4
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
         if (self.has_data() || may_duplicate)
-            && self.pacer.has_data_credit(self.receiver.pending_ack.is_some(), radio)
+            && self.pacer.has_data_credit(tier, self.receiver.pending_ack.is_some(), radio)
             && self.pacer.find_pause_end(now, tier).is_none()
             && let Some(frame) = self.poll_data_frame(now, link, may_duplicate)
         {

@@ -122,7 +122,12 @@ impl Pacer {
     /// Whether the driver's queue has room for a data frame. The last slot is reserved, so that a
     /// backlog in this direction cannot hold up the acknowledgements for the other. Data may share
     /// it with one if others are queued, or a stream of acknowledgements would keep all data out.
-    pub fn has_data_credit(&self, has_pending_ack: bool, radio: &RadioEstimator) -> bool {
+    pub fn has_data_credit(
+        &self,
+        tier: Tier,
+        has_pending_ack: bool,
+        radio: &RadioEstimator,
+    ) -> bool {
         let data_frames = self.frames.iter().filter(|frame| frame.sequence.is_some());
         let byte_count = data_frames.clone().map(|frame| frame.byte_count).sum();
         let has_slot = match LINK_QUEUE_FRAME_COUNT.saturating_sub(self.frames.len()) {
@@ -130,7 +135,10 @@ impl Pacer {
             1 => has_pending_ack && data_frames.count() < self.frames.len(),
             _ => true,
         };
-        has_slot && radio.compute_airtime(byte_count) < MAX_QUEUED_AIRTIME
+        let is_contended = tier != Tier::Direct && self.driver_delay > BULK_TARGET_DELAY;
+        has_slot
+            && (byte_count == 0
+                || !is_contended && radio.compute_airtime(byte_count) < MAX_QUEUED_AIRTIME)
     }
 
     /// When the link next has time to spare for optional traffic, if that is after `now`.

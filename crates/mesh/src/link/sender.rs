@@ -62,6 +62,8 @@ pub(crate) struct Sender {
     pub busy_at: Instant,
     /// When the latest acknowledged frame left. An earlier one's acknowledgement is not merely queued.
     acknowledged_sent_at: Instant,
+    /// When the oldest frame was last acknowledged.
+    advanced_at: Instant,
 }
 
 impl Sender {
@@ -182,7 +184,10 @@ impl Sender {
         for (index, frame) in self.window.iter_mut().enumerate() {
             let is_received = index < read_count || selective_bits >> index & 1 != 0;
             if is_received && frame.state != State::Acknowledged {
-                if let State::InFlight(sent_at) = frame.state {
+                // The answer to a first transmission says nothing about those before its repeat.
+                if let State::InFlight(sent_at) = frame.state
+                    && (frame.transmission_count == 1 || !acknowledgement.is_rtt_sample)
+                {
                     self.acknowledged_sent_at = self.acknowledged_sent_at.max(sent_at);
                 }
                 frame.state = State::Acknowledged;
@@ -203,7 +208,7 @@ impl Sender {
             if self.is_stalled {
                 self.discard_samples();
             }
-            self.base_sequence = acknowledgement.next_sequence;
+            (self.base_sequence, self.advanced_at) = (acknowledgement.next_sequence, now);
             (self.is_established, self.is_stalled) = (true, false);
         }
         // The neighbor reads every frame that is next in order, so it cannot hold this one.
@@ -213,25 +218,19 @@ impl Sender {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let frames = self.window.iter().take(self.get_eligible_count());
-        let sent_times = frames.filter_map(|frame| match frame.state {
-            State::InFlight(sent_at) => Some(sent_at),
-            _ => None,
-        });
-        sent_times.min().map(self.get_deadline_function())
+        let count = self.window.len().min(self.get_eligible_count());
+        (0..count).filter_map(|index| self.find_deadline(index)).min()
     }
 
     /// Marks overdue frames for retransmission, and stalls the link after `timeout_limit` timeouts.
     pub fn handle_timeout(&mut self, now: Instant, timeout_limit: u8) {
         self.discard_paused_samples(now);
-        let compute_deadline = self.get_deadline_function();
-        let oldest_index =
-            usize::from(self.window.front().is_some_and(|frame| frame.state == State::Suspended));
-        for (index, frame) in self.window.iter_mut().enumerate() {
-            if !matches!(frame.state, State::InFlight(sent_at) if compute_deadline(sent_at) <= now)
-            {
+        let oldest_index = self.get_oldest_index();
+        for index in (0..self.window.len()).rev() {
+            if self.find_deadline(index).is_none_or(|deadline| deadline > now) {
                 continue;
             }
+            let frame = &mut self.window[index];
             frame.state = State::Due;
             if index == oldest_index {
                 self.timeout_count = self.timeout_count.saturating_add(1);
@@ -265,17 +264,25 @@ impl Sender {
         if self.is_stalled { 1 } else { WINDOW_FRAME_COUNT }
     }
 
-    /// Maps the time at which a frame left to its deadline. Both directions share the link, so the
-    /// acknowledgement may wait for the frames of both drivers' queues.
-    fn get_deadline_function(&self) -> impl Fn(Instant) -> Instant + use<> {
-        let max_wait = self.frame_airtime * (2 * LINK_QUEUE_FRAME_COUNT) as u32;
-        let (busy_at, timeout) = (self.busy_at, self.get_timeout());
-        let frame_end = busy_at + self.frame_airtime * 5 / 4;
-        let acknowledged_sent_at = self.acknowledged_sent_at;
-        move |sent_at| match sent_at + timeout {
-            deadline if sent_at < acknowledged_sent_at => deadline,
-            deadline => frame_end.clamp(deadline, deadline + max_wait),
+    /// The index of the oldest frame that is being timed.
+    fn get_oldest_index(&self) -> usize {
+        self.window.front().is_some_and(|frame| frame.state == State::Suspended).into()
+    }
+
+    /// When the frame at `index` is sent again. Unless a later frame has arrived, it may only be
+    /// queued, so only the oldest times out. Both directions share the link, so its acknowledgement
+    /// may wait for the frames of both drivers' queues.
+    fn find_deadline(&self, index: usize) -> Option<Instant> {
+        let State::InFlight(sent_at) = self.window[index].state else { return None };
+        let has_later_arrival =
+            || self.window.range(index..).any(|frame| frame.state == State::Acknowledged);
+        if sent_at < self.acknowledged_sent_at || has_later_arrival() {
+            return Some(sent_at + self.get_timeout());
         }
+        let deadline = sent_at.max(self.advanced_at) + self.get_timeout();
+        let max_wait = self.frame_airtime * (2 * LINK_QUEUE_FRAME_COUNT) as u32;
+        let frame_end = self.busy_at + self.frame_airtime * 5 / 4;
+        (index == self.get_oldest_index()).then(|| frame_end.clamp(deadline, deadline + max_wait))
     }
 
     fn get_timeout(&self) -> Duration {

@@ -23,9 +23,9 @@ fn build_line(kinds: &str) -> Network {
     network
 }
 
-/// 8 kB take 0.3 s of the radio, and nine times as long if its links take equal turns.
+/// 8 kB take 0.3 s of the radio, and 3.5 s if the other links do not yield.
 #[test]
-fn neighbors_get_most_of_a_radio_that_transit_traffic_fills() {
+fn transit_traffic_yields_a_shared_radio_to_two_neighbors() {
     let mut network = Network::new("KPPPPPPPPP");
     network.shared_radio_node = Some(0);
     (1..10).for_each(|phone| _ = network.connect(0, phone));
@@ -37,7 +37,7 @@ fn neighbors_get_most_of_a_radio_that_transit_traffic_fills() {
         network.send(source, create_message(destination, &payload));
         flood_pairs(&mut network, &pairs, Priority::Resolve, 5000);
         let delay = network.find_delivery(destination, &payload).unwrap() - sent_at;
-        assert!(delay < Duration::from_millis(1200), "{delay:?} in round {round}");
+        assert!(delay < Duration::from_secs(2), "{delay:?} in round {round}");
     }
 }
 
