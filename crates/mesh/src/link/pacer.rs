@@ -54,7 +54,9 @@ pub(super) struct Pacer {
     frames: VecDeque<QueuedFrame>,
     /// The bytes that the link has sent and received. It wraps.
     carried_byte_count: usize,
-    /// How long the last frame waited in the driver while the link carried nothing.
+    /// How long the last frames waited in the driver while the link carried nothing.
+    recent_delays: [Duration; 3],
+    /// The least of those, so that one burst on all links of a radio is no contention.
     driver_delay: Duration,
     /// The queueing delay beyond the driver, which is all that a UDP socket shows.
     pub path_delay: Duration,
@@ -86,7 +88,9 @@ impl Pacer {
         self.count_bytes(now, frame.byte_count, radio);
         let byte_count = self.carried_byte_count.wrapping_sub(frame.earlier_byte_count);
         let delay = elapsed.saturating_sub(radio.compute_airtime(byte_count));
-        self.driver_delay = delay.saturating_sub(radio.get_max_access_delay());
+        self.recent_delays.rotate_right(1);
+        self.recent_delays[0] = delay.saturating_sub(radio.get_max_access_delay());
+        self.driver_delay = self.recent_delays.into_iter().min().unwrap_or_default();
         if frame.follows_idle {
             radio.add_access_sample(delay);
         }

@@ -230,10 +230,13 @@ impl Sender {
             if self.find_deadline(index).is_none_or(|deadline| deadline > now) {
                 continue;
             }
+            // The timeout of a frame that others have overtaken shows a loss, not a silence.
+            let is_overtaken = self.has_later_arrival(index);
             let frame = &mut self.window[index];
             frame.state = State::Due;
             if index == oldest_index {
-                self.timeout_count = self.timeout_count.saturating_add(1);
+                self.timeout_count =
+                    self.timeout_count.saturating_add((!is_overtaken || self.is_stalled).into());
                 self.is_stalled |= self.timeout_count >= timeout_limit
                     || frame.transmission_count >= MAX_TRANSMISSION_COUNT;
             }
@@ -269,14 +272,16 @@ impl Sender {
         self.window.front().is_some_and(|frame| frame.state == State::Suspended).into()
     }
 
+    fn has_later_arrival(&self, index: usize) -> bool {
+        self.window.range(index..).any(|frame| frame.state == State::Acknowledged)
+    }
+
     /// When the frame at `index` is sent again. Unless a later frame has arrived, it may only be
     /// queued, so only the oldest times out. Both directions share the link, so its acknowledgement
     /// may wait for the frames of both drivers' queues.
     fn find_deadline(&self, index: usize) -> Option<Instant> {
         let State::InFlight(sent_at) = self.window[index].state else { return None };
-        let has_later_arrival =
-            || self.window.range(index..).any(|frame| frame.state == State::Acknowledged);
-        if sent_at < self.acknowledged_sent_at || has_later_arrival() {
+        if sent_at < self.acknowledged_sent_at || self.has_later_arrival(index) {
             return Some(sent_at + self.get_timeout());
         }
         let deadline = sent_at.max(self.advanced_at) + self.get_timeout();
