@@ -86,7 +86,7 @@ impl Link {
         radio: &mut RadioEstimator,
         output: &mut Vec<Received>,
     ) -> Result<(), SessionError> {
-        self.pacer.count_bytes(now, bytes.len(), radio);
+        self.pacer.count_bytes(bytes.len());
         let checked = crate::wire::check_length(bytes.len(), MAX_MTU_BYTES);
         let decoded: Result<_, WireError> = checked.and_then(|()| FrameHeader::decode(bytes));
         let (header, records) = match decoded {
@@ -96,6 +96,7 @@ impl Link {
                 return Ok(());
             }
         };
+        self.pacer.count_load(now, records, radio);
         let is_first_frame = self.neighbor_session.is_none();
         match (self.neighbor_session, header.session) {
             // The frame may belong to a session that ended before this link began.
@@ -183,7 +184,7 @@ impl Link {
         if (self.has_data() || may_duplicate)
             && self.pacer.has_data_credit(tier, self.receiver.pending_ack.is_some(), radio)
             && self.pacer.find_pause_end(now, tier).is_none()
-            && let Some(frame) = self.poll_data_frame(now, link, may_duplicate)
+            && let Some(frame) = self.poll_data_frame(now, link, may_duplicate, radio)
         {
             return Some(frame);
         }
@@ -200,6 +201,7 @@ impl Link {
         now: Instant,
         link: LinkId,
         may_duplicate: bool,
+        radio: &RadioEstimator,
     ) -> Option<Frame> {
         let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk(now));
         let is_established = self.sender.is_established;
@@ -238,6 +240,7 @@ impl Link {
             self.max_resolve_wait_frame_count =
                 wait_counts.fold(self.max_resolve_wait_frame_count, u32::max);
         }
+        self.pacer.count_load(now, &body.records, radio);
         self.pacer.push(now, bytes.len(), header.sequence, body.is_bulk);
         let payment_byte_count = match body.payment_byte_count {
             0 => 0,

@@ -10,6 +10,8 @@ use std::time::Duration;
 use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT};
 
 use super::estimator::RadioEstimator;
+use crate::Priority;
+use crate::wire::frame::{RECORD_HEADER_BYTES, Record, Stream};
 
 /// A driver that drops a frame instead of queueing it never returns its credit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -85,7 +87,7 @@ impl Pacer {
         let frame = self.frames.pop_front()?;
         let elapsed = now - frame.queued_at;
         radio.add_airtime_sample(elapsed, frame.byte_count);
-        self.count_bytes(now, frame.byte_count, radio);
+        self.count_bytes(frame.byte_count);
         let byte_count = self.carried_byte_count.wrapping_sub(frame.earlier_byte_count);
         let delay = elapsed.saturating_sub(radio.compute_airtime(byte_count));
         self.recent_delays.rotate_right(1);
@@ -104,10 +106,19 @@ impl Pacer {
     }
 
     /// Counts a frame of either direction, since both share the link's rate.
-    pub fn count_bytes(&mut self, now: Instant, byte_count: usize, radio: &RadioEstimator) {
+    pub fn count_bytes(&mut self, byte_count: usize) {
+        self.carried_byte_count = self.carried_byte_count.wrapping_add(byte_count);
+    }
+
+    /// Counts the `records` of a frame of either direction toward the utilization. Replicas yield to
+    /// searches, so they do not count.
+    pub fn count_load(&mut self, now: Instant, mut records: &[u8], radio: &RadioEstimator) {
+        let byte_count = std::iter::from_fn(|| Record::decode(&mut records).ok())
+            .filter(|record| record.stream != Stream::Packets(Priority::Replica))
+            .map(|record| RECORD_HEADER_BYTES + record.bytes.len())
+            .sum();
         let virtual_time = radio.compute_airtime(byte_count) * 100 / SPARE_UTILIZATION_PERCENT;
         self.virtual_idle_at = (self.virtual_idle_at.max(now) + virtual_time).min(now + MAX_PAUSE);
-        self.carried_byte_count = self.carried_byte_count.wrapping_add(byte_count);
     }
 
     /// Forgets the sequence numbers of a session that has ended.
