@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times many reservations that open, and then close, at once at one vendor behind one relay.
+"""Times many reservations that open, and after a payment each close, at once at one vendor behind one relay.
 
 Usage: reservation_burst.py MESHPAY_BINARY FUNDER_COUNT RESERVATION_COUNT...
 
@@ -80,6 +80,9 @@ def measure_burst(binary, funder_count, reservation_count, stack):
         lists = pool.map(lambda home: call_api(home, "reservations"), funders)
         return collections.Counter(it["phase"] for reservations in lists for it in reservations)
 
+    def pay_vendor(home):
+        call_api(home, "payments", {**request, "amount_cents": 60, "id": random.randbytes(16).hex(), "wait": "final"})
+
     start_process("ledger", "serve", "--data-dir", "ledger", "--listen", f"{ip}:7400")
     wait_until(lambda: run_command("ledger", "audit", *ledger, check=False).returncode == 0)
     funders = [f"funder{index}" for index in range(funder_count)]
@@ -96,6 +99,7 @@ def measure_burst(binary, funder_count, reservation_count, stack):
     open_s, open_count = time.monotonic() - start_time, count_phases()["open"]
     print(f"{open_count} of {reservation_count} open in {open_s:.2f} s; ", end="", flush=True)
 
+    list(pool.map(pay_vendor, owners))
     _, start_time = send_burst((home, f"reservations/{it['id']}/close", {}) for home, it in zip(owners, answers))
     wait_until(lambda: set(count_phases()) <= {"failed"})
     print(f"all closed in {time.monotonic() - start_time:.2f} s")

@@ -211,7 +211,8 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
             ));
         }
     }
-    lines.extend(payment.reservation_id.map(|id| format_field("Reservation", id)));
+    let reservation_ids = payment.parts.iter().filter_map(|part| part.reservation_id);
+    lines.extend(reservation_ids.map(|id| format_field("Reservation", id)));
     lines.extend(payment.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
     lines.extend(payment.failure.iter().flat_map(describe_failure));
     lines

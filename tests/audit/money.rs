@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meshpay_runtime::model::{Channel, ChannelPhase, Event, Payment};
+use meshpay_runtime::model::{Channel, ChannelPhase, Event, Payment, PaymentPart};
 
 use crate::checks::{Check, Findings};
 use crate::network::{DEPOSIT_CENTS, FEE_RATE_PPM, NODE_COUNT, get_base_fee_cents, list_peers};
@@ -48,11 +48,11 @@ fn compute_fee_cents(relay: usize, outgoing_cents: u64) -> u64 {
     get_base_fee_cents(relay) + outgoing_cents * FEE_RATE_PPM / 1_000_000
 }
 
-/// Returns each node of the path of `view`, from the payee backwards, with the amount of its
+/// Returns each node of the path of `part`, from the payee backwards, with the amount of its
 /// incoming lock if the payee's is `amount_cents`.
-fn list_locks(record: &Record, view: &Payment, amount_cents: u64) -> Vec<(usize, u64)> {
+fn list_locks(record: &Record, part: &PaymentPart, amount_cents: u64) -> Vec<(usize, u64)> {
     let mut locks: Vec<(usize, u64)> = Vec::new();
-    for address in view.path.iter().rev() {
+    for address in part.path.iter().rev() {
         let node = record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
         let add_fee = |&(_, cents): &(usize, u64)| cents + compute_fee_cents(node, cents);
         locks.push((node, locks.last().map_or(amount_cents, add_fee)));
@@ -60,23 +60,23 @@ fn list_locks(record: &Record, view: &Payment, amount_cents: u64) -> Vec<(usize,
     locks
 }
 
-/// Saved payments that share their locks: one payment along a route, or all on one reservation.
+/// Parts of saved payments that share their locks: one along a route, or all on one reservation.
 struct Transfer<'a> {
     payer: usize,
     /// The amount of the last lock.
     capacity_cents: u64,
-    views: Vec<&'a Payment>,
+    parts: Vec<&'a PaymentPart>,
 }
 
 impl Transfer<'_> {
     fn sum_amounts(&self) -> u64 {
-        self.views.iter().map(|view| view.amount_cents).sum()
+        self.parts.iter().map(|part| part.amount_cents).sum()
     }
 
     /// Returns each relay with its fee. A lock pays the share of its amount that has been spent,
     /// rounded down.
     fn list_relay_fees(&self, record: &Record) -> Vec<(usize, u64)> {
-        let locks = list_locks(record, self.views[0], self.capacity_cents);
+        let locks = list_locks(record, self.parts[0], self.capacity_cents);
         let compute_payout = |cents| cents * self.sum_amounts() / self.capacity_cents;
         let hops = locks.iter().zip(&locks[1..]);
         hops.map(|(&(_, outgoing), &(relay, incoming))| {
@@ -103,22 +103,28 @@ fn list_transfers<'a>(
         };
         let is_capped = view.fee_cents.is_some() && view.fee_cents <= order.request.max_fee_cents;
         findings.require(Check::Fee, is_capped, || format!("{view:?} for {:?}", order.request));
-        let name = view.reservation_id.map_or(id.to_string(), |id| id.to_string());
-        let reservation = record.reservations.get(&name);
-        findings.require(
-            Check::Reservation,
-            reservation.is_some() == view.reservation_id.is_some(),
-            || format!("no end listed the reservation of {view:?}"),
-        );
-        let capacity_cents = reservation.map_or(view.amount_cents, |it| it.amount_cents);
-        let transfer = Transfer { payer: order.payer, capacity_cents, views: Vec::new() };
-        transfers.entry(name).or_insert(transfer).views.push(view);
+        let amount_cents: u64 = view.parts.iter().map(|part| part.amount_cents).sum();
+        let fee_cents = view.parts.iter().map(|part| part.fee_cents).sum();
+        let is_sum = (amount_cents, Some(fee_cents)) == (view.amount_cents, view.fee_cents);
+        findings.require(Check::Fee, is_sum, || format!("the parts do not add up to {view:?}"));
+        for (index, part) in view.parts.iter().enumerate() {
+            let name = part.reservation_id.map_or(format!("{id}/{index}"), |id| id.to_string());
+            let reservation = record.reservations.get(&name);
+            findings.require(
+                Check::Reservation,
+                reservation.is_some() == part.reservation_id.is_some(),
+                || format!("no end listed a reservation of {view:?}"),
+            );
+            let capacity_cents = reservation.map_or(part.amount_cents, |it| it.amount_cents);
+            let transfer = Transfer { payer: order.payer, capacity_cents, parts: Vec::new() };
+            transfers.entry(name).or_insert(transfer).parts.push(part);
+        }
     }
     (transfers, unknown_orders)
 }
 
 /// Computes each node's account from the saved payments alone. The result is exact, except for the
-/// fees of payments whose path is unknown, and for which relays earned those of a split payment.
+/// fees of payments whose path is unknown.
 fn check_conservation(
     record: &Record,
     views: &HashMap<PaymentId, Vec<&Payment>>,
@@ -144,20 +150,13 @@ fn check_conservation(
         }
     }
     for transfer in transfers.values() {
-        // A split payment shows its whole fee, but the path of only one part.
-        if transfer.views[0].part_count > 1 {
-            let fee_cents = transfer.views[0].fee_cents.unwrap_or(0) as i64;
-            expected[transfer.payer] -= fee_cents;
-            iter_relays().for_each(|relay| slacks[relay][1] += fee_cents);
-            continue;
-        }
         let fees = transfer.list_relay_fees(record);
         let fee_cents: u64 = fees.iter().map(|&(_, cents)| cents).sum();
-        let shown_cents: u64 = transfer.views.iter().filter_map(|view| view.fee_cents).sum();
+        let shown_cents: u64 = transfer.parts.iter().map(|part| part.fee_cents).sum();
         let unknown_count = unknown_orders.iter().filter(|it| it.payer == transfer.payer).count();
-        let tolerance = if transfer.views[0].reservation_id.is_some() { unknown_count } else { 0 };
+        let tolerance = if transfer.parts[0].reservation_id.is_some() { unknown_count } else { 0 };
         findings.require(Check::Fee, shown_cents.abs_diff(fee_cents) <= tolerance as u64, || {
-            format!("fees of {shown_cents} cents; expected {fees:?} for {:?}", transfer.views)
+            format!("fees of {shown_cents} cents; expected {fees:?} for {:?}", transfer.parts)
         });
         expected[transfer.payer] -= fee_cents as i64;
         fees.iter().for_each(|&(relay, cents)| expected[relay] += cents as i64);

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::browser::Browser;
 use crate::network::{DEPOSIT_CENTS, Network, Node, get_text};
-use crate::process::{Process, wait_until};
+use crate::process::{Process, assert_contains, wait_until};
 use crate::reservations::{VENDOR, start_town};
 
 const CUSTOMER: usize = 0;
@@ -106,6 +106,7 @@ fn top_up_adds_to_what_one_payment_can_use_with_every_relay_off() {
     let payment = network.pay_invoice(CUSTOMER, VENDOR, "40.00");
     // All of the first reservation's fee of 6 cents, and two thirds of the second one's.
     assert_eq!([&quote["fee_cents"], &payment["fee_cents"]], [10; 2]);
+    assert_eq!([0, 1].map(|index| &payment["parts"][index]["amount_cents"]), [3000, 1000]);
     start_relays(&mut network);
     wait_for_gain(&network.nodes[VENDOR], 4000);
 }
@@ -230,6 +231,7 @@ fn two_old_disks_make_no_sale_on_a_closed_reservation() {
         [&payment["status"], &get_status(&network.nodes[VENDOR], &invoice)],
         ["failed", "open"]
     );
+    assert_contains(&get_text(&payment["failure"]["message"]), "reached the payee in time");
 }
 
 #[test]

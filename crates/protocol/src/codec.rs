@@ -70,6 +70,12 @@ pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Resul
     }
 }
 
+/// As [`decode_versioned`], for a stored record. The encodings of format version 3 extend those of
+/// version 2, so a record of either decodes to the current type.
+pub fn decode_stored<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_versioned(if bytes.first() == Some(&2) { 2 } else { version }, bytes)
+}
+
 /// Hashes `value` in `domain`: SHA-256 over `meshpay/1/`, `domain`, a zero byte and the encoding.
 pub fn hash<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
     let hasher = Sha256::new().chain_update("meshpay/1/").chain_update(domain).chain_update([0]);

@@ -9,6 +9,7 @@ pub mod codec;
 mod credential;
 mod engine;
 pub mod envelope;
+mod extended;
 mod failure;
 pub mod funding;
 mod keys;
@@ -43,7 +44,7 @@ pub use message::Message;
 pub use onion::RouteHop;
 pub use records::{
     Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceLinks, InvoiceRecord,
-    InvoiceState, InvoiceStatus, Order, Path, Payment, PaymentStatus,
+    InvoiceState, InvoiceStatus, Order, Path, Payment, PaymentPart, PaymentStatus,
 };
 pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,

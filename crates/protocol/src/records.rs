@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::engine::UnpaidWitness;
+use crate::extended::Extended;
 pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
@@ -34,15 +35,70 @@ pub struct Payment {
 
 /// The route of an attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PathEncoding", into = "PathEncoding")]
 pub struct Path {
     /// From the first hop to the payee.
     pub nodes: Vec<Address>,
     /// What the payer pays on top of the amount, for all parts together.
     pub fee: Amount,
-    /// Above 1 if the payment is split. `nodes` is then the route of the largest part.
+    /// Above 1 if the payment is split, or draws on several reservations. `nodes` and `reservation` are
+    /// then those of the largest part.
     pub part_count: u8,
     /// Present if a voucher paid. `nodes` is then the route of the reservation's funding lock.
     pub reservation: Option<ReservationId>,
+    /// Every part, if there are several. Format version 2 did not keep them.
+    pub parts: Vec<PaymentPart>,
+}
+
+/// What one route or one reservation contributes to a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PaymentPart {
+    /// What the payee receives.
+    pub amount: Amount,
+    pub fee: Amount,
+    pub nodes: Vec<Address>,
+    pub reservation: Option<ReservationId>,
+}
+
+impl Path {
+    /// This route as a part of `amount` that costs `fee`.
+    pub fn to_part(&self, amount: Amount, fee: Amount) -> PaymentPart {
+        PaymentPart { amount, fee, nodes: self.nodes.clone(), reservation: self.reservation }
+    }
+
+    /// The path of a payment with `parts`, of which there is at least one.
+    pub(crate) fn from_parts(parts: Vec<PaymentPart>) -> Self {
+        let largest = parts.iter().max_by_key(|part| part.amount).expect("a payment has a part");
+        Self {
+            nodes: largest.nodes.clone(),
+            fee: parts.iter().map(|part| part.fee).sum(),
+            part_count: parts.len() as u8,
+            reservation: largest.reservation,
+            parts: if parts.len() > 1 { parts } else { Vec::new() },
+        }
+    }
+
+    /// The known parts of a payment of `amount` along this path.
+    pub fn list_parts(&self, amount: Amount) -> Vec<PaymentPart> {
+        if self.part_count == 1 { vec![self.to_part(amount, self.fee)] } else { self.parts.clone() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct PathEncoding(Vec<Address>, Amount, Extended<u8, PaymentPart>, Option<ReservationId>);
+
+impl From<Path> for PathEncoding {
+    fn from(Path { nodes, fee, part_count, reservation, parts }: Path) -> Self {
+        Self(nodes, fee, Extended(part_count, parts), reservation)
+    }
+}
+
+impl From<PathEncoding> for Path {
+    fn from(
+        PathEncoding(nodes, fee, Extended(part_count, parts), reservation): PathEncoding,
+    ) -> Self {
+        Self { nodes, fee, part_count, reservation, parts }
+    }
 }
 
 /// The stage of a [`Payment`] (P9).

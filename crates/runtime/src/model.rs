@@ -28,7 +28,7 @@ pub use meshpay_node::api::HistoryState;
 pub use node::{ErrorBody, ErrorCode, Event, Info, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
-    PayRequest, Payment, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
+    PayRequest, Payment, PaymentPart, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
 pub use preparation::{
     AutomaticReservationsRequest, PastPurchase, PlannedReservation, Preparation, PrepareRequest,

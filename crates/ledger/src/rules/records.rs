@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
+use meshpay_protocol::codec::{DecodeError, decode_stored, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
     Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
@@ -19,7 +19,7 @@ use super::Ledger;
 use super::dispute::Dispute;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, Deposit, DepositId, Entry};
 
-const RECORD_VERSION: u8 = 2;
+const RECORD_VERSION: u8 = 3;
 
 /// One key's money and channels.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,7 +140,7 @@ impl Record {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.first() {
             Some(&migration::v1::VERSION) => migration::decode_v1::<super::v1::Record>(bytes),
-            _ => decode_versioned(RECORD_VERSION, bytes),
+            _ => decode_stored(RECORD_VERSION, bytes),
         }
     }
 }

@@ -109,6 +109,7 @@ impl Reservation {
             condition,
             path: Path {
                 part_count: 1,
+                parts: Vec::new(),
                 nodes,
                 fee,
                 reservation: Some(condition.id.to_reservation_id()),

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Effect;
-use crate::codec::{decode_versioned, encode, encode_versioned};
+use crate::codec::{decode_stored, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
@@ -15,7 +15,7 @@ use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId};
 
-pub(crate) const RECORD_VERSION: u8 = 2;
+pub(crate) const RECORD_VERSION: u8 = 3;
 
 /// The key of a stored record. Its encoding starts with the index of the variant, so new variants
 /// go last.
@@ -171,5 +171,5 @@ pub(crate) fn scan_records<T: DeserializeOwned>(
 }
 
 fn decode_record<T: DeserializeOwned>(key: Vec<u8>, value: &[u8]) -> Result<T, StoreError> {
-    decode_versioned(RECORD_VERSION, value).map_err(|cause| StoreError::Corrupt { key, cause })
+    decode_stored(RECORD_VERSION, value).map_err(|cause| StoreError::Corrupt { key, cause })
 }

@@ -74,6 +74,8 @@ struct ActivePayment {
     parts: Vec<CommittedLock>,
     /// Whether a part of the set can no longer be paid, so that the others are aborted (M3).
     is_aborting: bool,
+    /// Why it fails if it is still pending at its deadline.
+    timeout_reason: FailureReason,
 }
 
 impl ActivePayment {
@@ -264,6 +266,7 @@ impl Payer {
             channel_count,
             parts: Vec::new(),
             is_aborting: false,
+            timeout_reason: FailureReason::Timeout,
         };
         self.active.entry(active.payment.order.id).or_insert(active)
     }
@@ -357,8 +360,11 @@ impl Payer {
     pub fn expire_payments(&mut self, scope: &mut Scope<'_>) {
         while let Some(id) = self.deadlines.pop_due(scope.now.monotonic) {
             let has_channel = scope.channels.has_open_channel();
-            let reason =
-                if has_channel { FailureReason::Timeout } else { FailureReason::NoChannel };
+            let reason = if has_channel {
+                self.active[&id].timeout_reason
+            } else {
+                FailureReason::NoChannel
+            };
             self.give_up(scope, id, reason);
         }
         while let Some(id) = self.incomplete_sets.pop_due(scope.now.monotonic) {

@@ -77,8 +77,9 @@ impl Engine {
             let terms = lock.open_own_terms(&self.services.identity)?;
             let status = self.get_payment(store, terms.payment_id).ok()??.status;
             let PaymentStatus::Saved { receipt, path } = status else { return None };
-            let is_part =
-                path.is_some_and(|path| path.part_count > 1) && lock.amount < terms.amount;
+            let is_part = path
+                .is_some_and(|path| path.part_count > 1 && path.reservation.is_none())
+                && lock.amount < terms.amount;
             Some(is_part || receipt.terms.hash == terms.hash)
         };
         let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);

@@ -13,7 +13,6 @@ pub use ends::OpenedCondition;
 use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 pub use set::{FundingChange, FundingSet};
-pub(crate) use voucher::DrawsEncoding;
 pub use voucher::{Draw, FundingClaim, Voucher, get_claim_total};
 
 use crate::amount::Amount;

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::FundingCondition;
 use crate::amount::Amount;
 use crate::blinding::End;
 use crate::codec::{Digest, hash};
+use crate::extended::Extended;
 use crate::keys::{Identity, Signature};
 use crate::limits::MAX_DRAW_COUNT;
 use crate::terms::{Condition, Proof, Secret, SecretHash, Terms};
@@ -159,53 +159,13 @@ impl FundingCondition {
     }
 }
 
-/// A voucher's total and its other draws. Without those it encodes as the total alone, as in format
-/// version 2, whose signed states hold claims. Otherwise a zero, which is no valid total, comes first.
-pub(crate) struct DrawsEncoding(pub Amount, pub Vec<Draw>);
-
-impl Serialize for DrawsEncoding {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self(total, other_draws) = self;
-        if other_draws.is_empty() && *total > Amount::ZERO {
-            (total,).serialize(serializer)
-        } else {
-            (Amount::ZERO, (total, other_draws)).serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for DrawsEncoding {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, DrawsVisitor)
-    }
-}
-
-struct DrawsVisitor;
-
-impl<'de> Visitor<'de> for DrawsVisitor {
-    type Value = DrawsEncoding;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a total, or zero followed by a total and a list of draws")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
-        let first = sequence.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
-        if first != Amount::ZERO {
-            return Ok(DrawsEncoding(first, Vec::new()));
-        }
-        let (total, other_draws) =
-            sequence.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
-        Ok(DrawsEncoding(total, other_draws))
-    }
-}
-
+/// Signed states of format version 2 hold vouchers, so one with a single draw keeps its bytes.
 #[derive(Serialize, Deserialize)]
-struct VoucherEncoding(DrawsEncoding, SecretHash, Digest, Signature);
+struct VoucherEncoding(Extended<Amount, Draw>, SecretHash, Digest, Signature);
 
 impl From<Voucher> for VoucherEncoding {
     fn from(Voucher { total, other_draws, hash, terms_hash, signature }: Voucher) -> Self {
-        Self(DrawsEncoding(total, other_draws), hash, terms_hash, signature)
+        Self(Extended(total, other_draws), hash, terms_hash, signature)
     }
 }
 

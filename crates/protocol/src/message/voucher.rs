@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
 use crate::amount::Amount;
-use crate::funding::{
-    Draw, DrawsEncoding, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher,
-};
+use crate::extended::Extended;
+use crate::funding::{Draw, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher};
 use crate::keys::{Identity, Signature};
 use crate::lock::ReleaseCause;
 use crate::records::HistoryState;
@@ -210,21 +209,21 @@ pub struct VoucherOffer {
 #[derive(Serialize, Deserialize)]
 struct OfferEncoding(
     (PaymentId, Option<InvoiceId>, SecretHash, Amount, Timestamp),
-    DrawsEncoding,
+    Extended<Amount, Draw>,
     Signature,
 );
 
 impl From<VoucherOffer> for OfferEncoding {
     fn from(offer: VoucherOffer) -> Self {
         let terms = (offer.payment_id, offer.invoice_id, offer.hash, offer.amount, offer.deadline);
-        Self(terms, DrawsEncoding(offer.total, offer.other_draws), offer.signature)
+        Self(terms, Extended(offer.total, offer.other_draws), offer.signature)
     }
 }
 
 impl From<OfferEncoding> for VoucherOffer {
     fn from(OfferEncoding(terms, draws, signature): OfferEncoding) -> Self {
         let (payment_id, invoice_id, hash, amount, deadline) = terms;
-        let DrawsEncoding(total, other_draws) = draws;
+        let Extended(total, other_draws) = draws;
         Self { payment_id, invoice_id, hash, amount, deadline, total, other_draws, signature }
     }
 }

@@ -185,7 +185,7 @@ freeze! {
         amount: Amount,
         memo: String,
     }
-    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None, part_count: 1 }
+    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None, part_count: 1, parts: Vec::new() }
     pub enum FailureReason => crate::FailureReason {
         NoRoute,
         NoLiquidity,

@@ -186,13 +186,42 @@ pub struct Payment {
     /// The reservation that it was paid from, if any. `path` is then the reservation's.
     #[schema(value_type = Option<String>)]
     pub reservation_id: Option<protocol::ReservationId>,
-    /// Above 1 if the payment is split; `path` is then that of its largest part. 0 without `path`.
+    /// Above 1 if the payment is split or draws on several reservations; `path` and `reservation_id` are
+    /// then those of its largest part. 0 without `path`.
     #[serde(default)]
     pub part_count: u8,
+    /// What each route or reservation contributed. Empty without `path`, and for a split payment of an
+    /// earlier release.
+    #[serde(default)]
+    pub parts: Vec<PaymentPart>,
     /// The receipt (`mpr1...`) of a saved payment.
     pub receipt: Option<String>,
     /// Why a failed payment failed.
     pub failure: Option<Failure>,
+}
+
+/// What one route or one reservation contributed to a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PaymentPart {
+    pub amount_cents: u64,
+    pub fee_cents: u64,
+    /// The short addresses from the first hop to the payee.
+    #[schema(value_type = Vec<String>)]
+    pub path: Vec<Address>,
+    #[schema(value_type = Option<String>)]
+    pub reservation_id: Option<protocol::ReservationId>,
+}
+
+impl From<protocol::PaymentPart> for PaymentPart {
+    fn from(part: protocol::PaymentPart) -> Self {
+        Self {
+            amount_cents: part.amount.0,
+            fee_cents: part.fee.0,
+            path: part.nodes,
+            reservation_id: part.reservation,
+        }
+    }
 }
 
 impl From<&protocol::Payment> for Payment {
@@ -220,6 +249,11 @@ impl From<&protocol::Payment> for Payment {
             payee_key: payment.order.payee,
             amount_cents: payment.order.amount.0,
             part_count: path.map_or(0, |path| path.part_count),
+            parts: path
+                .into_iter()
+                .flat_map(|path| path.list_parts(payment.order.amount))
+                .map(PaymentPart::from)
+                .collect(),
             fee_cents: path.map(|path| path.fee.0),
             memo: payment.order.memo.clone(),
             created_at: payment.created_at.0,

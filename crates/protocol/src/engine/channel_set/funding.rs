@@ -10,7 +10,7 @@ use crate::amount::Amount;
 use crate::channel::{Channel, FundingEvent, FundingStep, exceeds_share};
 use crate::engine::{Admission, Defect, FundingLimits, Services};
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
-use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT, MAX_QUEUED_LOCK_COUNT};
+use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::route::ReleaseReason;
 use crate::state::{Operation, OperationList, Side};
@@ -96,7 +96,7 @@ impl ChannelSet {
         }
         let uncommitted = Vec::from_iter(channel.iter_uncommitted_funding_locks().chain([&lock]));
         let used_count = channel.own_state().funding.count_open() + uncommitted.len();
-        if used_count > FUNDING_SLOT_COUNT || uncommitted.len() > MAX_QUEUED_LOCK_COUNT {
+        if used_count > FUNDING_SLOT_COUNT {
             return Err(ReleaseCause::TooManyLocks);
         }
         if let Some(source) =

@@ -189,7 +189,7 @@ impl Funder {
             // The cause may be the hold of an abandoned voucher. The answer aborts that one and
             // repeats the offer, so the beneficiary decides again.
             let decision = decision.filter(|(_, it)| accepted.is_empty() || !is_due_to_hold(it));
-            self.handle_rejection(scope, &new, status, decision);
+            self.handle_rejection(scope, payer, &new, status, decision);
         }
         let aborted = Vec::from_iter(accepted.iter().copied().filter(|hash| {
             let is_saved = new.claim.as_ref().is_some_and(|claim| claim.voucher.hash == *hash);

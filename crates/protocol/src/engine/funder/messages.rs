@@ -49,10 +49,12 @@ impl Reservation {
         for entry in Engine::list_history(scope.store, None, RECEIPT_SEARCH_COUNT)? {
             if let Activity::Sent(payment) = entry.activity
                 && let PaymentStatus::Saved { receipt, path: Some(path) } = payment.status
-                && (receipt.terms.payee, path.reservation) == (payee, self.path.reservation)
+                && receipt.terms.payee == payee
                 && missing > Amount::ZERO
+                && let Some(part) = (path.list_parts(receipt.terms.amount).into_iter())
+                    .find(|part| part.reservation == self.path.reservation)
             {
-                missing = missing.saturating_sub(receipt.terms.amount);
+                missing = missing.saturating_sub(part.amount);
                 let receipt = CompactReceipt::new(&receipt);
                 let message = Message::ReturnedReceipt { receipt, is_voucher: true };
                 scope.services.send_to(payee, &self.beneficiary_locator, message, None);

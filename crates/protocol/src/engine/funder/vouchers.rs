@@ -9,6 +9,7 @@ use crate::amount::Amount;
 use crate::engine::payer::Payer;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Effect, Scope};
+use crate::failure::{FailureReason, Party};
 use crate::funding::Draw;
 use crate::keys::NodeKey;
 use crate::limits::MAX_DRAW_COUNT;
@@ -33,8 +34,7 @@ pub(super) struct LiveOffer {
     /// Its secret is not revealed yet.
     commit: VoucherCommit,
     request: VoucherRequest,
-    /// The fee of all draws.
-    fee: Amount,
+    path: Path,
 }
 
 impl LiveOffer {
@@ -192,7 +192,9 @@ impl Funder {
             .0
             .iter()
             .map(|(it, amount)| Draw::new(&it.condition, it.compute_next_total(*amount)));
-        let (first, fee) = (plan.0[0].0.clone(), plan.compute_fee());
+        let parts =
+            plan.0.iter().map(|(it, amount)| it.path.to_part(*amount, it.compute_fee(*amount)));
+        let (first, path) = (plan.0[0].0.clone(), Path::from_parts(parts.collect()));
         let attempt = payer.draw_attempt(scope, request.id);
         let identity = &scope.services.identity;
         let commit = VoucherCommit::sign(identity, &first.condition, draws.collect(), attempt);
@@ -200,7 +202,7 @@ impl Funder {
             let amounts = [*amount, reservation.compute_next_total(*amount)];
             scope.services.trace_voucher(&reservation.condition, &commit.offer, amounts);
         }
-        self.offers.insert(first.get_key(), LiveOffer { commit, request, fee });
+        self.offers.insert(first.get_key(), LiveOffer { commit, request, path });
         self.send_request(scope, &first);
         true
     }
@@ -235,10 +237,9 @@ impl Funder {
         if !self.offers.get(&key).is_some_and(|live| accepted.contains(&live.get_offer().hash)) {
             return;
         }
-        let LiveOffer { commit, fee, request } =
+        let LiveOffer { commit, path, request } =
             self.offers.remove(&key).expect("the offer is live");
         let preimage = commit.derive_preimage(&reservation.condition).expect("the secret is bound");
-        let path = Path { fee, ..reservation.path.clone() };
         payer.abandon_if_forgotten(scope, request.id, payee_history);
         if !payer.commit_voucher(scope, request.id, preimage, path) {
             return;
@@ -268,6 +269,7 @@ impl Funder {
     pub(super) fn handle_rejection(
         &mut self,
         scope: &mut Scope<'_>,
+        payer: &mut Payer,
         reservation: &Reservation,
         status: BeneficiaryStatus,
         decision: Option<(SecretHash, VoucherDecision)>,
@@ -278,12 +280,19 @@ impl Funder {
         {
             match decision {
                 VoucherDecision::Rejected(cause) => self.fail_offer(scope, key, Some(cause)),
-                // The voucher stays live, and races with the attempts (V10).
-                VoucherDecision::Deferred { has_usable_channel: true } => {
-                    scope
-                        .services
-                        .outbox
-                        .push(Effect::VoucherFailed { id: live.request.id, cause: None });
+                VoucherDecision::Deferred { has_usable_channel } => {
+                    let (id, last_hop) =
+                        (live.request.id, reservation.path.nodes.iter().nth_back(1));
+                    let receiver = last_hop.copied().map_or(Party::Payer, Party::Relay);
+                    let cause = ReleaseCause::Unreachable;
+                    payer.set_timeout_reason(
+                        id,
+                        FailureReason::HopFailed { sender: Party::Payee, receiver, cause },
+                    );
+                    if has_usable_channel {
+                        // The voucher stays live, and races with the attempts (V10).
+                        scope.services.outbox.push(Effect::VoucherFailed { id, cause: None });
+                    }
                 }
                 _ => {}
             }

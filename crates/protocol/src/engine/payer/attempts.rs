@@ -46,6 +46,7 @@ impl Payer {
         let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
         let path = Path {
             part_count: 1,
+            parts: Vec::new(),
             nodes,
             fee: rest.iter().map(|hop| hop.fee).sum(),
             reservation: None,

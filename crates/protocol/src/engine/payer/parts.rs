@@ -89,8 +89,8 @@ impl Payer {
         let locks = parts.iter().map(|it| CommittedLock::new(scope.services, it.secret, &it.path));
         let locks = Vec::from_iter(locks);
         let largest = parts.iter().max_by_key(|part| part.part).expect("a part was accepted");
-        let fee = parts.iter().map(|part| part.path.fee).sum();
-        let path = Path { fee, part_count: locks.len() as u8, ..largest.path.clone() };
+        let paid = self.iter_parts(id).map(|(it, amount)| it.path.to_part(amount, it.path.fee));
+        let path = Path::from_parts(paid.collect());
         let status = PaymentStatus::Committed { secret: largest.secret, path };
         for lock in &locks {
             scope.services.trace_commit(id, &lock.secret.to_hash());

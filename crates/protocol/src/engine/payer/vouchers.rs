@@ -19,6 +19,11 @@ impl Payer {
         self.active.contains_key(&id)
     }
 
+    /// Notes what the payment `id` waits for, in case it times out.
+    pub fn set_timeout_reason(&mut self, id: PaymentId, reason: FailureReason) {
+        self.active.entry(id).and_modify(|active| active.timeout_reason = reason);
+    }
+
     /// Commits the payment `id` to the voucher with `secret`, unless it is too late (P5). Returns
     /// whether it did.
     pub fn commit_voucher(
