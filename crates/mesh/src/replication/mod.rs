@@ -46,7 +46,7 @@ const MAX_LOCATION_COUNT: usize = 1024;
 const MIN_HUB_PEER_COUNT: usize = 6;
 /// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
 /// from others too.
-const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(50);
+const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(60);
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(2);
 
 /// The kiosks that a node reaches live.

@@ -65,3 +65,32 @@ impl PolicyRecord {
         self.contacts.truncate(MAX_CONTACT_COUNT);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::{Instant, Now};
+    use meshpay_protocol::{Amount, Identity, MemoryStore};
+
+    use super::*;
+    use crate::{Node, NodeConfig};
+
+    #[test]
+    fn records_of_formats_2_and_3_are_loaded_whole() {
+        let (store, identity) = (MemoryStore::default(), Identity::from_seed(&[1; 32]));
+        let now = Now { monotonic: Instant(0), wall: Timestamp(1000) };
+        let node =
+            Node::boot(NodeConfig::default(), identity, Default::default(), &store, [2; 32], now);
+        let (mut engine, payee) = (node.unwrap().engine, Address([3; 6]));
+        let (mean, count) = ((500f32.ln(), 2f32), (1f32, 1000u64));
+        let payees = BTreeMap::from([(payee, (mean, 900u64, 0u8, 0u64))]);
+        engine.put_wallet_record(&(mean, count, count, payees, mean, count));
+        let mut record = PolicyRecord::load(&engine, &store).unwrap();
+        assert_eq!(record.history.get_rank(payee), (2, Timestamp(900)));
+        assert_eq!(record.history.get_sales(now.wall), (1.0, Some(Amount(500))));
+
+        record.is_enabled = Some(false);
+        record.block_payee(payee, now.wall, Timestamp(u64::MAX));
+        engine.put_wallet_record(&record);
+        assert_eq!(PolicyRecord::load(&engine, &store).unwrap(), record);
+    }
+}
