@@ -6,7 +6,8 @@ use sha2::{Digest, Sha256, Sha512};
 
 const VERSION: u8 = 3;
 
-const BLINDED_TAG: u8 = 2;
+const VOUCHER_TAG: u8 = 2;
+const ATTEMPT_TAG: u8 = 3;
 
 /// What a payee signed.
 #[derive(Debug)]
@@ -29,23 +30,39 @@ fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     Some(digits.fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)))
 }
 
+fn derive_one_time_key(end: &[u8], key: &[u8; 32], secret: &[u8]) -> Option<VerifyingKey> {
+    let digest = Sha512::digest([b"meshpay/1/", end, b"-key\0", secret].concat());
+    let offset = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order_wide(&digest.into()));
+    Some((VerifyingKey::from_bytes(key).ok()?.to_edwards() + offset).into())
+}
+
 /// Returns the terms of the receipt `text`, if the payee that they name signed them.
 pub fn verify_receipt(text: &str) -> Option<Terms> {
     let (prefix, bytes) = bech32::decode(text).ok()?;
     let (encoded_terms, signature) = bytes.strip_prefix(&[VERSION])?.split_last_chunk()?;
     let rest = &mut &*encoded_terms;
     let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
-    (take_array(rest)? == [BLINDED_TAG]).then_some(())?;
+    let [tag] = take_array(rest)?;
     let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
     let blinding = take_array::<16>(rest)?;
     let secret_hash = take_array::<20>(rest)?;
     let (amount_cents, _deadline_s) = (take_number(rest)?, take_number(rest)?);
 
-    let terms_hash = Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat());
-    let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &terms_hash].concat());
-    let offset = Sha512::digest([b"meshpay/1/payee-key\0", &blinding[..]].concat());
-    let offset = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order_wide(&offset.into()));
-    let key = VerifyingKey::from(VerifyingKey::from_bytes(&payee).ok()?.to_edwards() + offset);
+    let (key, field) = match tag {
+        VOUCHER_TAG => (
+            derive_one_time_key(b"payee", &payee, &blinding)?,
+            Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat()).into(),
+        ),
+        ATTEMPT_TAG => {
+            let contract = [&payer, &[0; 32], &encoded_terms[64..]].concat();
+            (
+                derive_one_time_key(b"payee", &payee, &contract)?,
+                derive_one_time_key(b"payer", &payer, &blinding)?.to_bytes(),
+            )
+        }
+        _ => return None,
+    };
+    let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &field].concat());
     key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
     let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents };
     (prefix.as_str() == "mpr" && rest.is_empty()).then_some(terms)

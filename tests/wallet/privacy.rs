@@ -13,7 +13,7 @@ mod capture;
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
 
-use capture::{Recording, View, open_onions};
+use capture::{Recording, View, open_probes};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::onion::Layer;
 use meshpay_protocol::state::Operation;
@@ -220,11 +220,11 @@ impl Town {
             hops.contains(&Some(own_hop)) && !proofs.is_empty(),
             "relay {position} decrypts too little"
         );
-        let mut layers = probes.flat_map(|probe| open_onions(identity, probe, b"probe"));
+        let mut layers = probes.flat_map(|probe| open_probes(identity, probe));
         assert!(layers.all(|it| matches!(it, Layer::Forward(hop, _) if hop.node == own_hop.node)));
 
         let is_signed_by_payee = |Receipt { terms, .. }: &Receipt| {
-            let digest = hash_receipt(&terms.hash, &terms.to_digest());
+            let digest = hash_receipt(&terms.hash, &terms.to_condition().unwrap().terms_hash);
             proofs.iter().any(|proof| terms.payee.verify(&digest, &proof.receipt))
         };
         let confirms_guess = |receipt: &Receipt| {
@@ -303,8 +303,7 @@ fn strangers_learn_nothing_of_payments_along_channels() {
     assert!(iter_queries(&responder).any(|query| contains_bytes(&query[..5], &ROUTING_PREFIX)));
     assert!(relay.operations.iter().any(|it| matches!(it, Operation::Release { .. })));
     let identity = &town.identities[PATH[2]];
-    let probes =
-        relay.plaintexts.iter().filter(|it| !open_onions(identity, it, b"probe").is_empty());
+    let probes = relay.plaintexts.iter().filter(|it| !open_probes(identity, it).is_empty());
     let survey_flags = BTreeSet::from_iter(probes.filter_map(|probe| probe.last()));
     assert_eq!(survey_flags, BTreeSet::from([&0, &1]));
 }

@@ -6,7 +6,7 @@
 use meshpay_base::Address;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::onion::{
-    Layer, Onion, add_route_fees, read_report, wrap_report, write_report,
+    Layer, Onion, add_route_fees, derive_hop_secret, read_report, wrap_report, write_report,
 };
 use meshpay_protocol::{
     Blinding, End, Identity, MAC_BYTES, NodeKey, ReleaseCause, RouteHop, SharedSecret,
@@ -30,8 +30,8 @@ type ProbeId = Address;
 /// A message about a probe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ProbeMessage {
-    /// From a node to the next one of the route.
-    Probe(Onion, ProbeTerms),
+    /// From a node to the next one of the route, with the payer's one-time key.
+    Probe((NodeKey, Onion), ProbeTerms),
     /// From a node to the previous one: slots that each node has encrypted once more.
     Reports(ProbeId, Vec<u8>),
     /// From the payee to the payer.
@@ -89,8 +89,9 @@ impl Probes {
             request.route[0].node,
             ProbeTerms { amount: amount.unwrap_or_default(), ..request.terms },
         );
-        self.sent.insert(onion.key.to_address(), (request, secrets));
-        Some(ProbeStep::SendToPeer(first_hop, ProbeMessage::Probe(onion, terms)))
+        let key = blinding.blind_key(End::Payer, &self.identity.key())?;
+        self.sent.insert(key.to_address(), (request, secrets));
+        Some(ProbeStep::SendToPeer(first_hop, ProbeMessage::Probe((key, onion), terms)))
     }
 
     /// Handles an authenticated `message` of `sender`. `check_hop` tests the channel to a next node.
@@ -133,15 +134,15 @@ impl Probes {
     fn forward_probe(
         &mut self,
         sender: Address,
-        onion: &Onion,
+        (key, onion): &(NodeKey, Onion),
         terms: ProbeTerms,
         check_hop: impl FnOnce(Address, ProbeTerms) -> HopReport,
     ) -> Option<ProbeStep> {
-        let (id, secret) = (onion.key.to_address(), onion.derive_secret(&self.identity)?);
-        let own_report = match onion.open_layer(&secret, b"probe")? {
+        let (id, secret) = (key.to_address(), derive_hop_secret(&self.identity, key, b"probe")?);
+        let own_report = match onion.open_layer(&secret)? {
             Layer::Final(_) if terms.is_survey => None,
             Layer::Final(blinding) => {
-                let payer = blinding.unblind_key(End::Payer, &onion.key)?;
+                let payer = blinding.unblind_key(End::Payer, key)?;
                 return Some(ProbeStep::SendToPayer(payer, ProbeMessage::Arrival(id)));
             }
             Layer::Forward(hop, next_onion) => {
@@ -155,7 +156,7 @@ impl Probes {
                             .get(&id)
                             .is_none()
                             .then(|| self.forwarded.insert(id, probe))?;
-                        let message = ProbeMessage::Probe(next_onion, terms);
+                        let message = ProbeMessage::Probe((*key, next_onion), terms);
                         return Some(ProbeStep::SendToPeer(hop.node, message));
                     }
                     refusal => Some(refusal),

@@ -34,28 +34,52 @@ impl Blinding {
         Self(payer.derive_private_digest("blinding", name).truncate())
     }
 
-    fn to_scalar(self, end: End) -> Scalar {
-        let domain = match end {
-            End::Payer => "meshpay/1/payer-key\0",
-            End::Payee => "meshpay/1/payee-key\0",
-        };
-        let digest = Sha512::new().chain_update(domain).chain_update(self.0).finalize();
-        Scalar::from_bytes_mod_order_wide(&digest.into())
-    }
-
     /// The one-time key of `end`, whose identity key is `key`. `None` if `key` is invalid.
     pub fn blind_key(self, end: End, key: &NodeKey) -> Option<NodeKey> {
-        add_base_multiple(key, &self.to_scalar(end))
+        self.to_offset(end).blind_key(key)
     }
 
     /// The inverse of [`blind_key`](Self::blind_key).
     pub fn unblind_key(self, end: End, one_time_key: &NodeKey) -> Option<NodeKey> {
-        add_base_multiple(one_time_key, &-self.to_scalar(end))
+        self.to_offset(end).unblind_key(one_time_key)
     }
 
     /// The private half of the one-time key of `identity` as `end`.
     pub fn blind_identity(self, end: End, identity: &Identity) -> OneTimeKey {
-        let scalar = *identity.to_scalar() + self.to_scalar(end);
+        self.to_offset(end).blind_identity(identity)
+    }
+
+    pub(crate) fn to_offset(self, end: End) -> KeyOffset {
+        KeyOffset::new(end, &self.0)
+    }
+}
+
+/// The scalar `t` of a one-time key.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyOffset(Scalar);
+
+impl KeyOffset {
+    /// `bytes` must contain a [`Blinding`].
+    pub fn new(end: End, bytes: &[u8]) -> Self {
+        let domain = match end {
+            End::Payer => "meshpay/1/payer-key\0",
+            End::Payee => "meshpay/1/payee-key\0",
+        };
+        let digest = Sha512::new().chain_update(domain).chain_update(bytes).finalize();
+        Self(Scalar::from_bytes_mod_order_wide(&digest.into()))
+    }
+
+    pub fn blind_key(self, key: &NodeKey) -> Option<NodeKey> {
+        let sum = key.decompress()?.to_edwards() + EdwardsPoint::mul_base(&self.0);
+        Some(NodeKey(sum.compress().to_bytes()))
+    }
+
+    pub fn unblind_key(self, one_time_key: &NodeKey) -> Option<NodeKey> {
+        Self(-self.0).blind_key(one_time_key)
+    }
+
+    pub fn blind_identity(self, identity: &Identity) -> OneTimeKey {
+        let scalar = *identity.to_scalar() + self.0;
         let public = VerifyingKey::from(EdwardsPoint::mul_base(&scalar));
         // Two keys with a known difference must never sign with one nonce.
         let hash_prefix = identity.derive_private_digest("nonce-prefix", public.as_bytes()).0;
@@ -84,11 +108,6 @@ impl OneTimeKey {
     pub(crate) fn agree_secret(&self, other: &NodeKey) -> Option<SharedSecret> {
         SharedSecret::agree(&self.secret.scalar, other, [self.key(), *other])
     }
-}
-
-fn add_base_multiple(key: &NodeKey, scalar: &Scalar) -> Option<NodeKey> {
-    let sum = key.decompress()?.to_edwards() + EdwardsPoint::mul_base(scalar);
-    Some(NodeKey(sum.compress().to_bytes()))
 }
 
 #[cfg(test)]

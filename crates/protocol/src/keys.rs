@@ -21,9 +21,8 @@ use crate::codec::{Digest, encode, hash};
 /// The number of pairwise keys that an identity caches.
 const PAIR_KEY_CACHE_SIZE: usize = 4096;
 
-/// The length of a truncated HMAC. Each forgery attempt costs a message, and none can move money.
+/// The length of a truncated HMAC. Each forgery attempt costs a message.
 pub const MAC_BYTES: usize = 8;
-pub(crate) type Mac = [u8; MAC_BYTES];
 
 define_bytes! {
     /// The Ed25519 public key of a node or of the ledger.
@@ -190,6 +189,11 @@ impl SharedSecret {
         Some(Self(hash("shared-secret", &(keys, point.compress().to_bytes())).0))
     }
 
+    /// The secret for one `context`, since a one-time key may serve several.
+    pub(crate) fn bind_to(&self, context: &impl Serialize) -> Self {
+        Self(self.derive_key("context", &encode(context)))
+    }
+
     fn derive_key(&self, domain: &str, context: &[u8]) -> [u8; 32] {
         create_hmac(&self.0, domain, &[b"key", context]).finalize().into_bytes().into()
     }
@@ -199,16 +203,16 @@ impl SharedSecret {
         ChaCha20::new(&self.derive_key(domain, &[]).into(), &[0; 12].into()).apply_keystream(bytes);
     }
 
-    pub(crate) fn compute_mac(&self, domain: &str, parts: &[&[u8]]) -> Mac {
-        Digest(self.start_mac(domain, parts).finalize().into_bytes().into()).truncate()
+    pub(crate) fn compute_mac<const N: usize>(&self, domain: &str, bytes: &[u8]) -> [u8; N] {
+        Digest(self.start_mac(domain, bytes).finalize().into_bytes().into()).truncate()
     }
 
-    pub(crate) fn verify_mac(&self, domain: &str, parts: &[&[u8]], mac: &Mac) -> bool {
-        self.start_mac(domain, parts).verify_truncated_left(mac).is_ok()
+    pub(crate) fn verify_mac(&self, domain: &str, bytes: &[u8], mac: &[u8]) -> bool {
+        self.start_mac(domain, bytes).verify_truncated_left(mac).is_ok()
     }
 
-    fn start_mac(&self, domain: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
-        create_hmac(&self.0, domain, &[b"mac", &encode(parts)])
+    fn start_mac(&self, domain: &str, bytes: &[u8]) -> Hmac<Sha256> {
+        create_hmac(&self.0, domain, &[b"mac", bytes])
     }
 
     /// The cipher of `domain` and `context`. The caller must never use one nonce twice with it.

@@ -52,6 +52,7 @@ pub use reservation::{
 pub use route::{ReleaseReason, Route};
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{
-    Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, hash_receipt,
+    Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, TermsBlinding,
+    hash_receipt,
 };
 pub use view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::amount::{Amount, FeePolicy};
 use crate::keys::Identity;
 use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_PAYLOAD_BYTES, MAX_TIMEOUT};
-use crate::route::Route;
+use crate::route::{Reports, Route};
 use crate::terms::Condition;
 
 define_bytes! {
@@ -76,12 +76,16 @@ impl Default for LockDetails {
 impl Lock {
     /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
     pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
-        self.route.get_next_hop(receiver, &self.condition.hash.0)
+        self.route.get_next_hop(receiver, &self.condition)
     }
 
     /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
     pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
         self.route.get_reference(offerer)
+    }
+
+    pub(crate) fn as_reports(&self) -> Reports<'_, Condition> {
+        Reports(&self.route, &self.condition)
     }
 
     /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
@@ -90,7 +94,7 @@ impl Lock {
         relay: &Identity,
         reference: Option<LockReference>,
     ) -> Option<(Hop, Self)> {
-        let (hop, route) = self.route.to_forward(relay, &self.condition.hash.0, reference)?;
+        let (hop, route) = self.route.to_forward(relay, &self.condition, reference)?;
         let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
         Some((hop, Self { amount, route, payload, ..*self }))
     }

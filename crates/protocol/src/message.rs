@@ -157,7 +157,7 @@ pub struct CompactReceipt {
     pub hash: SecretHash,
     pub amount: crate::Amount,
     pub deadline: meshpay_base::Timestamp,
-    pub blinding: Option<crate::Blinding>,
+    pub blinding: Option<crate::TermsBlinding>,
     pub signature: Signature,
 }
 

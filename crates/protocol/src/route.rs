@@ -8,16 +8,42 @@ use std::sync::OnceLock;
 
 use meshpay_base::Address;
 pub use report::ReleaseReason;
+pub(crate) use report::Reports;
 use serde::{Deserialize, Serialize};
 
 use crate::blinding::{Blinding, End};
+use crate::funding::FundingCondition;
 use crate::keys::{Identity, NodeKey, SharedSecret};
 use crate::limits::MAX_HOP_COUNT;
 use crate::lock::{ChannelId, Hop, LockReference};
-use crate::onion::{Layer, Onion};
+use crate::onion::{Layer, Onion, derive_hop_secret};
+use crate::terms::Condition;
 
 /// A channel id, and 48 bits for one more than the lock's index; zero in the payer's lock.
 type ReferenceBytes = [u8; 14];
+
+/// The condition of a lock. It holds the key of the lock's onion, which opens with no other condition.
+pub trait OnionContext: Serialize + Sized {
+    /// The payer's one-time key.
+    fn get_onion_key(&self) -> NodeKey;
+
+    /// The secret that `node` shares with the payer.
+    fn derive_secret(&self, node: &Identity) -> Option<SharedSecret> {
+        derive_hop_secret(node, &self.get_onion_key(), self)
+    }
+}
+
+impl OnionContext for Condition {
+    fn get_onion_key(&self) -> NodeKey {
+        NodeKey(self.terms_hash.0)
+    }
+}
+
+impl OnionContext for FundingCondition {
+    fn get_onion_key(&self) -> NodeKey {
+        self.funder
+    }
+}
 
 /// The routing fields of a lock.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,10 +106,14 @@ impl<T> std::hash::Hash for ReaderCache<T> {
 
 impl SealedRoute {
     /// The secret of `receiver`, and its next hop. `None` if the onion's key is invalid.
-    fn read_step(&self, receiver: &Identity, name: &[u8]) -> Option<(SharedSecret, Option<Hop>)> {
+    fn read_step(
+        &self,
+        receiver: &Identity,
+        condition: &impl OnionContext,
+    ) -> Option<(SharedSecret, Option<Hop>)> {
         self.receiver_cache.get_or_compute(receiver, || {
-            let secret = self.onion.derive_secret(receiver)?;
-            match self.onion.open_layer(&secret, name) {
+            let secret = condition.derive_secret(receiver)?;
+            match self.onion.open_layer(&secret) {
                 Some(Layer::Forward(hop, _)) => Some((secret, Some(hop))),
                 _ => Some((secret, None)),
             }
@@ -91,15 +121,19 @@ impl SealedRoute {
     }
 
     /// The secret that `node` shares with the payer, in its incoming and its outgoing lock alike.
-    fn derive_secret(&self, node: &Identity) -> Option<SharedSecret> {
+    fn derive_secret(
+        &self,
+        node: &Identity,
+        condition: &impl OnionContext,
+    ) -> Option<SharedSecret> {
         match self.receiver_cache.get(node) {
             Some(step) => step.map(|(secret, _)| secret),
-            None => self.onion.derive_secret(node),
+            None => condition.derive_secret(node),
         }
     }
 
-    fn open_layer(&self, receiver: &Identity, name: &[u8]) -> Option<Layer> {
-        self.onion.open_layer(&self.read_step(receiver, name)?.0, name)
+    fn open_layer(&self, receiver: &Identity, condition: &impl OnionContext) -> Option<Layer> {
+        self.onion.open_layer(&self.read_step(receiver, condition)?.0)
     }
 }
 
@@ -109,7 +143,6 @@ fn mask_reference(offerer: &Identity, onion: &Onion, bytes: ReferenceBytes) -> R
     std::array::from_fn(|index| bytes[index] ^ mask.0[index])
 }
 
-/// In each method, `name` is what the onion is bound to: the secret's hash or the funding id.
 impl Route {
     /// The route with `onion` of a lock that `offerer` made from its incoming lock `reference`.
     pub(crate) fn seal(offerer: &Identity, onion: Onion, reference: Option<LockReference>) -> Self {
@@ -147,10 +180,14 @@ impl Route {
         }
     }
 
-    pub(crate) fn get_next_hop(&self, receiver: &Identity, name: &[u8]) -> Option<Hop> {
+    pub(crate) fn get_next_hop(
+        &self,
+        receiver: &Identity,
+        condition: &impl OnionContext,
+    ) -> Option<Hop> {
         match self {
             Self::Clear { hops, .. } => hops.first().copied(),
-            Self::Sealed(sealed) => sealed.read_step(receiver, name)?.1,
+            Self::Sealed(sealed) => sealed.read_step(receiver, condition)?.1,
         }
     }
 
@@ -158,22 +195,22 @@ impl Route {
     pub(crate) fn open_sender(
         &self,
         receiver: &Identity,
-        name: &[u8],
+        condition: &impl OnionContext,
     ) -> Option<(NodeKey, Blinding)> {
         let Self::Sealed(sealed) = self else { return None };
-        let Layer::Final(blinding) = sealed.open_layer(receiver, name)? else { return None };
-        Some((blinding.unblind_key(End::Payer, &sealed.onion.key)?, blinding))
+        let Layer::Final(blinding) = sealed.open_layer(receiver, condition)? else { return None };
+        Some((blinding.unblind_key(End::Payer, &condition.get_onion_key())?, blinding))
     }
 
     /// The next hop of `relay`, and the route of the lock that it makes from this one at `reference`.
     pub(crate) fn to_forward(
         &self,
         relay: &Identity,
-        name: &[u8],
+        condition: &impl OnionContext,
         reference: Option<LockReference>,
     ) -> Option<(Hop, Self)> {
         let Self::Sealed(sealed) = self else { return None };
-        let Layer::Forward(hop, onion) = sealed.open_layer(relay, name)? else { return None };
+        let Layer::Forward(hop, onion) = sealed.open_layer(relay, condition)? else { return None };
         Some((hop, Self::seal(relay, onion, reference)))
     }
 }

@@ -4,8 +4,8 @@ use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
-use crate::blinding::{Blinding, End};
-use crate::codec::{Digest, hash};
+use crate::blinding::{Blinding, End, KeyOffset};
+use crate::codec::{Digest, encode, hash};
 use crate::keys::{Identity, NodeKey, Signature};
 
 define_bytes! {
@@ -45,9 +45,17 @@ pub struct Terms {
     /// What the payee receives, in all parts together if the payment is split (M1).
     pub amount: Amount,
     pub deadline: Timestamp,
-    /// Gives the payee's one-time key, and keeps a relay from guessing the terms by their hash. Absent in
-    /// terms of formats 1 and 2, whose receipt the payee signed with its identity key.
-    pub blinding: Option<Blinding>,
+    /// Absent in terms of formats 1 and 2, whose receipt the payee signed with its identity key.
+    pub blinding: Option<TermsBlinding>,
+}
+
+/// Gives the one-time keys of a payment, and keeps a relay from guessing its terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TermsBlinding {
+    /// That of a virtual channel, whose keys are fixed before the terms.
+    Voucher(Blinding),
+    /// That of one attempt. The payee's key commits to the terms, so its locks need no terms hash.
+    Attempt(Blinding),
 }
 
 type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Amount, Timestamp);
@@ -58,7 +66,8 @@ type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Am
 enum OptionalTerms {
     None,
     Invoice(InvoiceId),
-    Blinded(Option<InvoiceId>, Blinding),
+    Voucher(Option<InvoiceId>, Blinding),
+    Attempt(Option<InvoiceId>, Blinding),
 }
 
 impl From<Terms> for TermsEncoding {
@@ -66,7 +75,8 @@ impl From<Terms> for TermsEncoding {
         let Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding } =
             terms;
         let optional = match blinding {
-            Some(blinding) => OptionalTerms::Blinded(invoice_id, blinding),
+            Some(TermsBlinding::Voucher(it)) => OptionalTerms::Voucher(invoice_id, it),
+            Some(TermsBlinding::Attempt(it)) => OptionalTerms::Attempt(invoice_id, it),
             None => invoice_id.map_or(OptionalTerms::None, OptionalTerms::Invoice),
         };
         (payer, payee, payment_id, optional, hash, amount, deadline)
@@ -78,29 +88,46 @@ impl From<TermsEncoding> for Terms {
         let (invoice_id, blinding) = match optional {
             OptionalTerms::None => (None, None),
             OptionalTerms::Invoice(id) => (Some(id), None),
-            OptionalTerms::Blinded(id, blinding) => (id, Some(blinding)),
+            OptionalTerms::Voucher(id, it) => (id, Some(TermsBlinding::Voucher(it))),
+            OptionalTerms::Attempt(id, it) => (id, Some(TermsBlinding::Attempt(it))),
         };
         Self { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 }
 
 impl Terms {
-    /// The terms hash. Every lock of the attempt carries it.
+    /// The terms hash.
     pub fn to_digest(&self) -> Digest {
         hash("terms", self)
     }
 
-    /// Signs `digest` with the key that `identity` has as `end` of these terms.
-    pub(crate) fn sign_digest(&self, end: End, identity: &Identity, digest: &Digest) -> Signature {
-        match self.blinding {
-            Some(blinding) => blinding.blind_identity(end, identity).sign(digest),
-            None => identity.sign(digest),
-        }
+    /// The blinding of the payee's one-time key. For an attempt it covers all terms but the payee, as in a
+    /// pay-to-contract key. So a payer that lost its disk gets the payee back, and no other terms give the
+    /// same one-time key with that payee.
+    pub(crate) fn derive_payee_offset(&self) -> Option<KeyOffset> {
+        Some(match self.blinding? {
+            TermsBlinding::Voucher(blinding) => blinding.to_offset(End::Payee),
+            TermsBlinding::Attempt(_) => {
+                KeyOffset::new(End::Payee, &encode(&Self { payee: NodeKey([0; 32]), ..*self }))
+            }
+        })
     }
 
-    /// The key that signs the receipt. `None` if the payee's key is invalid.
-    pub fn derive_receipt_key(&self) -> Option<NodeKey> {
-        self.blinding.map_or(Some(self.payee), |it| it.blind_key(End::Payee, &self.payee))
+    /// What a proof of these terms must match. `None` if a key is invalid.
+    pub fn to_condition(&self) -> Option<Condition> {
+        let payee =
+            self.derive_payee_offset().map_or(Some(self.payee), |it| it.blind_key(&self.payee))?;
+        Some(Condition { hash: self.hash, terms_hash: self.derive_signed_field()?, payee })
+    }
+
+    /// The value of [`Condition::terms_hash`].
+    fn derive_signed_field(&self) -> Option<Digest> {
+        match self.blinding {
+            Some(TermsBlinding::Attempt(blinding)) => {
+                blinding.blind_key(End::Payer, &self.payer).map(|key| Digest(key.0))
+            }
+            _ => Some(self.to_digest()),
+        }
     }
 }
 
@@ -119,16 +146,20 @@ pub struct Receipt {
 impl Receipt {
     /// Signs `terms` as their payee.
     pub fn sign(payee: &Identity, terms: Terms) -> Self {
-        let digest = hash_receipt(&terms.hash, &terms.to_digest());
-        let signature = terms.sign_digest(End::Payee, payee, &digest);
+        // With an invalid key of the payer, no signature verifies.
+        let digest =
+            hash_receipt(&terms.hash, &terms.derive_signed_field().unwrap_or(Digest([0; 32])));
+        let signature = match terms.derive_payee_offset() {
+            Some(offset) => offset.blind_identity(payee).sign(&digest),
+            None => payee.sign(&digest),
+        };
         Self { terms, signature }
     }
 
     /// Whether the payee named in the terms signed them.
     #[must_use]
     pub fn verify(&self) -> bool {
-        let digest = hash_receipt(&self.terms.hash, &self.terms.to_digest());
-        self.terms.derive_receipt_key().is_some_and(|key| key.verify(&digest, &self.signature))
+        self.terms.to_condition().is_some_and(|it| it.verify_receipt(&self.signature))
     }
 }
 
@@ -144,6 +175,7 @@ pub struct Proof {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Condition {
     pub hash: SecretHash,
+    /// In a lock with an onion, `payee` commits to the terms, and this holds the payer's one-time key.
     pub terms_hash: Digest,
     /// The key that signs the receipt.
     pub payee: NodeKey,
@@ -153,7 +185,10 @@ impl Condition {
     /// Whether `proof` holds the secret and the payee's receipt.
     #[must_use]
     pub fn is_met_by(&self, proof: &Proof) -> bool {
-        proof.secret.to_hash() == self.hash
-            && self.payee.verify(&hash_receipt(&self.hash, &self.terms_hash), &proof.receipt)
+        proof.secret.to_hash() == self.hash && self.verify_receipt(&proof.receipt)
+    }
+
+    fn verify_receipt(&self, signature: &Signature) -> bool {
+        self.payee.verify(&hash_receipt(&self.hash, &self.terms_hash), signature)
     }
 }

@@ -12,11 +12,12 @@ use crate::{Request, Run};
 
 const TEXT_PREFIX: &str = "mpr";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum OptionalTerms {
     None,
     Invoice([u8; 8]),
-    Blinded(Option<[u8; 8]>, [u8; 16]),
+    Voucher(Option<[u8; 8]>, [u8; 16]),
+    Attempt(Option<[u8; 8]>, [u8; 16]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,20 +44,44 @@ fn compute_digest(domain: &str, value: &impl Serialize) -> Result<[u8; 32], Stri
     Ok(hasher.chain_update(bytes).finalize().into())
 }
 
-/// The key with which `payee` signs `terms`.
-fn derive_receipt_key(payee: VerifyingKey, terms: &Terms) -> VerifyingKey {
-    let OptionalTerms::Blinded(_, blinding) = terms.optional else { return payee };
+/// The one-time key of `end`, which has the identity key `key`, for the secret `bytes`.
+fn derive_one_time_key(end: &str, key: PublicKey, bytes: &[u8]) -> Result<[u8; 32], String> {
+    let key = VerifyingKey::from_bytes(&key.0)
+        .map_err(|_| format!("the receipt's {end} is no valid key"))?;
     let digest =
-        Sha512::new().chain_update("meshpay/1/payee-key\0").chain_update(blinding).finalize();
+        Sha512::new().chain_update(format!("meshpay/1/{end}-key\0")).chain_update(bytes).finalize();
     let scalar = Scalar::from_bytes_mod_order_wide(&digest.into());
-    (payee.to_edwards() + EdwardsPoint::mul_base(&scalar)).into()
+    Ok((key.to_edwards() + EdwardsPoint::mul_base(&scalar)).compress().to_bytes())
+}
+
+/// The key that signs `terms`, and what it signs beside their hash.
+fn derive_signed_fields(terms: &Terms) -> Result<[[u8; 32]; 2], String> {
+    Ok(match terms.optional {
+        OptionalTerms::Voucher(_, blinding) => {
+            [derive_one_time_key("payee", terms.payee, &blinding)?, compute_digest("terms", terms)?]
+        }
+        OptionalTerms::Attempt(_, blinding) => {
+            let contract = postcard::to_vec(&Terms { payee: PublicKey([0; 32]), ..*terms })
+                .map_err(|error| error.to_string())?;
+            [
+                derive_one_time_key("payee", terms.payee, &contract)?,
+                derive_one_time_key("payer", terms.payer, &blinding)?,
+            ]
+        }
+        _ => [terms.payee.0, compute_digest("terms", terms)?],
+    })
 }
 
 fn decode_receipt(text: &str) -> Result<Receipt, String> {
     let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| error.to_string())?;
     let bytes: Vec<u8> = checked.byte_iter().collect();
     let receipt: Receipt = postcard::from_bytes_exact(&bytes).map_err(|error| error.to_string())?;
-    let version = if matches!(receipt.terms.optional, OptionalTerms::Blinded(..)) { 3 } else { 1 };
+    let version =
+        if matches!(receipt.terms.optional, OptionalTerms::None | OptionalTerms::Invoice(_)) {
+            1
+        } else {
+            3
+        };
     if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != version {
         return Err(format!("expected prefix {TEXT_PREFIX} and version {version}"));
     }
@@ -86,9 +111,9 @@ pub(crate) fn verify_receipt(
     if let Some((field, _)) = matches.iter().find(|(_, is_equal)| !is_equal) {
         return Err(format!("the receipt's {field} differs from the request's"));
     }
-    let digest = compute_digest("receipt", &(terms.hash, compute_digest("terms", &terms)?))?;
-    VerifyingKey::from_bytes(&terms.payee.0)
-        .map(|key| derive_receipt_key(key, &terms))
+    let [key, field] = derive_signed_fields(&terms)?;
+    let digest = compute_digest("receipt", &(terms.hash, field))?;
+    VerifyingKey::from_bytes(&key)
         .and_then(|key| key.verify_strict(&digest, &Signature::from_components(r_bytes, s_bytes)))
         .map_err(|_| format!("the receipt's signature is not that of payee {}", request.payee))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meshpay_protocol::codec::decode;
 use meshpay_protocol::envelope::{COMPACT_KIND, ENVELOPE_VERSION, PeerSession, Sealer};
-use meshpay_protocol::onion::{Layer, Onion};
+use meshpay_protocol::onion::{Layer, Onion, derive_hop_secret};
 use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey};
 
@@ -125,13 +125,15 @@ impl View {
     }
 }
 
-/// The layers of the onions in `plaintext` that `identity` opens with `associated_data`.
-pub fn open_onions(identity: &Identity, plaintext: &[u8], associated_data: &[u8]) -> Vec<Layer> {
-    let onions = (0..plaintext.len()).filter_map(|offset| {
-        let (onion, _) = postcard::take_from_bytes::<Onion>(&plaintext[offset..]).ok()?;
-        onion.is_well_formed().then_some(onion)
-    });
-    onions.filter_map(|it| it.open_layer(&it.derive_secret(identity)?, associated_data)).collect()
+/// The layers of the probes in `plaintext` that `identity` opens.
+pub fn open_probes(identity: &Identity, plaintext: &[u8]) -> Vec<Layer> {
+    let open_at = |offset| {
+        let ((key, onion), _) =
+            postcard::take_from_bytes::<(NodeKey, Onion)>(&plaintext[offset..]).ok()?;
+        onion.is_well_formed().then_some(())?;
+        onion.open_layer(&derive_hop_secret(identity, &key, b"probe")?)
+    };
+    (0..plaintext.len()).filter_map(open_at).collect()
 }
 
 /// Each of `messages` from every offset at which a payload can start.

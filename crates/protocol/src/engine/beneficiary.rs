@@ -279,7 +279,7 @@ impl Beneficiary {
         let Some((condition, funder_locator)) = terms.filter(|_| is_allowed) else {
             let reason = entry
                 .lock
-                .route
+                .as_reports()
                 .create_report(&scope.services.identity, ReleaseCause::InvalidTerms);
             scope.channels.end_funding_lock(location, &condition, None, Some(reason));
             return Ok(());

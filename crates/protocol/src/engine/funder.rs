@@ -316,10 +316,11 @@ impl Funder {
         if let Some(claim) = &entry.claim {
             reservation.adopt_claim(scope, payer, claim);
         }
-        let (identity, route) = (&scope.services.identity, &entry.lock.route);
+        let (identity, reports) = (&scope.services.identity, entry.lock.as_reports());
         let hop_secrets = self.hop_secrets.get(&key).map_or(&[][..], Vec::as_slice);
-        let refusal = reason
-            .map(|it| route.open_report(identity, hop_secrets, route.wrap_report(identity, it)));
+        let refusal = reason.map(|it| {
+            reports.open_report(identity, hop_secrets, reports.wrap_report(identity, it))
+        });
         self.apply(scope, payer, &old, reservation, refusal);
         Ok(())
     }

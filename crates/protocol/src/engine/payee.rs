@@ -186,7 +186,7 @@ impl Payee {
         {
             Some(Resolution::Settle(proof)) => Phase::Settling(proof),
             Some(Resolution::Release(reason)) => {
-                let cause = lock.route.read_own_report(&scope.services.identity, reason);
+                let cause = lock.as_reports().read_own_report(&scope.services.identity, reason);
                 Phase::Releasing(cause.unwrap_or(ReleaseCause::PayerTimeout))
             }
             // It may be of the set that a lost disk took, and only the payer can tell (M3).
@@ -268,11 +268,7 @@ impl Payee {
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
         let Some(IncomingLock {
-            lock,
-            terms,
-            phase: Phase::Accepted { timeout },
-            is_refund_only,
-            ..
+            terms, phase: Phase::Accepted { timeout }, is_refund_only, ..
         }) = self.locks.get(&reference)
         else {
             return false;
@@ -280,8 +276,7 @@ impl Payee {
         let Terms { payer, payment_id, hash, .. } = *terms;
         // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
         let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
-        let signature =
-            services.identity.sign(&hash_accept(&lock.condition.terms_hash, is_recovered));
+        let signature = services.identity.sign(&hash_accept(&terms.to_digest(), is_recovered));
         let history = get_history_state(services, payer);
         let accept = Message::Accept { payment_id, hash, is_recovered, history, signature };
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();

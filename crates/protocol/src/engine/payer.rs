@@ -35,7 +35,7 @@ use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
 };
 use crate::store::{Store, StoreError};
-use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
 use crate::view::Refusal;
 
 /// How long attempts in flight may still be accepted after the payer's last channel began to close.
@@ -107,7 +107,8 @@ impl Order {
 
     fn make_terms(&self, payer: &Identity, hash: SecretHash, deadline: Timestamp) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
-        let (payer, blinding) = (payer.key(), Some(Blinding::derive(payer, &hash)));
+        let (payer, blinding) =
+            (payer.key(), Some(TermsBlinding::Attempt(Blinding::derive(payer, &hash))));
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 

@@ -122,7 +122,7 @@ impl Roles {
                 }
             }
             (true, LockStep::Released(reason)) => {
-                let reason = lock.route.wrap_report(&scope.services.identity, reason);
+                let reason = lock.as_reports().wrap_report(&scope.services.identity, reason);
                 self.handle_release(scope, &lock, reason)
             }
             (false, LockStep::Added)
@@ -182,11 +182,11 @@ impl Roles {
     pub fn withdraw_unviable_locks(&mut self, scope: &mut Scope<'_>) {
         scope.channels.touch_due_channels(scope.now.monotonic);
         for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
-            let reason = lock.route.create_report(&scope.services.identity, cause);
+            let reason = lock.as_reports().create_report(&scope.services.identity, cause);
             self.handle_release(scope, &lock, reason);
         }
         for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
-            let reason = lock.route.create_report(&scope.services.identity, cause);
+            let reason = lock.as_reports().create_report(&scope.services.identity, cause);
             match lock.get_reference(&scope.services.identity) {
                 Some(incoming) => {
                     scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason))

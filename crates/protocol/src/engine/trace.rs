@@ -176,9 +176,10 @@ impl Services {
         let (change, cause) = match event.step {
             LockStep::Added => (LockChange::Added, None),
             LockStep::Settled(_) => (LockChange::Settled, None),
-            LockStep::Released(reason) => {
-                (LockChange::Released, event.lock.route.read_own_report(&channel.identity, reason))
-            }
+            LockStep::Released(reason) => (
+                LockChange::Released,
+                event.lock.as_reports().read_own_report(&channel.identity, reason),
+            ),
         };
         let lock = (event.is_outgoing, event.index, &*event.lock);
         self.trace(|| describe_lock(channel, lock, change, cause));

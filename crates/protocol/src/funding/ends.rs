@@ -123,12 +123,12 @@ impl FundingLock {
         route: &[RouteHop],
         locator: &[u8],
     ) -> Option<(Self, Vec<SharedSecret>)> {
-        let blinding = Blinding::derive(funder, &condition.public);
-        let (onion, hop_secrets) = Onion::build(funder, blinding, route, &condition.id.0)?;
+        let blinding = condition.blinding?;
+        let (onion, hop_secrets) = Onion::build(funder, blinding, route, &condition.public)?;
         let relays = route[..route.len() - 1].iter().skip(1).map(|hop| hop.key.to_address());
         let note_bytes =
             size_of::<Blinding>() + 1 + (onion.get_max_hop_count() - 2) * size_of::<Address>();
-        let mut note = encode_padded(&(condition.blinding?, Vec::from_iter(relays)), note_bytes);
+        let mut note = encode_padded(&(blinding, Vec::from_iter(relays)), note_bytes);
         mask_note(funder, condition, &mut note);
         let locator = derive_cipher(funder, &condition.beneficiary, condition)?
             .encrypt(0, &encode_padded(&locator, LOCATOR_BYTES));
@@ -160,7 +160,7 @@ impl FundingLock {
             let is_last_hop = hops.is_empty() && self.condition.beneficiary == beneficiary.key();
             return is_last_hop.then(|| OpenedCondition::from_clear(self.condition));
         }
-        let (funder, _) = self.route.open_sender(beneficiary, &self.condition.id.0)?;
+        let (funder, _) = self.route.open_sender(beneficiary, &self.condition)?;
         OpenedCondition::new(
             CompactCondition::new(&self.condition),
             beneficiary,

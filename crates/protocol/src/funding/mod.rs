@@ -20,7 +20,7 @@ use crate::codec::{Digest, hash};
 use crate::keys::{Identity, NodeKey};
 use crate::limits::{CLAIM_PERIOD, MAX_PAYLOAD_BYTES};
 use crate::lock::{Hop, LockReference};
-use crate::route::Route;
+use crate::route::{Reports, Route};
 
 define_bytes! {
     /// The random value in a [`FundingCondition`]. Anyone can copy it into another condition, so
@@ -80,12 +80,16 @@ pub struct FundingLock {
 impl FundingLock {
     /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
     pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
-        self.route.get_next_hop(receiver, &self.condition.id.0)
+        self.route.get_next_hop(receiver, &self.condition)
     }
 
     /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
     pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
         self.route.get_reference(offerer)
+    }
+
+    pub(crate) fn as_reports(&self) -> Reports<'_, FundingCondition> {
+        Reports(&self.route, &self.condition)
     }
 
     /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
@@ -94,7 +98,7 @@ impl FundingLock {
         relay: &Identity,
         reference: Option<LockReference>,
     ) -> Option<(Hop, Self)> {
-        let (hop, route) = self.route.to_forward(relay, &self.condition.id.0, reference)?;
+        let (hop, route) = self.route.to_forward(relay, &self.condition, reference)?;
         let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
         Some((hop, Self { amount, route, payload, ..*self }))
     }

@@ -11,7 +11,7 @@ use crate::codec::{Digest, hash};
 use crate::extended::Extended;
 use crate::keys::{Identity, Signature};
 use crate::limits::MAX_DRAW_COUNT;
-use crate::terms::{Condition, Proof, Secret, SecretHash, Terms};
+use crate::terms::{Condition, Proof, Secret, SecretHash, Terms, TermsBlinding};
 
 /// The total that a voucher brings one virtual channel to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,8 +74,11 @@ impl Voucher {
         terms: &Terms,
     ) -> Self {
         let (hash, terms_hash) = (terms.hash, terms.to_digest());
-        let signature =
-            terms.sign_digest(End::Payer, funder, &hash_voucher(draws, &hash, &terms_hash));
+        let digest = hash_voucher(draws, &hash, &terms_hash);
+        let signature = match terms.blinding {
+            Some(TermsBlinding::Voucher(it)) => it.blind_identity(End::Payer, funder).sign(&digest),
+            _ => funder.sign(&digest),
+        };
         let (total, other_draws) =
             Draw::split_draws(draws.to_vec(), condition).expect("a draw is on the condition");
         Self { total, other_draws, hash, terms_hash, signature }

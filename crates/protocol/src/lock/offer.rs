@@ -1,7 +1,7 @@
 //! The payer's terms in a lock's payload, which only payer and payee can read (P4).
 //!
-//! The payload's key is derived from the lock's condition and the secret that the two share, so
-//! decrypting it proves to the payee who set the terms (`journal/channel-messages.md`).
+//! It is encrypted under the attempt's blinding. Its MAC is under the pair key of payer and payee and
+//! covers the condition, so it proves to the payee who set the terms.
 
 use std::time::Duration;
 
@@ -11,10 +11,10 @@ use super::{Hop, Lock, LockDetails};
 use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
 use crate::codec::{decode, decode_padded, encode_padded, hash};
-use crate::keys::{Cipher, Identity, NodeKey, SharedSecret};
+use crate::keys::{Identity, MAC_BYTES, NodeKey, SharedSecret};
 use crate::onion::{Onion, RouteHop, add_route_fees};
 use crate::route::Route;
-use crate::terms::{Condition, InvoiceId, PaymentId, Terms};
+use crate::terms::{Condition, InvoiceId, PaymentId, Terms, TermsBlinding};
 
 /// Every usual [`Offer`] is padded to this length, so that it shows neither an invoice nor a split.
 const OFFER_BYTES: usize = 40;
@@ -28,13 +28,13 @@ struct Offer {
     hold_s: u64,
     /// Of the whole payment.
     amount: Amount,
-    /// The terms hash covers only the whole, so a relay could otherwise shrink a part.
+    /// The terms name only the whole, so a relay could otherwise shrink a part.
     part: Option<Amount>,
 }
 
 impl Lock {
     /// Builds the payer's lock for `terms` along `route`, from the first hop to the payee, and returns it
-    /// with the secret of each hop. Returns `None` if `terms` have no blinding, a key is invalid, the
+    /// with the secret of each hop. Returns `None` if `terms` are not an attempt's, a key is invalid, the
     /// route is too long, or the amount with its fees exceeds [`Amount::MAX`].
     pub fn new(
         payer: &Identity,
@@ -42,16 +42,20 @@ impl Lock {
         route: &[RouteHop],
         details: &LockDetails,
     ) -> Option<(Self, Vec<SharedSecret>)> {
-        let Terms { payment_id, invoice_id, hash, amount, deadline, .. } = *terms;
-        let condition =
-            Condition { hash, terms_hash: terms.to_digest(), payee: terms.derive_receipt_key()? };
+        let Terms { payment_id, invoice_id, amount, deadline, .. } = *terms;
+        let TermsBlinding::Attempt(blinding) = terms.blinding? else { return None };
+        let condition = terms.to_condition()?;
         let LockDetails { payer_locator, hold_duration, part } = details.clone();
         let hold_s = hold_duration.as_secs() + 1;
         let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
-        let payload = derive_cipher(payer, &terms.payee, &condition)?
-            .encrypt(0, &encode_padded(&offer, OFFER_BYTES));
+        let mut payload = encode_padded(&offer, OFFER_BYTES);
+        mask_offer(blinding, &mut payload);
+        payload.extend(
+            derive_mac_key(payer, &terms.payee, &condition)?
+                .compute_mac::<MAC_BYTES>("offer", &payload),
+        );
         let amount = add_route_fees(part.unwrap_or(amount), route)?;
-        let (onion, hop_secrets) = Onion::build(payer, terms.blinding?, route, &hash.0)?;
+        let (onion, hop_secrets) = Onion::build(payer, blinding, route, &condition)?;
         let route = Route::seal(payer, onion, None);
         Some((Self { condition, amount, deadline, route, payload }, hop_secrets))
     }
@@ -64,11 +68,14 @@ impl Lock {
                 .open_clear_offer(payee, hops)
                 .filter(|(terms, _)| terms.payee == payee.key());
         }
-        let (payer, blinding) = self.route.open_sender(payee, &self.condition.hash.0)?;
-        let offer: Offer = decode_padded(&self.decrypt_payload(payee, &payer, &self.payload)?)?;
-        (offer.part.unwrap_or(offer.amount) == self.amount).then_some(())?;
-        self.verify_offer(offer, [payer, payee.key()], Some(blinding))
-            .filter(|(terms, _)| terms.derive_receipt_key() == Some(self.condition.payee))
+        let (payer, blinding) = self.route.open_sender(payee, &self.condition)?;
+        let (sealed, mac) = self.payload.split_last_chunk::<MAC_BYTES>()?;
+        derive_mac_key(payee, &payer, &self.condition)?
+            .verify_mac("offer", sealed, mac)
+            .then_some(())?;
+        let (terms, details) = self.decrypt_offer(blinding, [payer, payee.key()])?;
+        (details.part.unwrap_or(terms.amount) == self.amount && self.has_terms(&terms))
+            .then_some((terms, details))
     }
 
     /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
@@ -78,9 +85,24 @@ impl Lock {
             return Some(terms).filter(|terms| terms.payer == payer.key());
         }
         let blinding = Blinding::derive(payer, &self.condition.hash);
-        let payee = blinding.unblind_key(End::Payee, &self.condition.payee)?;
-        let offer = decode_padded(&self.decrypt_payload(payer, &payee, &self.payload)?)?;
-        Some(self.verify_offer(offer, [payer.key(), payee], Some(blinding))?.0)
+        let (terms, _) = self.decrypt_offer(blinding, [payer.key(), self.condition.payee])?;
+        let payee = terms.derive_payee_offset()?.unblind_key(&self.condition.payee)?;
+        (blinding.blind_key(End::Payer, &payer.key())?.0 == self.condition.terms_hash.0)
+            .then_some(Terms { payee, ..terms })
+    }
+
+    fn decrypt_offer(
+        &self,
+        blinding: Blinding,
+        keys: [NodeKey; 2],
+    ) -> Option<(Terms, LockDetails)> {
+        let mut bytes = self.payload.split_last_chunk::<MAC_BYTES>()?.0.to_vec();
+        mask_offer(blinding, &mut bytes);
+        Some(self.expand_offer(
+            decode_padded(&bytes)?,
+            keys,
+            Some(TermsBlinding::Attempt(blinding)),
+        ))
     }
 
     /// Opens a lock of format 1 or 2, which shows both keys and the remaining `hops`.
@@ -88,7 +110,8 @@ impl Lock {
         let (payer, sealed) = self.payload.split_first_chunk()?;
         let (payer, payee) = (NodeKey(*payer), self.condition.payee);
         let other = if reader.key() == payee { &payer } else { &payee };
-        let plaintext = self.decrypt_payload(reader, other, sealed)?;
+        let plaintext =
+            reader.derive_cipher(other, &hash("payload", &self.condition))?.decrypt(0, sealed)?;
         let ((payment_id, invoice_id, payer_locator), rest) =
             postcard::take_from_bytes(&plaintext).ok()?;
         let (hold_s, split): (u64, Option<[Amount; 2]>) =
@@ -98,35 +121,33 @@ impl Lock {
         (part == delivered).then_some(())?;
         let part = split.map(|_| part);
         let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
-        self.verify_offer(offer, [payer, payee], None)
+        Some(self.expand_offer(offer, [payer, payee], None))
+            .filter(|(terms, _)| self.has_terms(terms))
     }
 
-    fn decrypt_payload(
-        &self,
-        reader: &Identity,
-        other: &NodeKey,
-        sealed: &[u8],
-    ) -> Option<Vec<u8>> {
-        derive_cipher(reader, other, &self.condition)?.decrypt(0, sealed)
+    fn has_terms(&self, terms: &Terms) -> bool {
+        terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
     }
 
-    /// The terms and details of `offer`, if they have the lock's terms hash.
-    fn verify_offer(
+    fn expand_offer(
         &self,
         Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part }: Offer,
         [payer, payee]: [NodeKey; 2],
-        blinding: Option<Blinding>,
-    ) -> Option<(Terms, LockDetails)> {
+        blinding: Option<TermsBlinding>,
+    ) -> (Terms, LockDetails) {
         let (hash, deadline) = (self.condition.hash, self.deadline);
         let terms =
             Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding };
         let hold_duration = LockDetails::default().hold_duration.min(Duration::from_secs(hold_s));
-        (amount <= Amount::MAX && terms.to_digest() == self.condition.terms_hash)
-            .then_some((terms, LockDetails { payer_locator, hold_duration, part }))
+        (terms, LockDetails { payer_locator, hold_duration, part })
     }
 }
 
-/// The secret hash is random per attempt, so each key encrypts one payload.
-fn derive_cipher(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<Cipher> {
-    own.derive_cipher(other, &hash("payload", condition))
+/// Encrypts or decrypts an offer. Each blinding is that of one attempt, and so of one offer.
+fn mask_offer(blinding: Blinding, bytes: &mut [u8]) {
+    SharedSecret(hash("offer-key", &blinding).0).apply_stream("offer", bytes);
+}
+
+fn derive_mac_key(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<SharedSecret> {
+    own.derive_pair_secret(other, &hash("offer-mac", condition)).map(|secret| SharedSecret(*secret))
 }

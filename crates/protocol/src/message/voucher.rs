@@ -14,7 +14,7 @@ use crate::keys::{Identity, Signature};
 use crate::lock::ReleaseCause;
 use crate::records::HistoryState;
 use crate::state::BootNonce;
-use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
 
 /// From the funder to the beneficiary.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -246,7 +246,7 @@ impl VoucherOffer {
             hash,
             amount,
             deadline,
-            blinding: condition.blinding,
+            blinding: condition.blinding.map(TermsBlinding::Voucher),
         }
     }
 
@@ -275,7 +275,7 @@ impl VoucherCommit {
         (mut terms, secret): (Terms, Secret),
     ) -> Self {
         draws.sort_unstable();
-        terms.blinding = condition.blinding;
+        terms.blinding = condition.blinding.map(TermsBlinding::Voucher);
         terms.hash = secret.bind_to_draws(&draws).to_hash();
         let Voucher { total, other_draws, hash, signature, .. } =
             Voucher::sign(funder, condition, &draws, &terms);

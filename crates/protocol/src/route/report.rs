@@ -1,6 +1,6 @@
 //! The report of a released lock, which only its payer and its author can read.
 
-use super::Route;
+use super::{OnionContext, Route};
 use crate::keys::{Identity, MAC_BYTES, SharedSecret};
 use crate::lock::ReleaseCause;
 use crate::onion::{read_report, wrap_report, write_report};
@@ -16,11 +16,14 @@ pub enum ReleaseReason {
     Sealed(ReportBytes),
 }
 
-impl Route {
+/// Makes and reads the reports of one lock.
+pub(crate) struct Reports<'a, C>(pub &'a Route, pub &'a C);
+
+impl<C: OnionContext> Reports<'_, C> {
     /// The secret of the reports of `node`. An onion with an invalid key has no reader, so any will do.
     fn derive_report_secret(&self, node: &Identity) -> Option<SharedSecret> {
-        let Self::Sealed(sealed) = self else { return None };
-        Some(sealed.derive_secret(node).unwrap_or(SharedSecret([0; 32])))
+        let Self(Route::Sealed(sealed), condition) = self else { return None };
+        Some(sealed.derive_secret(node, *condition).unwrap_or(SharedSecret([0; 32])))
     }
 
     /// The report that `node` refuses the lock for `cause`. `self` is of its incoming or outgoing lock.

@@ -236,8 +236,9 @@ impl Discovery {
         neighbors.retain(|(address, _)| !responders.contains(address));
         neighbors.shuffle(&mut step.shared.random);
         responders.extend(neighbors.into_iter().map(|(address, _)| address));
-        // Nothing can replace the answer of a payee whose inbound edges are unknown.
-        let is_repeated = |address: &Address| *address == payee && access[1].is_empty();
+        // Only the payee can name more of its inbound edges, since no other responder learns who it is.
+        let is_repeated =
+            |address: &Address| *address == payee && (question.is_split || access[1].is_empty());
         responders.sort_by_key(|address| {
             self.asked.iter().filter(|&other| other == address && !is_repeated(address)).count()
         });

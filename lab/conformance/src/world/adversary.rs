@@ -9,7 +9,8 @@ use meshpay_protocol::state::{
     ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
 };
 use meshpay_protocol::{
-    Amount, Condition, Lock, LockDetails, Message, PaymentId, Proof, Receipt, Secret, Terms,
+    Amount, Blinding, Condition, Lock, LockDetails, Message, PaymentId, Proof, Receipt, Secret,
+    Terms, TermsBlinding,
 };
 
 use super::{NodeIndex, TIMEOUT, World};
@@ -157,7 +158,7 @@ impl World {
             hash: secret.to_hash(),
             amount: Amount(cents),
             deadline: self.get_time() + TIMEOUT,
-            blinding: Some(meshpay_protocol::Blinding::derive(payer, &secret.to_hash())),
+            blinding: Some(TermsBlinding::Attempt(Blinding::derive(payer, &secret.to_hash()))),
         };
         change(&mut terms);
         let (lock, _) = Lock::new(

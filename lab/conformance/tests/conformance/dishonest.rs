@@ -193,9 +193,10 @@ fn payload_of_another_payer_or_direction_is_refused() {
     let (genuine, genuine_terms, _) = world.forge_lock(&[victim, payee], AMOUNT, 2);
     terms.blinding = genuine_terms.blinding;
     let mut reflected = Lock { route: genuine.route.clone(), ..Lock::clone(&sent) };
-    reflected.condition.payee = genuine.condition.payee;
+    reflected.condition = genuine.condition;
     let mut rehashed = reflected.clone();
-    rehashed.condition.terms_hash = terms.to_digest();
+    rehashed.condition = terms.to_condition().unwrap();
+    rehashed.payload.splice(..40, genuine.payload[..40].iter().copied());
     let list =
         [impersonating, Lock::clone(&sent), reflected, rehashed].map(|lock| Add(Arc::new(lock)));
     world.deliver_forged_list([forger, payee], Forgery::Concurrent, &list);

@@ -146,15 +146,10 @@ fn locks_with_one_hash_are_resolved_independently() {
     let (relay, payees) = (1, [2, 3]);
     let mut world = World::new(&Setup::build_graph(&[[PAYER, relay], [relay, 2], [relay, 3]]));
     let (lock, _, proof) = world.forge_lock(&[PAYER, relay, payees[0]], AMOUNT, 1);
-    let route = world.forge_lock(&[PAYER, relay, payees[1]], AMOUNT, 1).0.route.clone();
-    let mut misrouted = Lock { route, ..Lock::clone(&lock) };
-    // A relay forwards one lock per condition.
-    misrouted.condition.terms_hash.0[0] ^= 1;
-    world.deliver_forged_list(
-        [PAYER, relay],
-        Forgery::Concurrent,
-        &[Add(lock), Add(Arc::new(misrouted))],
-    );
+    let payee = world.get_identity(payees[0]).key();
+    let (misrouted, ..) =
+        world.forge_lock_with(&[PAYER, relay, payees[1]], AMOUNT + 1, 1, |it| it.payee = payee);
+    world.deliver_forged_list([PAYER, relay], Forgery::Concurrent, &[Add(lock), Add(misrouted)]);
     world.deliver_matching(|packet| !packet.involves(PAYER));
     world.deliver_forged_list([PAYER, relay], Forgery::Countersigning, &[]);
     let open: Vec<_> =

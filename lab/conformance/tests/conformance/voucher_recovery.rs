@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, aead::Aead};
 use meshpay_conformance::{DAY, Forgery, Kind, Setup, Status, World};
 use meshpay_protocol::funding::{Draw, FundingClaim, FundingId, FundingLock, Voucher};
 use meshpay_protocol::ledger::Action;
@@ -147,10 +148,11 @@ fn new_lock_with_an_id_of_the_earlier_format_is_ended() {
     let mut condition = *world.get_condition(&[0, 1]);
     condition.id = FundingId([7; 16]);
     [condition.funder, condition.beneficiary] = [0, 1].map(|node| world.get_identity(node).key());
-    let mut condition = meshpay_protocol::funding::OpenedCondition::from_clear(condition);
-    condition.blinding = Some(meshpay_protocol::Blinding([0; 16]));
-    let (lock, _) =
-        FundingLock::new(world.get_identity(0), &condition, &world.build_route(&[1]), &[]).unwrap();
+    let context = meshpay_protocol::codec::hash("funding-payload", &condition);
+    let key = world.get_identity(0).derive_pair_secret(&condition.beneficiary, &context).unwrap();
+    let payload = ChaCha20Poly1305::new(&(*key).into()).encrypt(&[0; 12].into(), &[][..]).unwrap();
+    let route = meshpay_protocol::Route::Clear { hops: Vec::new(), reference: None };
+    let lock = FundingLock { condition, amount: condition.capacity, route, payload };
     assert!(lock.open_terms(world.get_identity(1)).is_some());
     world.deliver_forged_list(
         [0, 1],

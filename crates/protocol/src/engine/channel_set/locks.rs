@@ -53,7 +53,7 @@ impl ChannelSet {
 
     /// Releases the incoming `lock` at `reference` for a cause that this node found.
     pub fn release_lock(&mut self, reference: LockReference, lock: &Lock, cause: ReleaseCause) {
-        let reason = lock.route.create_report(&self[reference.channel].identity, cause);
+        let reason = lock.as_reports().create_report(&self[reference.channel].identity, cause);
         self.resolve_lock(reference, lock, Resolution::Release(reason));
     }
 

@@ -161,8 +161,11 @@ impl Payer {
         reason: ReleaseReason,
     ) {
         if let Some(attempt) = self.attempts.get(&lock.condition.hash) {
-            let (hop_index, cause) =
-                lock.route.open_report(&scope.services.identity, &attempt.hop_secrets, reason);
+            let (hop_index, cause) = lock.as_reports().open_report(
+                &scope.services.identity,
+                &attempt.hop_secrets,
+                reason,
+            );
             self.fail_attempt(scope, lock.condition.hash, hop_index, cause);
         }
         self.fail_refused_payments(scope);

@@ -24,7 +24,8 @@ impl Relay {
         match (is_outgoing, step) {
             (true, FundingStep::Redeemed) => pass_upstream(scope, entry, None),
             (true, FundingStep::Ended(reason)) => {
-                let reason = reason.map(|reason| entry.lock.route.wrap_report(identity, reason));
+                let reason =
+                    reason.map(|reason| entry.lock.as_reports().wrap_report(identity, reason));
                 pass_upstream(scope, entry, reason)
             }
             (false, FundingStep::Added) => forward(scope, location, &entry.lock),
@@ -86,7 +87,7 @@ fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLoc
 }
 
 fn refuse(scope: &mut Scope<'_>, location: LockReference, lock: &FundingLock, cause: ReleaseCause) {
-    let reason = lock.route.create_report(&scope.services.identity, cause);
+    let reason = lock.as_reports().create_report(&scope.services.identity, cause);
     scope.channels.end_funding_lock(location, &lock.condition, None, Some(reason));
 }
 
