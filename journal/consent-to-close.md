@@ -53,8 +53,7 @@ loss in 14.2 million states, and `idle-close` in 2.4 million; the tests run them
 ## What remains
 
 - With an open lock, the first end must visit once more before the payout.
-- A frozen channel resolves locks only through the ledger. One end has to freeze first, so an outage at that moment holds
-  them up.
+- A frozen channel resolves locks only while [one of its ends](close-by-proxy.md) reaches the ledger.
 - A node that forgets its consent, with its disk and its channel list, can use the channel again while the peer can close it at once.
 
 ## A restored wallet

@@ -11,7 +11,7 @@ That costs one round trip on the last channel.
 
 ## Measurements
 
-`--set experiments.confirm_before_countersignature=true` turns the rule off. Commit `c17605f`, seed 101, one run
+The deliberate defect `confirm_before_countersignature` turns the rule off. Commit `c17605f`, seed 101, one run
 each with `--skip-drain`.
 
 | scenario | figure | P10 on | P10 off |

@@ -21,6 +21,10 @@ a new one. Payments per second were not measured for this change alone.
 | When the log is verified | after redb opens; before | Before: redb repairs an unclean file as it opens, and a corrupt store must stay untouched. So the log carries its own generation, which a checkpoint syncs before it overwrites an entry. |
 | Finding entries after a damaged one | a fixed tag; a random one per store | Random. A peer could otherwise put a valid entry into a lock's payload, and make the next start report corruption. |
 
+**The marker's own page.** The marker first followed the last entry, and the figures above are from then. Zeroing that page removed two or
+three confirmed commits together with the only sign of them. It now overwrites the generation's page, so a commit dirties two pages, still with one sync.
+Writing it there only when an entry starts a new page was rejected: that would miss a lost write within a page.
+
 **What is weaker.** If the power fails before the marker reaches the disk *and* that last commit is damaged, the store takes
 it for torn. The node then boots one commit old, which the protocol treats like any old disk.
 

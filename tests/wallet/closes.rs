@@ -114,17 +114,17 @@ fn forced_close_of_a_middle_channel_settles_a_payment_on_every_hop() {
 }
 
 #[test]
-fn relay_without_the_ledger_finishes_a_close_through_its_peer() {
-    let mut network = Network::start_line(4);
-    let address = network.nodes[3].get_address();
-    let expected = get_totals(&network);
-    let link = Link::insert(&mut network, [2, 3]);
-    link.set_delay(Duration::from_millis(700));
-    let arguments = ["pay", &address, "20.00", "--id", PAYMENT_ID];
-    let _payment = Process::spawn(network.nodes[0].create_command(&arguments));
-    wait_until("the lock has arrived", || find_channel(&network, 2, 1)["locks"][0].is_object());
-    link.cut();
+fn payee_without_the_ledger_finishes_a_close_through_its_peer() {
+    let mut network = Network::start_line(3);
+    network.pay_invoice(0, 2, "1.00");
+    let (expected, (_, invoice)) =
+        (get_totals(&network), network.nodes[2].create_invoice("20.00", ""));
     network.nodes[2].kill();
+    let _payment =
+        Process::spawn(network.nodes[0].create_command(&["pay", &invoice, "--id", PAYMENT_ID]));
+    wait_until("the relay has signed the lock", || {
+        find_channel(&network, 1, 2)["locks"][0].is_object()
+    });
     network.nodes[0].run(&["cancel", PAYMENT_ID]);
     network.start_ledger();
     close_channel(&network, [1, 2], &["--force"]);
@@ -133,9 +133,8 @@ fn relay_without_the_ledger_finishes_a_close_through_its_peer() {
     network.nodes[1].run_json(&["channel", "sync"]);
 
     network.nodes[2].edit_config(|config| config.ledger = None);
-    link.set_delay(Duration::ZERO);
     network.nodes[2].start();
-    assert_eq!(wait_for_payout(&network, [2, 1]), DEPOSIT_CENTS);
+    assert_eq!(wait_for_payout(&network, [2, 1]), DEPOSIT_CENTS + 100);
     assert_eq!(get_totals(&network), expected);
 }
 

@@ -50,7 +50,7 @@ fn repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved() {
     let mut network = Network::start_line(3);
     let address = network.nodes[2].get_address();
     let backup = Backup::create_of_store(&mut network, 0);
-    let ids = ["0", "1", "2"].map(|digit| digit.repeat(32));
+    let ids = ["0", "1", "2", "3"].map(|digit| digit.repeat(32));
     let pay = |node: &Node, id: &str, options: &[&str]| {
         node.run(&[&["pay", &address, "4.00", "--id", id], options].concat())
     };
@@ -61,7 +61,16 @@ fn repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved() {
     network.pay_invoice(0, 1, "1.00");
     let balances = network.get_idle_balances();
     network.nodes[1].kill();
+    let replay = serde_json::json!({
+        "id": ids[3], "target": address, "amount_cents": 400, "is_first": true, "wait": "none",
+        "timeout_ms": 600_000, "sent_at_ms": meshpay_runtime::clock::get_system_time().as_millis(),
+    });
     backup.restore(&mut network);
+    send_request(&network.nodes[0], "POST", "/v1/payments", &replay.to_string());
+    assert_contains(
+        &network.nodes[0].run(&["cancel", &ids[3]]).expect_code(4).stdout,
+        "Recovering",
+    );
 
     for (id, option) in ids.iter().zip([&[][..], &["--repeat"], &["--first"]]) {
         network.nodes[0].run(&["status", id]).expect_error(4, "cannot know");

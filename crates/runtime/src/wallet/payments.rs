@@ -21,8 +21,11 @@ impl Wallet {
     ///
     /// The answer comes at the status `wait`, or at the deadline. A failed payment is an answer, not
     /// an error. After a lost connection, send the same request with `is_repeat`.
-    pub async fn create_payment(&self, request: PayRequest) -> Answer<Payment> {
+    pub async fn create_payment(&self, mut request: PayRequest) -> Answer<Payment> {
         let sent_at = request.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
+        // A request from before the start is a replay, and an earlier boot may have paid it.
+        let uptime = self.handle.clock.get_instant() - meshpay_base::Instant(0);
+        request.is_first &= get_system_time().saturating_sub(sent_at) < uptime;
         let request = api::PayRequest::from(request);
         match self.handle.call_node_since(Request::Pay(request.clone()), sent_at).await? {
             // The payee has returned the receipt of a payment that this node had no record of.
