@@ -11,11 +11,28 @@ use crate::cache::Cache;
 use crate::cost::CostModel;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
-use crate::query::QueryTokens;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::wire::{Message, WireGraph, encode_value};
-use crate::{MessageKind, Output, Radio, RouterConfig, TrafficClass};
+use crate::{MessageKind, Output, Radio, RouterConfig, SearchId, TrafficClass};
+
+const MAX_OPEN_QUERY_COUNT: usize = 1024;
+
+/// The searches of the unanswered queries. A search's id would tell how often its payer has paid.
+#[derive(Default)]
+pub struct QueryTokens(VecDeque<(u32, SearchId)>);
+
+impl QueryTokens {
+    pub fn insert_token(&mut self, token: u32, search: SearchId) {
+        self.0.truncate(MAX_OPEN_QUERY_COUNT - 1);
+        self.0.push_front((token, search));
+    }
+
+    pub fn take_search(&mut self, token: u32) -> Option<SearchId> {
+        let index = self.0.iter().position(|(other, _)| *other == token)?;
+        self.0.remove(index).map(|(_, search)| search)
+    }
+}
 
 /// The router's state apart from its timers and searches.
 pub struct Shared {

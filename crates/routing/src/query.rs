@@ -1,7 +1,5 @@
 //! Hints, and answers to the queries of payers whose own tables do not suffice.
 
-use std::collections::VecDeque;
-
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_PART_COUNT;
@@ -14,7 +12,7 @@ use crate::graph::Graph;
 use crate::path::BLOCKED;
 use crate::selection::select_vicinity;
 use crate::wire::{DecodeError, Message, Query, encode_value};
-use crate::{MessageKind, Radio, SearchId};
+use crate::{MessageKind, Radio};
 
 /// The most edges in a payee's hints.
 const MAX_HINT_EDGE_COUNT: usize = 12;
@@ -23,23 +21,6 @@ pub const QUERY_EDGE_COUNT: usize = 8;
 pub const MAX_EXCLUDED_HOP_COUNT: usize = MAX_PART_COUNT;
 
 const SMALL_CHANNEL_PENALTY_MS: u32 = 4000;
-const MAX_OPEN_QUERY_COUNT: usize = 1024;
-
-/// The searches of the unanswered queries. A search's id would tell how often its payer has paid.
-#[derive(Default)]
-pub struct QueryTokens(VecDeque<(u32, SearchId)>);
-
-impl QueryTokens {
-    pub fn insert_token(&mut self, token: u32, search: SearchId) {
-        self.0.truncate(MAX_OPEN_QUERY_COUNT - 1);
-        self.0.push_front((token, search));
-    }
-
-    pub fn take_search(&mut self, token: u32) -> Option<SearchId> {
-        let index = self.0.iter().position(|(other, _)| *other == token)?;
-        self.0.remove(index).map(|(_, search)| search)
-    }
-}
 
 /// Whether a payment ends or starts at a node.
 #[derive(Clone, Copy, PartialEq, Eq)]
