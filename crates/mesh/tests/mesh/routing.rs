@@ -211,3 +211,15 @@ fn kiosks_that_hear_only_a_central_one_reach_each_others_phones() {
         }
     }
 }
+
+#[test]
+fn batch_of_estimates_equals_the_single_ones() {
+    let mut network = build_ring(6);
+    network.connect_by(meshpay_base::LinkKind::Internet, 0, 1);
+    network.run_for_ms(1000);
+    let (mesh, addresses) = (&network.meshes[0], Vec::from_iter((1..8).map(get_address)));
+    let expected =
+        Vec::from_iter(addresses.iter().map(|&it| mesh.estimate_path(network.now, it, None)));
+    assert!(matches!(expected[0], PathEstimate::Live { hop_count: 0, .. }));
+    assert_eq!(mesh.estimate_paths(network.now, &addresses), expected);
+}
