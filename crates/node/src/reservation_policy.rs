@@ -56,6 +56,8 @@ const REMAINDER_PERCENT: u64 = 15;
 const SPECULATIVE_BUDGET_PERCENT: u64 = 50;
 /// The share of the budget for one payee.
 const PAYEE_BUDGET_PERCENT: u64 = 50;
+/// What a plan leaves of that for fees. A relay with as much money takes no more than that share.
+const FEE_MARGIN_PERCENT: u64 = 2;
 /// No advert is followed while this many reservations are opening.
 const MAX_OPENING_COUNT: usize = 4;
 
@@ -365,7 +367,7 @@ impl ReservationPolicy {
     ) -> Option<Amount> {
         let address = payee.to_address();
         let has_paid = self.record.history.has_paid(address);
-        let payee_budget = take_percent(budget.total, PAYEE_BUDGET_PERCENT);
+        let payee_budget = take_percent(budget.total, PAYEE_BUDGET_PERCENT - FEE_MARGIN_PERCENT);
         let target = target.min(payee_budget);
         let remainder = funds.iter_at(payee).map(get_remainder).sum();
         let payee_room = payee_budget.saturating_sub(remainder);

@@ -270,7 +270,7 @@ fn preparation_goes_by_purchases_and_then_by_vendors_and_a_repeat_adds_nothing()
     assert_eq!(wallet.prepare(&[1, 2, 2], &directory), [0; 4]);
     wallet.advance_time(2 * IDLE_TIMEOUT);
     assert_eq!(wallet.list_remainders(), [(2, 1400), (1, 1200), (4, 960), (3, 960)]);
-    assert_eq!(Wallet::new(5000).prepare(&[1, 2, 2], &directory), [1250, 1200]);
+    assert_eq!(Wallet::new(5000).prepare(&[1, 2, 2], &directory), [1200, 1200]);
 }
 
 #[test]
