@@ -39,13 +39,16 @@ Another generator's `burst` town until 1,520 s, same mesh. Two runs of like sett
 | no probe, and a window of 16 per payer | 24, 23 | 62 |
 | probes of low priority, and a window that only grows | 57, 66 | 58 |
 | those probes, and a window of 16 | 57, 66 | 63 |
-| and few queries | 59, 68 | 66 |
-| **and a random start** | 70, 60 | 67 |
+| **and few queries** | 59, 68 | 66 |
+| and a random start within half the timeout | 70, 60 | 67 |
 
 We expected explicit refusals to win. The queue delay includes the wait of the probes themselves, so they kept the signal on while
 few payments passed. What filled the links was searching: from 1,200 to 1,400 s, queries and answers took about 27 MB of link traffic and
 probes 22 MB. Doubling the interval between probes, and holding a window slot 4 s longer, each cost remote payments and gained no more than
-the noise. Additive increase and halving sat at the minimum throughout, so the window now grows by one per accept and returns to 16 on congestion.
+the noise. Additive increase and halving sat at the minimum throughout, so the window now grows by one per accept and returns to its minimum on congestion.
+
+On another generator's `disbursement` town (cdf1f41: counter 85.7%, remote 76.8%), a window of 16 gave 89.1% and 80.2% with or without the random
+start, which was deleted. A window of 32 gave 89.5% and 81.8%, and was chosen.
 
 A search that waits for the window keeps its payee's hints as the address's bytes, and decodes them when it runs. This reverses
 [payer-bursts.md](payer-bursts.md), where it lost them and asked the payee again.

@@ -48,13 +48,3 @@ fn create_proptest_config() -> proptest::test_runner::Config {
         ..Default::default()
     }
 }
-
-pub(crate) fn knob(name: &str, default: u32) -> u32 {
-    static KNOBS: std::sync::OnceLock<Vec<(String, u32)>> = std::sync::OnceLock::new();
-    let knobs = KNOBS.get_or_init(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    knobs.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

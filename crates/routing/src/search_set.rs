@@ -11,7 +11,7 @@ use crate::search::{Allowance, INTERACTIVE_DURATION, Search};
 
 /// The congestion window: how many searches may wait for a reply at once. Interactive payments
 /// count toward it but never wait for it (`journal/source-control.md`).
-const MIN_WINDOW_SIZE: usize = 16;
+const MIN_WINDOW_SIZE: usize = 32;
 /// The edges that a search keeps from hints and answers: at least, while it runs, and at most.
 const OVERLAY_EDGE_COUNTS: [usize; 2] = [16, 52];
 
@@ -56,8 +56,7 @@ impl SearchSet {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let is_full = self.in_flight.len()
-            >= MIN_WINDOW_SIZE * crate::knob("W", 1) as usize + self.window_growth;
+        let is_full = self.in_flight.len() >= MIN_WINDOW_SIZE + self.window_growth;
         let room_at = self.in_flight.first().filter(|_| is_full).map(|&(time, _)| time);
         let dequeue_at = self.has_queue().then(|| room_at.unwrap_or_default());
         self.by_deadline.first().map(|&(time, _)| time).into_iter().chain(dequeue_at).min()
@@ -72,7 +71,7 @@ impl SearchSet {
         while self.in_flight.first().is_some_and(|&(until, _)| until <= now) {
             self.in_flight.pop_first();
         }
-        self.in_flight.len() < MIN_WINDOW_SIZE * crate::knob("W", 1) as usize + self.window_growth
+        self.in_flight.len() < MIN_WINDOW_SIZE + self.window_growth
     }
 
     /// If the window has room, the most urgent queued search that has time to finish.

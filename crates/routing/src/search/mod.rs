@@ -211,7 +211,7 @@ impl Strategy {
             Event::Timeout => {}
             Event::Answer { graph, is_congested } => {
                 if is_congested {
-                    self.whole.handle_congestion(step);
+                    self.whole.handle_congestion(step.now);
                 }
                 self.knowledge.handle_answer(step, graph);
             }

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::{FailureReason, Hop, ReleaseCause};
-use rand::RngExt;
 
 use super::attempts::{Attempts, Unaffordable, check_affordable, find_affordable_path};
 use super::knowledge::Knowledge;
 use super::plan::Plan;
 use super::probing::{Probes, SentProbe};
-use super::schedule::{ANSWER_TIMEOUT, MAX_INTERACTIVE_TIMEOUT};
+use super::schedule::MAX_INTERACTIVE_TIMEOUT;
 use super::step::{Step, iter_hops};
 use crate::fees::sum_fees;
 use crate::path;
@@ -53,16 +52,14 @@ pub struct WholePayment {
     /// Since when the next lock has waited for a confirmed route.
     waiting_since: Option<Instant>,
     /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
-    congested_until: Option<Instant>,
-    /// No message is sent before this time, which spreads a burst.
-    deferred_until: Instant,
+    congested_until: Instant,
     /// Since when the search has had no usable route.
     idle_since: Instant,
 }
 
 impl WholePayment {
     pub fn new(now: Instant) -> Self {
-        Self { deferred_until: now, idle_since: now, ..Self::default() }
+        Self { idle_since: now, ..Self::default() }
     }
 
     pub fn get_attempts(&self) -> &Attempts {
@@ -84,23 +81,11 @@ impl WholePayment {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        Some(now) < self.congested_until
+        now < self.congested_until
     }
 
-    /// A payment with a distant deadline that starts into congestion waits for a random time.
-    pub fn handle_congestion(&mut self, step: &mut Step<'_>) {
-        let (now, order) = (step.now, step.order);
-        if self.congested_until.replace(now + CONGESTION_LIFETIME).is_none()
-            && now - order.started_at < ANSWER_TIMEOUT
-            && order.timeout > MAX_INTERACTIVE_TIMEOUT
-            && !order.is_invoice
-            && crate::knob("SPREAD", 1) > 0
-        {
-            let spread =
-                (order.timeout / 2).min(MAX_INTERACTIVE_TIMEOUT * crate::knob("SPREAD", 1));
-            self.deferred_until = now + spread.mul_f64(step.shared.random.random());
-            (self.idle_since, self.waiting_since) = (self.deferred_until, None);
-        }
+    pub fn handle_congestion(&mut self, now: Instant) {
+        self.congested_until = now + CONGESTION_LIFETIME;
     }
 
     pub fn handle_confirmation(&mut self, now: Instant) {
@@ -166,12 +151,9 @@ impl WholePayment {
     /// Sends the queries, the probes and the attempt that are due.
     pub fn advance(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
         if step.radio.is_congested() {
-            self.handle_congestion(step);
+            self.handle_congestion(step.now);
         }
         self.watch_carried_attempts(step, plan);
-        if step.now < self.deferred_until {
-            return step.schedule_wake(self.deferred_until);
-        }
         if self.is_attempt_allowed(step, step.now) && !self.try_confirmed_route(step, knowledge) {
             self.try_next_route(step, knowledge, plan);
         }
@@ -199,11 +181,7 @@ impl WholePayment {
     }
 
     fn is_attempt_allowed(&self, step: &Step<'_>, time: Instant) -> bool {
-        let max_count = if self.is_congested(time) {
-            crate::knob("MAXOPEN", 1) as usize
-        } else {
-            step.schedule.max_parallel_count
-        };
+        let max_count = if self.is_congested(time) { 1 } else { step.schedule.max_parallel_count };
         let open_count = self.attempts.get_open().len();
         !self.attempts.is_exhausted()
             && open_count < max_count.min(step.order.max_open_attempt_count)
@@ -346,7 +324,7 @@ impl WholePayment {
             self.run_probe_round(step, probes, plan);
             let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
             if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {
-                let interval = step.schedule.hedge_delay.max((now - self.deferred_until) / 4);
+                let interval = step.schedule.hedge_delay.max((now - step.order.started_at) / 4);
                 self.probe_round_at = Some(now + interval);
             }
         }
@@ -360,9 +338,7 @@ impl WholePayment {
         });
         let relay_count = plan.count_unlocated_relays(&plan.find_path(&costs).unwrap_or_default());
         let mut free_count = match PROBE_COUNTS[relay_count.min(PROBE_COUNTS.len() - 1)] {
-            _ if self.is_congested(now) => {
-                usize::from(self.attempts.get_open().len() < crate::knob("MAXOPEN", 1) as usize)
-            }
+            _ if self.is_congested(now) => usize::from(self.attempts.get_open().is_empty()),
             count if step.schedule.is_interactive => count,
             count => count / 2,
         };

@@ -35,7 +35,7 @@ fn congested_payer_locks_at_once_at_the_counter_and_starts_no_hedge() {
 fn payments_wait_for_the_window_but_a_counter_payment_does_not() {
     let mut network = create_detour(RouterOptions::default());
     (0..100).for_each(|_| network.start_idle_search(3, 0));
-    assert_eq!(network.attempted_idle_searches.len(), 16);
+    assert_eq!(network.attempted_idle_searches.len(), 32);
     let payment = network.pay_invoice(3, 0, 100);
     assert_eq!(payment.first_attempt_delay, Some(Duration::ZERO));
     network.run_for(Duration::from_secs(30));
