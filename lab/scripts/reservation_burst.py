@@ -8,15 +8,14 @@ Each count runs on new processes, which listen on a random loopback address.
 
 import collections
 import contextlib
+import http.client
 import json
 import pathlib
 import random
-import signal
 import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 FUNDS = "100000.00"
@@ -35,7 +34,6 @@ def measure_burst(binary, funder_count, reservation_count, stack):
     directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
     ip = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
     ledger = ["--data-dir", "ledger", "--ledger", f"{ip}:7400"]
-    processes = {}
     pool = stack.enter_context(ThreadPoolExecutor(32))
 
     def run_command(*arguments, check=True):
@@ -47,19 +45,34 @@ def measure_burst(binary, funder_count, reservation_count, stack):
         options = {"cwd": directory, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         process = stack.enter_context(subprocess.Popen([binary, *arguments], **options))
         stack.callback(process.kill)
-        return process
+
+    def send_burst(requests):
+        """Sends all requests before it reads an answer. Returns the answers and the time of the first send."""
+        calls = []
+        for home, route, body in requests:
+            address, token = ((directory / home / f"api.{it}").read_text().strip() for it in ("address", "token"))
+            headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+            method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+            connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
+            connection.connect()
+            calls.append((connection, (method, f"/v1/{route}", data, headers)))
+        start_time, answers = time.monotonic(), []
+        for connection, arguments in calls:
+            connection.request(*arguments)
+        for connection, arguments in calls:
+            with contextlib.closing(connection), connection.getresponse() as response:
+                if response.status >= 300:
+                    raise RuntimeError(f"{arguments[1]} answered {response.status}: {response.read()}")
+                answers.append(json.load(response))
+        return answers, start_time
 
     def call_api(home, route, body=None):
-        address, token = ((directory / home / f"api.{it}").read_text().strip() for it in ("address", "token"))
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        data = None if body is None else json.dumps(body).encode()
-        with urllib.request.urlopen(urllib.request.Request(f"http://{address}/v1/{route}", data, headers)) as reply:
-            return json.load(reply)
+        return send_burst([(home, route, body)])[0][0]
 
     def start_node(index, home):
         link = ["--kiosk"] if home == "relay" else ["--neighbor", f"{ip}:7500"]
         run_command("init", "--home", home, *ledger[2:], "--udp-listen", f"{ip}:{7500 + index}", *link)
-        processes[home] = start_process("node", "--home", home)
+        start_process("node", "--home", home)
         wait_until(lambda: run_command("status", "--home", home, check=False).returncode == 0)
         address = run_command("address", "--home", home).stdout.strip()
         run_command("ledger", "fund", *ledger, address, FUNDS)
@@ -68,13 +81,6 @@ def measure_burst(binary, funder_count, reservation_count, stack):
     def open_channel(sender, receiver):
         run_command("channel", "open", "--home", receiver, addresses[sender], "0.00", "--peer-deposit", FUNDS)
         run_command("channel", "open", "--home", sender, addresses[receiver], FUNDS)
-
-    def send_burst(requests):
-        """Makes the API calls while the relay is paused, so that all their messages reach it at once."""
-        processes["relay"].send_signal(signal.SIGSTOP)
-        answers = list(pool.map(lambda request: call_api(*request), requests))
-        processes["relay"].send_signal(signal.SIGCONT)
-        return answers, time.monotonic()
 
     def count_phases():
         lists = pool.map(lambda home: call_api(home, "reservations"), funders)
