@@ -25,8 +25,8 @@ const LOCK_BYTES_PER_BULK_FRAME: usize = 4096;
 const RESOLVE_BYTES_PER_BULK_FRAME: usize = 2 * MIN_QUEUE_BYTES;
 /// Every this many bulk frames, `Upkeep` goes first.
 const UPKEEP_FRAME_PERIOD: u32 = 4;
-/// The bytes that a queue holds, apart from one packet that crosses the limit. A payment queue holds
-/// more, up to the maximum, if its link sends more in a second.
+/// The bytes that a queue holds, apart from one packet that crosses the limit. Within these bounds, a
+/// payment queue holds what its link sends in a second, and any other an eighth of that.
 const MIN_QUEUE_BYTES: usize = 24 * 1024;
 const MAX_QUEUE_BYTES: usize = 384 * 1024;
 const BULK_PRIORITIES: [Priority; 5] = [
@@ -87,11 +87,8 @@ impl Scheduler {
 
     pub fn push_packet(&mut self, now: Instant, flow: Flow, packet: Packet, bytes_per_s: usize) {
         self.backlog_bits |= 1 << packet.priority as usize;
-        let limit_bytes = if packet.priority.is_payment() {
-            bytes_per_s.clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES)
-        } else {
-            MIN_QUEUE_BYTES
-        };
+        let divisor = if packet.priority.is_payment() { 1 } else { 8 };
+        let limit_bytes = (bytes_per_s / divisor).clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES);
         self.queues[packet.priority as usize].push(now, flow, packet, limit_bytes);
     }
 

@@ -368,3 +368,19 @@ fn open_incoming_lock_delays_a_redeem_only_for_seconds() {
         (vec![3], 1)
     );
 }
+
+#[test]
+fn burst_of_funding_locks_waits_for_the_last_hop_and_then_opens_and_closes() {
+    let funders = [FUNDER, 3, 4];
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [3, 1], [4, 1]]));
+    let owners = Vec::from_iter(funders.into_iter().cycle().take(690));
+    owners.iter().for_each(|funder| _ = world.reserve(&[*funder, RELAY, BENEFICIARY], 1));
+    world.deliver_matching(|packet| !packet.involves(BENEFICIARY));
+    world.deliver_all();
+    assert_eq!(list_totals(&world, RELAY).len(), owners.len());
+    for (reservation, funder) in owners.into_iter().enumerate() {
+        world.close_reservation(funder, reservation);
+    }
+    world.deliver_all();
+    assert_eq!(funders.map(|funder| world.compute_gain(funder)), [0; 3]);
+}
