@@ -125,8 +125,10 @@ impl Discovery {
         let near_payee = plan.graph.select_edges(inbound);
         for responder in self.list_responders(step, question).into_iter().take(query_count) {
             // The tree is large, and only a table from the payee's side of the town adds to it.
+            // A split may need any of the payer's channels, which no responder can look up.
             let has_tree = question.needs_alternatives
-                && !self.tree_receivers.contains(&responder)
+                && (!self.tree_receivers.contains(&responder)
+                    || question.is_split && responder == payee)
                 && (responder == payee || (is_wide && near_payee.find_vertex(responder).is_some()));
             self.send_query(step, question, responder, has_tree);
         }
