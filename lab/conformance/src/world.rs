@@ -59,6 +59,8 @@ pub struct Setup {
     pub experiments: Experiments,
     /// Applies to every node.
     pub funding: FundingLimits,
+    /// The nodes that their channels list as phones.
+    pub phones: Vec<NodeIndex>,
 }
 
 impl Setup {
@@ -136,8 +138,10 @@ impl World {
         let create_identity = |index| Identity::from_seed(&[index as u8; 32]);
         let identities: Vec<_> = (0..node_count).map(create_identity).collect();
         let deposits = [Amount(DEPOSIT); 2];
+        let get_kind =
+            |node| if setup.phones.contains(&node) { NodeKind::Phone } else { NodeKind::Kiosk };
         let town = Town {
-            nodes: identities.iter().map(|identity| (identity.clone(), NodeKind::Kiosk)).collect(),
+            nodes: identities.iter().cloned().zip((0..).map(get_kind)).collect(),
             channels: setup.channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect(),
         };
         let mut ledger = Ledger::new(create_identity(255));

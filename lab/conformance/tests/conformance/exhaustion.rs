@@ -191,3 +191,20 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
     world.visit_ledger(KIOSK);
     assert_eq!(prepare_actions(&world), []);
 }
+
+/// Without a limit per funder, the locks count as those of a funder that gives each a new key.
+#[test]
+fn funding_locks_from_one_phone_leave_room_for_another_funder() {
+    let funding = meshpay_protocol::FundingLimits { max_funder_percent: 100, ..Default::default() };
+    let spokes = [PAYER, VENDOR, RESIDENT].map(|node| [KIOSK, node]);
+    let mut world =
+        World::new(&Setup { funding, phones: vec![PAYER], ..Setup::build_graph(&spokes) });
+    let mut reserve = |funder, cents| {
+        let reservation = world.reserve(&[funder, KIOSK, VENDOR], cents);
+        world.deliver_all();
+        world.get_reservation(funder, reservation).is_some()
+    };
+    assert!(reserve(PAYER, 400) && reserve(PAYER, 200) && !reserve(PAYER, 1));
+    assert!(reserve(RESIDENT, 200));
+    world.assert_heals();
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, NodeKind};
 
 use super::ChannelSet;
 use crate::amount::Amount;
@@ -106,7 +106,9 @@ impl ChannelSet {
             if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
                 return Err(ReleaseCause::TooManyLocks);
             }
-            if self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted) {
+            if self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted)
+                || self.exceeds_source_share(limits, channel, source, &uncommitted)
+            {
                 return Err(ReleaseCause::FundingLimit);
             }
         }
@@ -140,8 +142,7 @@ impl ChannelSet {
         uncommitted: &[&Arc<FundingLock>],
     ) -> bool {
         let (side, funder) = (&channel.replica.state.sides[offerer], lock.condition.funder);
-        let open = side.iter_open_locks().map(|(_, lock)| lock.amount);
-        let funds: Amount = open.chain([side.balance, side.funding.sum_locked()]).sum();
+        let funds = sum_funds(channel, offerer);
         let exceeds = |committed: Amount, only_funder: bool, percent: u8| {
             let added =
                 uncommitted.iter().filter(|it| !only_funder || it.condition.funder == funder);
@@ -151,6 +152,31 @@ impl ChannelSet {
         let of_funder = self.funding_index.get_locked_amount(channel.id, offerer, funder);
         exceeds(side.funding.sum_locked(), false, limits.max_channel_percent)
             || exceeds(of_funder, true, limits.max_funder_percent)
+    }
+
+    /// Whether the committed and `uncommitted` locks that a kiosk has forwarded from the phone on channel
+    /// `source` hold over three quarters of what `limits` allow all funders. A dishonest funder gives
+    /// each lock a new key. A phone relays for too few channels to keep the rest free.
+    fn exceeds_source_share(
+        &self,
+        limits: &FundingLimits,
+        channel: &Channel,
+        source: ChannelId,
+        uncommitted: &[&Arc<FundingLock>],
+    ) -> bool {
+        let own_kind = channel.replica.opening.parties[channel.replica.side].kind;
+        if (own_kind, self[source].peer().kind) != (NodeKind::Kiosk, NodeKind::Phone) {
+            return false;
+        }
+        let is_from_source = |lock: &FundingLock| {
+            lock.get_reference(&channel.identity).is_some_and(|it| it.channel == source)
+        };
+        let added = uncommitted.iter().filter(|lock| is_from_source(lock)).map(|lock| lock.amount);
+        let locked: Amount =
+            added.chain([self.funding_index.get_forwarded_amount(channel.id, source)]).sum();
+        u128::from(locked.0) * 400
+            > 3 * u128::from(sum_funds(channel, channel.replica.side).0)
+                * u128::from(limits.max_channel_percent)
     }
 
     /// Withdraws this node's own funding lock from the channel with `peer`, unless it is signed.
@@ -258,4 +284,11 @@ impl ChannelSet {
         list.extend(droppable.map(|(index, _)| Operation::Drop { index }));
         self.touch(id).funding_queue.drop_cursor = next_cursor;
     }
+}
+
+/// The balance of `side`, and what its locks of both kinds hold.
+fn sum_funds(channel: &Channel, side: Side) -> Amount {
+    let state = &channel.replica.state.sides[side];
+    let open = state.iter_open_locks().map(|(_, lock)| lock.amount);
+    open.chain([state.balance, state.funding.sum_locked()]).sum()
 }

@@ -25,6 +25,8 @@ pub(super) struct FundingIndex {
     locked_cents: BTreeMap<(ChannelId, Side, NodeKey), u64>,
     /// The number of outgoing entries, by their channel and that of their incoming lock.
     forwarded_counts: BTreeMap<(ChannelId, ChannelId), u64>,
+    /// What those entries hold.
+    forwarded_cents: BTreeMap<(ChannelId, ChannelId), u64>,
 }
 
 impl FundingIndex {
@@ -62,6 +64,12 @@ impl FundingIndex {
         if offerer == channel.replica.side {
             if let Some(source) = lock.get_reference(&channel.identity) {
                 add_to_sum(&mut self.forwarded_counts, (channel.id, source.channel), 1, is_present);
+                add_to_sum(
+                    &mut self.forwarded_cents,
+                    (channel.id, source.channel),
+                    entry.get_locked_amount().0,
+                    is_present,
+                );
             }
         } else if let Some(hop) = lock.get_next_hop(&channel.identity).filter(|_| !entry.is_ended) {
             set_member(&mut self.by_next_hop, hop.node, location, is_present);
@@ -87,6 +95,10 @@ impl FundingIndex {
 
     pub fn get_locked_amount(&self, channel: ChannelId, offerer: Side, funder: NodeKey) -> Amount {
         Amount(self.locked_cents.get(&(channel, offerer, funder)).copied().unwrap_or(0))
+    }
+
+    pub fn get_forwarded_amount(&self, channel: ChannelId, source: ChannelId) -> Amount {
+        Amount(self.forwarded_cents.get(&(channel, source)).copied().unwrap_or(0))
     }
 
     pub fn get_forwarded_count(&self, channel: ChannelId, source: ChannelId) -> u64 {
