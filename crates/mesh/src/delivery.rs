@@ -121,8 +121,7 @@ impl DeliveryTracker {
         // A neighbor that delivers other packets may only have been slow, or be before the loss.
         let loser = record.bypassed.filter(|&bypassed| {
             bypassed != neighbor
-                && (self.proving_neighbors.get(now, &bypassed).is_none()
-                    || !self.try_excuse(now, bypassed))
+                && (!self.is_delivering(now, bypassed) || !self.try_excuse(now, bypassed))
         });
         let loser = loser.map(KioskId::from);
         if let Some(loser) = loser.filter(|loser| !self.is_avoided(now, *loser)) {
@@ -191,6 +190,11 @@ impl DeliveryTracker {
     /// Whether a packet that `neighbor` took has recently arrived only on another path.
     pub fn is_avoided(&self, now: Instant, neighbor: KioskId) -> bool {
         self.avoided.get(now, &neighbor).is_some_and(|avoidance| now < avoidance.0)
+    }
+
+    /// Whether `neighbor` has recently passed on a proof.
+    pub fn is_delivering(&self, now: Instant, neighbor: Address) -> bool {
+        self.proving_neighbors.get(now, &neighbor).is_some()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

@@ -193,7 +193,11 @@ impl Mesh {
     pub(super) fn run_bypass_timers(&mut self, now: Instant) {
         self.send_proofs(now, None);
         while let Some((neighbor, mut packet)) = self.deliveries.poll_overdue(now) {
-            if !self.is_congested(now)
+            // A neighbor can fake the signal, but a congested one still delivers some of a kiosk's packets.
+            let is_congested = self.is_congested(now)
+                && (matches!(self.role, Role::Phone(_))
+                    || self.deliveries.is_delivering(now, neighbor));
+            if !is_congested
                 && packet.progress.hop_count < MAX_HOP_COUNT
                 && self.bypass.copy_bucket.try_consume(now, COPY_RATE, 1)
             {

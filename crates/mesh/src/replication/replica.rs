@@ -239,7 +239,7 @@ impl Replica {
     /// neighbor is to be offered the replica.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
         let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age } = holder;
-        if is_covered && self.spread != Spread::Epidemic {
+        if is_covered && (self.spread != Spread::Epidemic || self.is_excess) {
             self.best_age_s = self.best_age_s.min(age_s);
             let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
             if !self.is_origin && now - self.active_at > COVERED_RETENTION_S {
