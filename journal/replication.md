@@ -105,3 +105,41 @@ About 1 seed in 2,000 still failed. Frame traces of three showed that the link r
 One acknowledgement outside the window caused a restart, and the delayed frames of each session then restarted the next. Replicas keep
 links busy, so there are more such frames. In one seed the ends also disagreed for 11 s without a restart, which needed a stall, at a timeout of 1.6 s.
 A session now restarts when every acknowledgement has been outside the window for 2 s, whether or not the link is stalled.
+
+## Where an idle radio helps
+
+With reservations off, cdf1f41 commits 68.2% of the ceiling on that town and saves 58.5%, for 3.8 MB an hour. A slack of 120 s gives 71.6 and 62.1% for 5.2 MB,
+and one of 300 s nothing more for 6.0 MB. A whole run takes over 20 minutes, so variants were compared by a throwaway probe: the mean delay, capped at 900 s, of the
+about 3,600 first transmissions from 200 to 1,000 s. A difference of 3 s is noise. About a tenth never arrive under any rule.
+
+| change to cdf1f41's rule | delay, s | copies before + after the delivery | kept |
+| --- | --- | --- | --- |
+| none | 223 | 246 + 90 | |
+| slack 60 s | 213 | 289 + 106 | no |
+| 200 s more in a replica's first 90 s | 213 | 304 + 118 | no |
+| 60 s more toward phones | 217 | 271 + 103 | no |
+| slack grows by 70% of the idle time, not 25% | 212 | 288 + 112 | no |
+| slack of a quarter of the best age | 216 | 283 + 96 | no |
+| idle limit 600 s | 218 | 259 + 121 | no |
+| phones that hear from 8 senders are landmarks | 224 | 246 + 91 | no |
+| a store eight times as large | 223 | 246 + 90 | only by town size |
+| purges wait one batch, not six | 226 | 247 + 88 | no |
+| **200 s more, divided by the square of the neighbors** | 210 | 278 + 127 | yes |
+
+| change on top of that | delay, s | copies | kept |
+| --- | --- | --- | --- |
+| 800 s, and the idle limit of 600 s | 205 | 327 + 243 | no |
+| in a crowd, offer to half of the neighbors | 228 | 258 + 119 | no |
+| no batch in a replica's first 30 s | 212 | 279 + 123 | no |
+| **no batch where the best age falls** | 204 | 275 + 121 | yes |
+| batches of 30 ms per neighbor, not 125 ms | 197 | 275 + 116 | 60 ms |
+| scans five times as far apart | 208 | 274 + 125 | yes |
+
+The surprise was that batches matter as much as the rule: the median contact lasts 10 s, so a component is gone before a batched replica has crossed it.
+In whole runs, 50 ms for 125 ms gave 72.5 and 63.6% against 71.2 and 61.9%, for 4% more bytes.
+
+Nothing stopped copies sooner after a delivery. A purge moves no faster than the copies that it follows, and most late copies are made where no chain of contacts
+from the destination has arrived yet.
+
+A scan now reads 8 bytes of a replica that cannot spread, not 88. That was the largest item of the simulator's profile at 11%, and the rest is flat: 31 million
+frames in 2,400 s, each a few cache misses. Halving the simulator's time needs fewer frames, which is the opposite of what the payments need.

@@ -53,3 +53,17 @@ are the most promising step left.
 
 The simulator agrees on two points (2,100 nodes, shares of the ceiling, `12227f9`). Against 29.0%
 committed, 256 lock slots instead of 64 give 29.1%, and no hedging gives 29.3%.
+
+## Rejected, with their price
+
+Points of the ceiling on another generator's `scattered` town, committed and saved. The figures are from an outside emulation and
+model of cdf1f41, and were not reproduced here.
+
+| design | gain | why not |
+| --- | --- | --- |
+| signed lists that grow before they are acknowledged | 13.7 and 11.5 | several pending states, against promise 3 |
+| the secret travels with the lock | 4 | the payer could no longer choose among its attempts, or fail a payment safely |
+| the receipt before the last hop's countersignature | 4 | a payee that loses its disk could lose a saved payment |
+| the last hop sends the receipt to the payer | 1 and 2 | it would have to know the payer |
+| a relay chooses the remaining route | 5 and 4 | it would have to know the payee |
+| stored routes, bundling, no hedges | 0 | no gain |
