@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 
@@ -14,6 +14,8 @@ use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 const RECENT_KEY_COUNT: u64 = 1024;
 /// The most addresses in one request, and keys in one message.
 pub const MAX_KEY_COUNT: usize = 256;
+/// The keys that a node sends on request, over live routes, and in replies that are carried.
+const REPLY_RATES: [Rate; 2] = [Rate::per_second(1000, 8000), Rate::per_second(1, 24)];
 /// How long a task waits for a key that was requested.
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_WAITING_TASK_COUNT: usize = 256;
@@ -27,6 +29,7 @@ pub(crate) struct KeyDirectory {
     insertion_count: u64,
     /// The number of keys that the last [`prune_keys`](Self::prune_keys) left.
     pruned_length: usize,
+    reply_buckets: [TokenBucket; 2],
 }
 
 impl KeyDirectory {
@@ -37,6 +40,12 @@ impl KeyDirectory {
     pub fn insert_key(&mut self, key: NodeKey) {
         let is_new = self.keys.insert(key.to_address(), (key, self.insertion_count)).is_none();
         self.insertion_count += u64::from(is_new);
+    }
+
+    /// Whether a reply with `key_count` keys is within [`REPLY_RATES`].
+    pub fn admit_reply(&mut self, now: Instant, key_count: usize, is_carried: bool) -> bool {
+        let index = usize::from(is_carried);
+        self.reply_buckets[index].try_consume(now, REPLY_RATES[index], key_count)
     }
 
     /// Once the directory has grown, drops the keys that are neither recent nor `is_needed`.

@@ -91,3 +91,34 @@ impl Concealment {
         graph
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::graph::EdgeState;
+    use crate::units::Tick;
+
+    const NODES: [Address; 3] = [Address([3; 6]), Address([2; 6]), Address([1; 6])];
+
+    /// A payer and a payee at one relay, with these balances of theirs and of the relay.
+    fn build_graph([payer_cents, payee_cents, relay_cents]: [u64; 3]) -> Graph {
+        let peers = [(NODES[0], payer_cents), (NODES[2], payee_cents)].map(|(address, cents)| {
+            let liquidity = [relay_cents, cents].map(|it| Liquidity::from_amount(Amount(it)));
+            let vertex = Vertex { degree: cents as u8, ..Vertex::new(address, NodeKind::Kiosk) };
+            (vertex, EdgeState { liquidity, ..EdgeState::default() })
+        });
+        Graph::from_star(Vertex::new(NODES[1], NodeKind::Kiosk), peers.into(), Tick::MIN)
+    }
+
+    #[test]
+    fn query_depends_on_neither_balances_nor_the_exact_amount() {
+        let concealment = Concealment::new(NODES[0], Some(NODES[2]));
+        let graphs = [[700, 0, 900], [50_000, 3_000, 20_000]].map(build_graph);
+        let concealed = concealment.conceal_graph(&graphs[0], Amount(512));
+        assert_eq!(concealed, concealment.conceal_graph(&graphs[1], Amount(1023)));
+        assert_eq!(NODES.map(|node| concealed.find_vertex(node).is_some()), [false, true, false]);
+        for graph in graphs {
+            assert_eq!(concealment.reveal_graph(&concealed, &graph), graph);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! The mesh's behaviour, through its public interface, on small scripted networks.
 
+mod aliases;
 mod congestion;
 mod dishonest;
 mod invalid_input;

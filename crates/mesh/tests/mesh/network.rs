@@ -203,7 +203,11 @@ impl Network {
     }
 
     pub fn send(&mut self, node: usize, message: Message) {
-        self.meshes[node].send(self.now, message);
+        self.send_from(node, None, message);
+    }
+
+    pub fn send_from(&mut self, node: usize, alias: Option<meshpay_mesh::Alias>, message: Message) {
+        self.meshes[node].send_from(self.now, alias, message);
         self.drain_outputs(node);
     }
 

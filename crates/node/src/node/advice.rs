@@ -48,8 +48,7 @@ impl Node {
                 }
             }
             Advice::KeyRequest(key_use, addresses) => {
-                let reply = Advice::Keys(self.list_public_keys(&addresses));
-                self.send_advice(instant, key_use.address_advice(source, reply))
+                self.answer_key_request(instant, source, key_use, &addresses)
             }
             Advice::Keys(keys) => self.learn_keys(keys),
         }

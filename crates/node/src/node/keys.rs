@@ -47,6 +47,21 @@ impl Node {
         }
     }
 
+    pub(super) fn answer_key_request(
+        &mut self,
+        now: Instant,
+        source: Address,
+        key_use: KeyUse,
+        addresses: &[Address],
+    ) {
+        let keys = self.list_public_keys(addresses);
+        if !keys.is_empty()
+            && self.keys.admit_reply(now, keys.len(), key_use == KeyUse::CarriedRoute)
+        {
+            self.send_advice(now, key_use.address_advice(source, Advice::Keys(keys)));
+        }
+    }
+
     /// Holds `step` until the keys of `missing` arrive. It asks each of those nodes anonymously, and for a
     /// route also its payee, whose hints may have named them.
     pub(super) fn wait_for_keys(&mut self, now: Instant, missing: Vec<Address>, step: Step) {

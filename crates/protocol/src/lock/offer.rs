@@ -151,3 +151,117 @@ fn mask_offer(blinding: Blinding, bytes: &mut [u8]) {
 fn derive_mac_key(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<SharedSecret> {
     own.derive_pair_secret(other, &hash("offer-mac", condition)).map(|secret| SharedSecret(*secret))
 }
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::Timestamp;
+
+    use super::*;
+    use crate::lock::{ChannelId, LockReference, ReleaseCause};
+    use crate::terms::{Proof, Receipt, Secret};
+
+    const SECRET: Secret = Secret([9; 20]);
+
+    fn create_node(index: usize) -> Identity {
+        Identity::from_seed(&[index as u8; 32])
+    }
+
+    fn create_terms() -> Terms {
+        let hash = SECRET.to_hash();
+        Terms {
+            payer: create_node(0).key(),
+            payee: create_node(3).key(),
+            payment_id: PaymentId([1; 16]),
+            invoice_id: None,
+            hash,
+            amount: Amount(10),
+            deadline: Timestamp(5),
+            blinding: Some(TermsBlinding::Attempt(Blinding::derive(&create_node(0), &hash))),
+        }
+    }
+
+    fn create_reference(relay: usize) -> LockReference {
+        LockReference { channel: ChannelId([7; 8]), index: relay as u64 - 1 }
+    }
+
+    /// The lock that each of the nodes 0 to 2 offers the next one, as a wiped node gets it back.
+    fn build_locks() -> (Vec<Lock>, Vec<SharedSecret>) {
+        let route =
+            [1, 2, 3].map(|index| RouteHop { key: create_node(index).key(), fee: Amount(1) });
+        let (first, hop_secrets) =
+            Lock::new(&create_node(0), &create_terms(), &route, &LockDetails::default()).unwrap();
+        let mut locks = vec![first];
+        for relay in [1, 2] {
+            locks.push(
+                locks[relay - 1]
+                    .to_forward(&create_node(relay), Some(create_reference(relay)))
+                    .unwrap()
+                    .1,
+            );
+        }
+        (decode(&crate::codec::encode(&locks)).unwrap(), hop_secrets)
+    }
+
+    #[test]
+    fn each_node_reads_its_part_of_a_lock_with_its_key_alone() {
+        let (locks, _) = build_locks();
+        assert_eq!(locks[0].open_own_terms(&create_node(0)), Some(create_terms()));
+        assert_eq!(locks[0].get_reference(&create_node(0)), None);
+        assert_eq!(locks[2].open_terms(&create_node(3)).unwrap().0, create_terms());
+        for index in [1, 2] {
+            let (relay, incoming) = (create_node(index), &locks[index - 1]);
+            assert_eq!(
+                incoming.get_next_hop(&relay).unwrap().node,
+                create_node(index + 1).address()
+            );
+            assert_eq!(locks[index].get_reference(&relay), Some(create_reference(index)));
+            assert_eq!(
+                (incoming.open_terms(&relay), incoming.open_own_terms(&relay)),
+                (None, None)
+            );
+        }
+    }
+
+    #[test]
+    fn only_the_payer_reads_where_and_why_a_lock_was_released() {
+        let ((locks, hop_secrets), cause) = (build_locks(), ReleaseCause::NoLiquidity);
+        for author in 1..=3 {
+            let mut reason =
+                locks[author - 1].as_reports().create_report(&create_node(author), cause);
+            for offerer in (0..author).rev() {
+                let (reports, node) = (locks[offerer].as_reports(), create_node(offerer));
+                assert_eq!(reports.read_own_report(&node, reason), None);
+                reason = reports.wrap_report(&node, reason);
+            }
+            assert_eq!(
+                locks[0].as_reports().open_report(&create_node(0), &hop_secrets, reason),
+                (author, cause)
+            );
+        }
+    }
+
+    #[test]
+    fn receipt_settles_every_hop_and_proves_no_other_terms() {
+        let receipt = Receipt::sign(&create_node(3), create_terms());
+        let proof = Proof { secret: SECRET, receipt: receipt.signature };
+        assert!(
+            receipt.verify() && build_locks().0.iter().all(|it| it.condition.is_met_by(&proof))
+        );
+        assert_eq!(receipt.to_string().parse(), Ok(receipt.clone()));
+        let changes: [fn(&mut Terms); 8] = [
+            |terms| terms.payer = create_node(1).key(),
+            |terms| terms.payee = create_node(2).key(),
+            |terms| terms.payment_id.0[0] ^= 1,
+            |terms| terms.invoice_id = Some(InvoiceId([0; 8])),
+            |terms| terms.hash.0[0] ^= 1,
+            |terms| terms.amount.0 += 1,
+            |terms| terms.deadline.0 += 1,
+            |terms| terms.blinding = None,
+        ];
+        for change in changes {
+            let mut changed = receipt.clone();
+            change(&mut changed.terms);
+            assert!(!changed.verify());
+        }
+    }
+}
