@@ -224,13 +224,19 @@ impl Mesh {
             return self.transmit_packet(now, link, None, packet);
         }
         let (destination, id) = (packet.destination, KioskId::from(avoided));
+        // A search costs hundreds of messages, and most late packets are only delayed.
+        let is_trial_justified = packet.priority <= Priority::Lock
+            && packet.is_urgent
+            && !self.is_congested(now)
+            && !self.deliveries.is_delivering(now, avoided);
         // Replication is the usual way around a failed route where it is frequent.
         let is_searched = packet.priority < Priority::Upkeep
             && !(is_for_resolver(&packet) && destination.kiosk == Some(id))
             && !self.replicator.is_hedging_useful(now)
             && self.bypass.waiting.len() < MAX_WAITING_COUNT
             && (self.deliveries.is_avoided(now, id)
-                || self.bypass.trial_bucket.try_consume(now, TRIAL_SEARCH_RATE, 1));
+                || is_trial_justified
+                    && self.bypass.trial_bucket.try_consume(now, TRIAL_SEARCH_RATE, 1));
         let is_near = destination.kiosk == Some(id)
             || packet.progress.is_descending && destination.kiosk == self.get_endpoint().kiosk;
         let bypass = Bypass { avoided: id, exit_target: (!is_near).then_some(destination.kiosk) };

@@ -25,6 +25,8 @@ const SEARCHED_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 const KIOSK_HOP_LIMITS: [u8; 2] = [1, 3];
 const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
 const BYPASS_HOP_LIMITS: [u8; 2] = [2, 8];
+/// The same around a neighbor that has not yet been shown to lose packets.
+const TRIAL_HOP_LIMITS: [u8; 2] = [2, 3];
 const MAX_HOP_LIMIT: u8 = 16;
 /// A kiosk has many neighbors, so crossing one uses this much of a query's hop limit.
 const KIOSK_HOP_COST: u8 = 3;
@@ -166,7 +168,10 @@ impl Mesh {
 
     fn send_query(&mut self, now: Instant, target: Address, bypass: Option<Bypass>, round: usize) {
         let hop_limits = match self.role {
-            _ if bypass.is_some() => BYPASS_HOP_LIMITS,
+            _ if bypass.is_some_and(|it| self.deliveries.is_avoided(now, it.avoided)) => {
+                BYPASS_HOP_LIMITS
+            }
+            _ if bypass.is_some() => TRIAL_HOP_LIMITS,
             Role::Kiosk(_) => KIOSK_HOP_LIMITS,
             Role::Phone(_) => PHONE_HOP_LIMITS,
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{LinkId, NodeKind};
 use meshpay_mesh::interception::*;
-use meshpay_mesh::{Locator, PathEstimate, Priority, WireError};
+use meshpay_mesh::{Carry, Locator, Message, PathEstimate, Priority, WireError};
 
 use crate::network::*;
 
@@ -38,10 +38,11 @@ impl Network {
         self.run_for_ms(1000);
     }
 
-    /// Whether a new message with a purge token reaches `destination` within `limit_ms`.
+    /// Whether a new message of a counter payment reaches `destination` within `limit_ms`.
     fn is_payment_delivered(&mut self, source: usize, destination: usize, limit_ms: u64) -> bool {
         let payload = self.now.0.to_le_bytes();
-        self.send(source, create_carried_message(destination, &payload));
+        let carry = Some(Carry { is_urgent: true, ..Carry::default() });
+        self.send(source, Message { carry, ..create_carried_message(destination, &payload) });
         self.run_for_ms(limit_ms);
         self.find_delivery(destination, &payload).is_some()
     }
