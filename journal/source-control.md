@@ -50,6 +50,9 @@ the noise. Additive increase and halving sat at the minimum throughout, so the w
 On another generator's `disbursement` town (cdf1f41: counter 85.7%, remote 76.8%), a window of 16 gave 89.1% and 80.2% with or without the random
 start, which was deleted. A window of 32 gave 89.5% and 81.8%, and was chosen.
 
+With link authentication, the onion, and optional traffic held to 60% of a link (3acd343), `burst` gave 76, 75 and 34% remote. Ranking probes and queries
+with remote locks gave 48, 49 and 44%, and was dropped. The steady load then gave 77.0, 6.6 at 8 a second; 26.3, 9.5 at 16; and 4.9, 8.4 at 40.
+
 A search that waits for the window keeps its payee's hints as the address's bytes, and decodes them when it runs. This reverses
 [payer-bursts.md](payer-bursts.md), where it lost them and asked the payee again.
 

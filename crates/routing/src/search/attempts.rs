@@ -18,7 +18,7 @@ pub const MAX_REJECTED_PATH_COUNT: usize = 16;
 
 pub struct Attempt {
     pub route: Route,
-    pub fee: Amount,
+    pub hops: Vec<Hop>,
     /// The time that the lock is expected to take to the payee.
     pub delay: Duration,
 }
@@ -64,7 +64,7 @@ impl Attempts {
         delay: Duration,
         hedge_factor: f32,
     ) {
-        self.open.push(Attempt { route: list_nodes(&hops), fee: sum_fees(&hops), delay });
+        self.open.push(Attempt { route: list_nodes(&hops), hops: hops.clone(), delay });
         self.started_count += 1;
         let hedge_delay = step.schedule.get_hedge_delay(self.open.len());
         self.hedge_at = step.now + delay.mul_f32(hedge_factor) + hedge_delay;

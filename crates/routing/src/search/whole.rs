@@ -120,8 +120,14 @@ impl WholePayment {
         if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
             step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
-            let hops = step.shared.fee_demands.price_route(step.now, &graph, route, amount);
-            if sum_fees(&hops) > attempt.fee {
+            let mut hops = step.shared.fee_demands.price_route(step.now, &graph, route, amount);
+            // The other relays' fees are missing from `graph` if the overlay was evicted.
+            hops.iter_mut()
+                .zip(&attempt.hops)
+                .for_each(|(new, old)| new.fee = new.fee.max(old.fee));
+            hops[index].fee =
+                policy.compute_fee(amount.saturating_add(sum_fees(&hops[index + 1..])));
+            if hops[index].fee > attempt.hops[index].fee {
                 if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
                     self.start_attempt(step, hops, attempt.delay);
                 }
