@@ -8,6 +8,7 @@ const VERSION: u8 = 3;
 
 const VOUCHER_TAG: u8 = 2;
 const ATTEMPT_TAG: u8 = 3;
+const PART_TAG: u8 = 4;
 
 /// What a payee signed.
 #[derive(Debug)]
@@ -53,7 +54,7 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
             derive_one_time_key(b"payee", &payee, &blinding)?,
             Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat()).into(),
         ),
-        ATTEMPT_TAG => {
+        ATTEMPT_TAG | PART_TAG => {
             let contract = [&payer, &[0; 32], &encoded_terms[64..]].concat();
             (
                 derive_one_time_key(b"payee", &payee, &contract)?,

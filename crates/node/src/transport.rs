@@ -356,7 +356,7 @@ fn may_reach_stranger(message: &Message) -> bool {
         Message::ClosePayment { .. }
         | Message::ChannelQuery
         | Message::Certificate(_)
-        | Message::ReturnedReceipt { .. } => true,
+        | Message::ReturnedReceipt(_) => true,
         // The receiver may have finished with the virtual channel.
         Message::Funder(message) => matches!(message.request, Some(FunderRequest::Close(_))),
         Message::Beneficiary(message) => message.status != BeneficiaryStatus::Open,

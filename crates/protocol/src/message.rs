@@ -67,9 +67,8 @@ pub enum Message {
     CloseNotice(ChannelId),
     /// Payer to payee: this set of parts is committed (M2).
     Secrets { payment_id: PaymentId, set: Box<PartSet> },
-    /// Payer to payee: the receipt of a payment that the payee may have lost (V15). Unless
-    /// `is_voucher`, the payment may have parts that are still open.
-    ReturnedReceipt { receipt: CompactReceipt, is_voucher: bool },
+    /// Payer to payee: the receipt of a payment that the payee may have lost (V15).
+    ReturnedReceipt(CompactReceipt),
     /// Asks the channel peer to take these actions to the ledger (L9).
     CloseActions(Box<Signed<CloseActions>>),
     /// Answers [`Message::CloseActions`].

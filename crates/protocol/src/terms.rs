@@ -56,6 +56,15 @@ pub enum TermsBlinding {
     Voucher(Blinding),
     /// That of one attempt. The payee's key commits to the terms, so its locks need no terms hash.
     Attempt(Blinding),
+    /// The same for a part of a split payment, whose receipt does not prove the other parts paid (M2).
+    Part(Blinding),
+}
+
+impl TermsBlinding {
+    /// That of a lock for the whole payment, or with `is_part` for a part.
+    pub fn for_lock(blinding: Blinding, is_part: bool) -> Self {
+        if is_part { Self::Part(blinding) } else { Self::Attempt(blinding) }
+    }
 }
 
 type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Amount, Timestamp);
@@ -68,6 +77,7 @@ enum OptionalTerms {
     Invoice(InvoiceId),
     Voucher(Option<InvoiceId>, Blinding),
     Attempt(Option<InvoiceId>, Blinding),
+    Part(Option<InvoiceId>, Blinding),
 }
 
 impl From<Terms> for TermsEncoding {
@@ -77,6 +87,7 @@ impl From<Terms> for TermsEncoding {
         let optional = match blinding {
             Some(TermsBlinding::Voucher(it)) => OptionalTerms::Voucher(invoice_id, it),
             Some(TermsBlinding::Attempt(it)) => OptionalTerms::Attempt(invoice_id, it),
+            Some(TermsBlinding::Part(it)) => OptionalTerms::Part(invoice_id, it),
             None => invoice_id.map_or(OptionalTerms::None, OptionalTerms::Invoice),
         };
         (payer, payee, payment_id, optional, hash, amount, deadline)
@@ -90,6 +101,7 @@ impl From<TermsEncoding> for Terms {
             OptionalTerms::Invoice(id) => (Some(id), None),
             OptionalTerms::Voucher(id, it) => (id, Some(TermsBlinding::Voucher(it))),
             OptionalTerms::Attempt(id, it) => (id, Some(TermsBlinding::Attempt(it))),
+            OptionalTerms::Part(id, it) => (id, Some(TermsBlinding::Part(it))),
         };
         Self { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
@@ -107,7 +119,7 @@ impl Terms {
     pub(crate) fn derive_payee_offset(&self) -> Option<KeyOffset> {
         Some(match self.blinding? {
             TermsBlinding::Voucher(blinding) => blinding.to_offset(End::Payee),
-            TermsBlinding::Attempt(_) => {
+            TermsBlinding::Attempt(_) | TermsBlinding::Part(_) => {
                 KeyOffset::new(End::Payee, &encode(&Self { payee: NodeKey([0; 32]), ..*self }))
             }
         })
@@ -123,7 +135,7 @@ impl Terms {
     /// The value of [`Condition::terms_hash`].
     fn derive_signed_field(&self) -> Option<Digest> {
         match self.blinding {
-            Some(TermsBlinding::Attempt(blinding)) => {
+            Some(TermsBlinding::Attempt(blinding) | TermsBlinding::Part(blinding)) => {
                 blinding.blind_key(End::Payer, &self.payer).map(|key| Digest(key.0))
             }
             _ => Some(self.to_digest()),

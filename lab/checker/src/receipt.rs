@@ -18,6 +18,7 @@ enum OptionalTerms {
     Invoice([u8; 8]),
     Voucher(Option<[u8; 8]>, [u8; 16]),
     Attempt(Option<[u8; 8]>, [u8; 16]),
+    Part(Option<[u8; 8]>, [u8; 16]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +61,7 @@ fn derive_signed_fields(terms: &Terms) -> Result<[[u8; 32]; 2], String> {
         OptionalTerms::Voucher(_, blinding) => {
             [derive_one_time_key("payee", terms.payee, &blinding)?, compute_digest("terms", terms)?]
         }
-        OptionalTerms::Attempt(_, blinding) => {
+        OptionalTerms::Attempt(_, blinding) | OptionalTerms::Part(_, blinding) => {
             let contract = postcard::to_vec(&Terms { payee: PublicKey([0; 32]), ..*terms })
                 .map_err(|error| error.to_string())?;
             [

@@ -160,9 +160,9 @@ impl Engine {
             Message::Beneficiary(message) => {
                 roles.funder.handle_message(scope, &mut roles.payer, (sender, nonce), *message)?;
             }
-            Message::ReturnedReceipt { receipt, is_voucher } => {
+            Message::ReturnedReceipt(receipt) => {
                 let receipt = receipt.expand(sender, scope.services.identity.key());
-                roles.payee.handle_returned_receipt(scope, receipt, is_voucher)?;
+                roles.payee.handle_returned_receipt(scope, receipt)?;
             }
         }
         let deadlines = times.map(|times| {

@@ -53,8 +53,6 @@ pub(super) struct Payee {
     timeouts: Deadlines<LockReference>,
     pub invoices: invoices::Invoices,
     unknown_closures: TokenBucket,
-    /// The returned receipts that wait for the channels' resumes (V15).
-    deferred_receipts: BTreeMap<PaymentKey, Receipt>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

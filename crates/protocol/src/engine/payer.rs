@@ -105,10 +105,16 @@ impl Order {
         Self { id, payee, payee_locator: Vec::new(), invoice_id, amount, memo: String::new() }
     }
 
-    fn make_terms(&self, payer: &Identity, hash: SecretHash, deadline: Timestamp) -> Terms {
+    fn make_terms(
+        &self,
+        payer: &Identity,
+        hash: SecretHash,
+        deadline: Timestamp,
+        is_part: bool,
+    ) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
         let (payer, blinding) =
-            (payer.key(), Some(TermsBlinding::Attempt(Blinding::derive(payer, &hash))));
+            (payer.key(), Some(TermsBlinding::for_lock(Blinding::derive(payer, &hash), is_part)));
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 

@@ -95,10 +95,8 @@ impl Engine {
             let Some(payment) = self.find_invoice_payment(context.store, payee, other)? else {
                 continue;
             };
-            if let PaymentStatus::Saved { receipt, path } = &payment.status {
-                let is_voucher = path.as_ref().is_some_and(|path| path.reservation.is_some());
-                let message =
-                    Message::ReturnedReceipt { receipt: CompactReceipt::new(receipt), is_voucher };
+            if let PaymentStatus::Saved { receipt, .. } = &payment.status {
+                let message = Message::ReturnedReceipt(CompactReceipt::new(receipt));
                 self.services.send_to(payee, locator, message, None);
             }
             return Ok(Some(payment));

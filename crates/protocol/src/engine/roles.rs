@@ -87,15 +87,9 @@ impl Roles {
         }
         self.payee.finish_resolved_locks(scope, id)?;
         if is_recovery || has_new_fence {
-            self.handle_deferred_messages(scope)?;
+            self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)?;
         }
         Ok(())
-    }
-
-    /// Takes the vouchers and receipts that waited for a channel (V3, V15).
-    fn handle_deferred_messages(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
-        self.payee.handle_deferred_receipts(scope)?;
-        self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)
     }
 
     fn handle_lock_event(
@@ -210,7 +204,7 @@ impl Roles {
         self.relay.reconcile_locks(scope, ids);
         self.funder.reconcile(scope, &mut self.payer);
         self.beneficiary.reconcile(scope, &mut self.payee, None);
-        self.handle_deferred_messages(scope)
+        self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)
     }
 
     /// Reconciles the locks on channel `id` of which this node is the payer or the payee.

@@ -43,7 +43,10 @@ impl Lock {
         details: &LockDetails,
     ) -> Option<(Self, Vec<SharedSecret>)> {
         let Terms { payment_id, invoice_id, amount, deadline, .. } = *terms;
-        let TermsBlinding::Attempt(blinding) = terms.blinding? else { return None };
+        let (TermsBlinding::Attempt(blinding) | TermsBlinding::Part(blinding)) = terms.blinding?
+        else {
+            return None;
+        };
         let condition = terms.to_condition()?;
         let LockDetails { payer_locator, hold_duration, part } = details.clone();
         let hold_s = hold_duration.as_secs() + 1;
@@ -98,11 +101,9 @@ impl Lock {
     ) -> Option<(Terms, LockDetails)> {
         let mut bytes = self.payload.split_last_chunk::<MAC_BYTES>()?.0.to_vec();
         mask_offer(blinding, &mut bytes);
-        Some(self.expand_offer(
-            decode_padded(&bytes)?,
-            keys,
-            Some(TermsBlinding::Attempt(blinding)),
-        ))
+        let offer: Offer = decode_padded(&bytes)?;
+        let blinding = TermsBlinding::for_lock(blinding, offer.part.is_some());
+        Some(self.expand_offer(offer, keys, Some(blinding)))
     }
 
     /// Opens a lock of format 1 or 2, which shows both keys and the remaining `hops`.

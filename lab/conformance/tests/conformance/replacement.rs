@@ -92,7 +92,7 @@ fn pending_payment_of_the_original_gives_way_to_the_replacement() {
 }
 
 #[test]
-fn receipt_of_a_payment_along_a_route_counts_once_the_channels_have_resumed() {
+fn receipt_of_a_payment_along_a_route_shows_its_invoice_as_paid() {
     let mut world = create_open(3);
     let original = world.create_invoice(BENEFICIARY, CENTS);
     world.back_up(BENEFICIARY);
@@ -105,8 +105,6 @@ fn receipt_of_a_payment_along_a_route_counts_once_the_channels_have_resumed() {
     let replacement = replace_invoice(&mut world, original);
     world.pay_invoice(&FUNDING_PATH, CENTS, Some(replacement));
     world.deliver_matching(is_direct);
-    assert_eq!(get_invoice_status(&world, original), "checking");
-    world.deliver_channel_messages();
     assert_eq!(
         [original, replacement].map(|id| get_invoice_status(&world, id)),
         ["paid", "cancelled"]
@@ -120,10 +118,25 @@ fn receipt_that_the_payer_signed_pays_nothing() {
     let invoice = world.create_invoice(BENEFICIARY, CENTS);
     let (_, terms, _) = world.forge_lock_with(&ENDS, CENTS, 1, |it| it.invoice_id = Some(invoice));
     let receipt = CompactReceipt::new(&Receipt::sign(world.get_identity(FUNDER), terms));
-    world.deliver_forged(
-        FUNDER,
-        BENEFICIARY,
-        Message::ReturnedReceipt { receipt, is_voucher: true },
-    );
+    world.deliver_forged(FUNDER, BENEFICIARY, Message::ReturnedReceipt(receipt));
     assert_eq!(get_invoice_status(&world, invoice), "open");
+}
+
+#[test]
+fn receipt_of_a_part_cancels_the_replacement_and_shows_nothing_as_paid() {
+    let mut world = create_open(3);
+    let original = world.create_invoice(BENEFICIARY, CENTS);
+    world.back_up(BENEFICIARY);
+    let payment = world.start_payment(ENDS, CENTS, Some(original));
+    (0..CENTS).for_each(|_| world.start_part(payment, &FUNDING_PATH, 1));
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.restore(BENEFICIARY);
+    let replacement = replace_invoice(&mut world, original);
+    world.pay_invoice(&FUNDING_PATH, CENTS, Some(replacement));
+    world.deliver_one(FUNDER, Kind::ReturnedReceipt);
+    assert_eq!(
+        [original, replacement].map(|id| get_invoice_status(&world, id)),
+        ["checking", "cancelled"]
+    );
 }

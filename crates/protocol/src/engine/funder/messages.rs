@@ -56,7 +56,7 @@ impl Reservation {
             {
                 missing = missing.saturating_sub(part.amount);
                 let receipt = CompactReceipt::new(&receipt);
-                let message = Message::ReturnedReceipt { receipt, is_voucher: true };
+                let message = Message::ReturnedReceipt(receipt);
                 scope.services.send_to(payee, &self.beneficiary_locator, message, None);
             }
         }

@@ -4,7 +4,6 @@ use super::parts::SettledPart;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
 use crate::amount::Amount;
 use crate::engine::outbox::Key;
-use crate::engine::replacement::list_replacements;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, hash_refusal};
@@ -95,11 +94,7 @@ impl Payee {
             .services
             .outbox
             .put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Paid(receipt.clone()));
-        if let Some(id) = receipt.terms.invoice_id {
-            for replacement in list_replacements(scope, id)? {
-                self.start_cancellation(scope, replacement);
-            }
-        }
+        self.cancel_replacements(scope, &receipt.terms)?;
         scope.append_history(Activity::Received { receipt: receipt.clone(), memo });
         scope.services.outbox.push(Effect::Received(receipt));
         self.release_accepted(scope, key, None);

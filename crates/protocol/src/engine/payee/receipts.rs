@@ -2,39 +2,48 @@
 
 use super::{Payee, load_record};
 use crate::engine::Scope;
+use crate::engine::replacement::list_replacements;
 use crate::store::StoreError;
-use crate::terms::Receipt;
+use crate::terms::{Receipt, Terms, TermsBlinding};
 
 impl Payee {
-    /// Shows the payment of `receipt` as paid, if the store knows nothing of it.
+    /// Shows the payment of `receipt` as paid, if the store knows nothing of it and the receipt proves
+    /// all of it. That of a part does not, and one of format 2 may be of a part (M2).
     pub fn handle_returned_receipt(
         &mut self,
         scope: &mut Scope<'_>,
         receipt: Receipt,
-        is_voucher: bool,
     ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
-        // The locks of a known payment decide it (P10, M2).
-        if !is_voucher && self.payments.contains_key(&key)
-            || load_record(scope, key)?.is_some()
+        if load_record(scope, key)?.is_some()
             || self.invoices.check_commit(scope, &receipt.terms)?.is_some()
         {
             return Ok(());
         }
-        let channels = &scope.channels;
         if !receipt.verify() {
             scope.services.reject_message();
-        } else if !is_voucher && channels.iter().any(|it| channels.is_old_copy(it.id)) {
-            // A resume may recover a part of the payment, which a paid payment would release.
-            self.deferred_receipts.insert(key, receipt);
-        } else {
-            self.confirm_payment(scope, receipt)?;
+            return Ok(());
         }
-        Ok(())
+        match receipt.terms.blinding {
+            Some(TermsBlinding::Voucher(_)) => self.confirm_payment(scope, receipt),
+            // The locks of a known payment decide it (P10).
+            Some(TermsBlinding::Attempt(_)) if !self.payments.contains_key(&key) => {
+                self.confirm_payment(scope, receipt)
+            }
+            _ => self.cancel_replacements(scope, &receipt.terms),
+        }
     }
 
-    pub fn handle_deferred_receipts(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
-        let mut receipts = std::mem::take(&mut self.deferred_receipts).into_values();
-        receipts.try_for_each(|receipt| self.handle_returned_receipt(scope, receipt, false))
+    /// Cancels the invoices that replace the one of `terms`.
+    pub(super) fn cancel_replacements(
+        &mut self,
+        scope: &mut Scope<'_>,
+        terms: &Terms,
+    ) -> Result<(), StoreError> {
+        let Some(id) = terms.invoice_id else { return Ok(()) };
+        for replacement in list_replacements(scope, id)? {
+            self.start_cancellation(scope, replacement);
+        }
+        Ok(())
     }
 }

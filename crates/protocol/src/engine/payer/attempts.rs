@@ -19,13 +19,18 @@ use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
 impl Payer {
     /// The terms and the secret of a new attempt of the active payment `id` (P2).
-    pub fn draw_attempt(&self, scope: &mut Scope<'_>, id: PaymentId) -> (Terms, Secret) {
+    pub fn draw_attempt(
+        &self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        is_part: bool,
+    ) -> (Terms, Secret) {
         let (active, secret) = (&self.active[&id], Secret(scope.services.draw_random()));
         // The estimate of the time may have improved since the payment started.
         let date =
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
         let payer = &scope.services.identity;
-        (active.payment.order.make_terms(payer, secret.to_hash(), date), secret)
+        (active.payment.order.make_terms(payer, secret.to_hash(), date, is_part), secret)
     }
 
     /// Offers a lock along `route` if the payment `id` is pending: for `part` of its amount, or all.
@@ -42,7 +47,7 @@ impl Payer {
             return;
         }
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
-        let (terms, secret) = self.draw_attempt(scope, id);
+        let (terms, secret) = self.draw_attempt(scope, id, part.is_some());
         let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
         let path = Path {
             part_count: 1,
