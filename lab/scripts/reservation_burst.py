@@ -86,6 +86,11 @@ def measure_burst(binary, funder_count, reservation_count, stack):
         lists = pool.map(lambda home: call_api(home, "reservations"), funders)
         return collections.Counter(it["phase"] for reservations in lists for it in reservations)
 
+    def wait_for_end(phases):
+        """Polls one funder at a time, which leaves the processor to the nodes."""
+        for home in funders:
+            wait_until(lambda: all(it["phase"] not in phases for it in call_api(home, "reservations")))
+
     def pay_vendor(home):
         call_api(home, "payments", {**request, "amount_cents": 60, "id": random.randbytes(16).hex(), "wait": "final"})
 
@@ -101,13 +106,13 @@ def measure_burst(binary, funder_count, reservation_count, stack):
     request = {"target": run_command("address", "--home", "vendor").stdout.strip(), "amount_cents": 100}
     owners = [funders[index % funder_count] for index in range(reservation_count)]
     answers, start_time = send_burst((home, "reservations", request) for home in owners)
-    wait_until(lambda: not count_phases()["opening"])
+    wait_for_end({"opening"})
     open_s, open_count = time.monotonic() - start_time, count_phases()["open"]
     print(f"{open_count} of {reservation_count} open in {open_s:.2f} s; ", end="", flush=True)
 
     list(pool.map(pay_vendor, owners))
     _, start_time = send_burst((home, f"reservations/{it['id']}/close", {}) for home, it in zip(owners, answers))
-    wait_until(lambda: set(count_phases()) <= {"failed"})
+    wait_for_end({"open", "closing"})
     print(f"all closed in {time.monotonic() - start_time:.2f} s")
 
 
