@@ -178,8 +178,8 @@ impl Link {
         }
         // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
         let may_duplicate = radio.is_lossy()
-            && self.scheduler.is_empty()
-            && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY / 4
+            && !self.scheduler.has_urgent_backlog()
+            && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
         if (self.has_data() || may_duplicate)
             && self.pacer.has_data_credit(tier, self.receiver.pending_ack.is_some(), radio)
@@ -206,21 +206,23 @@ impl Link {
         let (may_send_new, may_send_bulk) = (self.may_send_new(), self.may_send_bulk(now));
         let is_established = self.sender.is_established;
         let has_queued_bulk = self.pacer.has_queued_bulk();
+        let is_duplicate_due = may_duplicate && self.sender.has_duplicate_due();
         let sent = match self.sender.start_transmission(!has_queued_bulk) {
             Some(sent) => sent,
+            None if is_duplicate_due => self.sender.start_duplicate()?,
             None => {
                 let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
                 let has_spare_time = self.pacer.find_spare_time(now).is_none();
-                let build_frame =
-                    || self.scheduler.build_frame(now, capacity, may_send_bulk, has_spare_time);
-                match may_send_new.then(build_frame).flatten() {
-                    Some(body) => {
-                        self.sender.push(body);
-                        self.sender.start_transmission(true)?
-                    }
-                    None if may_duplicate => self.sender.start_duplicate()?,
-                    None => return None,
+                if !may_send_new {
+                    return None;
                 }
+                self.sender.push(self.scheduler.build_frame(
+                    now,
+                    capacity,
+                    may_send_bulk,
+                    has_spare_time,
+                )?);
+                self.sender.start_transmission(true)?
             }
         };
         let header = FrameHeader {

@@ -124,6 +124,10 @@ impl Scheduler {
                 || self.partial_messages[index].as_ref().is_some_and(|partial| partial.is_direct))
     }
 
+    pub fn has_urgent_backlog(&self) -> bool {
+        self.has_backlog(Priority::Resolve) || self.has_backlog(Priority::Lock)
+    }
+
     fn has_backlog(&self, priority: Priority) -> bool {
         self.backlog_bits & 1 << priority as usize != 0
     }
@@ -181,7 +185,7 @@ impl Scheduler {
     /// Appends link messages and payments to `body`.
     fn fill_urgent(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
         let priorities = [Priority::Resolve, Priority::Lock];
-        if !priorities.iter().any(|priority| self.has_backlog(*priority)) {
+        if !self.has_urgent_backlog() {
             self.excess_link_bytes = 0;
         }
         if self.excess_link_bytes < LINK_MESSAGE_BURST_BYTES {

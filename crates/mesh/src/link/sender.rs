@@ -43,6 +43,15 @@ pub(crate) struct SentFrame {
     state: State,
 }
 
+impl SentFrame {
+    fn needs_duplicate(&self) -> bool {
+        self.body.is_interactive
+            && !self.is_duplicated
+            && self.transmission_count == 1
+            && matches!(self.state, State::Queued | State::InFlight(_))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Sender {
     window: VecDeque<SentFrame>,
@@ -111,14 +120,13 @@ impl Sender {
         Some(frame)
     }
 
+    pub fn has_duplicate_due(&self) -> bool {
+        self.window.iter().any(SentFrame::needs_duplicate)
+    }
+
     /// The oldest interactive frame that was sent only once. The caller must hand it to the driver.
     pub fn start_duplicate(&mut self) -> Option<&SentFrame> {
-        let frame = self.window.iter_mut().find(|frame| {
-            frame.body.is_interactive
-                && !frame.is_duplicated
-                && frame.transmission_count == 1
-                && matches!(frame.state, State::Queued | State::InFlight(_))
-        })?;
+        let frame = self.window.iter_mut().find(|frame| frame.needs_duplicate())?;
         frame.is_duplicated = true;
         Some(frame)
     }
