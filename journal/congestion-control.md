@@ -1,0 +1,43 @@
+# Congestion control in the mesh
+
+## Problem
+
+On cdf1f41, 2,400 remote payments in two minutes took the counter payments of another generator's `burst` town from 90% on time to
+25%, and to about 60% twelve minutes later. `payday` (seed 1) fell from 87% to 56%, and was at 75% ten minutes later.
+
+**Roofline.** At the middle of the burst, 1,445 of those payments have a live route. On shortest paths each crosses 25 links, and the
+busiest link is crossed 1,058 times. At 1.1 kB per crossing that is 93 s of a 100 kbit/s link, and their deadlines allow 270 s. So the
+payments fit, and everything else does not. The bytes on links with a standing queue were then counted by kind.
+
+All figures are single runs, and differences of two points are noise. They are from before routing state was signed and locks
+were wrapped in onions, unless they say otherwise.
+
+## What filled the links
+
+| finding | change | effect by itself |
+| --- | --- | --- |
+| Queries and probes of remote payments were 44 to 55% of the congested links. They had a low class, but a frame cannot be preempted, so they doubled every hop of a counter lock | they fill a link only in part, and are not diverted | next table |
+| A replica for a flat phone was routed across town 12 times: at each change of the map, and by each kiosk that a carrier passed | a replica that the directory has looked up in vain waits for the phone's return | with the next row, a third as many routed copies |
+| A phone took the kiosks of which it had the oldest ages for unreachable, even in a connected town | it leaves that to its kiosk | nothing on `payday`; kept, as it gives "connected" one meaning in the mesh |
+| A five-minute outage of a district flooded the town with replicas, for 0.3 points of payments | a node that has long been connected pays 32 times the size of a replica | `outage`: 1,074 to 406 kB an hour from the median phone; 373 with no replicas |
+| In a cold start, all resumes were replicated before routes existed: 2 GB, 60% of the kiosks' bytes | no resume is replicated for 45 s after a boot | `port-halder`, first 10 minutes: 68.9 to 87.4% on time (e099bb6: 87.8) |
+| A rebooted kiosk resumed 4,000 channels at once | idle channels with phones take turns | relayed payments in the first two 10 s: 1 and 9 of 20, then 13 and 15; 16 and 15 with no reboot |
+
+## The share of background traffic
+
+`burst` from 1,000 to 1,700 s, with a source that does not slow down:
+
+| variant | counter, % | worst 100 s | remote, % |
+| --- | --- | --- | --- |
+| no limit | 82.0 | 63 | 51.5 |
+| up to 60% of a link | 86.6 | 79 | 42.9 |
+| up to 45% | 86.1 | 78 | 39.0 |
+| 60%, and probes dropped after 1 s in a queue | 84.7 | 68 | 48.7 |
+| 60%, and detours at shorter queues | 86.7 | 75 | 43.0 |
+| 60%, and remote locks in a lower class (kept) | 87.4 | 84 | 44.8 |
+
+The first guess was that remote locks needed only a lower class. That alone gave one point, since the searches filled the links. A
+deadline cannot tell the two kinds of lock apart, so an update marks the urgent ones. A channel has one pending list, so a list in the
+lower class inherits the priority of a counter lock behind it.
+
+Not built: replacing a queued message at a relay. Repeats were 3% of the new locks under this load, and a relay would need the topic.
