@@ -154,8 +154,8 @@ impl Scheduler {
             && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
-    /// Fills a frame with at most `capacity` bytes of records. Without `has_spare_time`, `Background` and
-    /// `Upkeep` get only the guaranteed share.
+    /// Fills a frame with at most `capacity` bytes of records. Without `has_spare_time`, `Background`
+    /// gets only the guaranteed share.
     pub fn build_frame(
         &mut self,
         now: Instant,
@@ -212,7 +212,7 @@ impl Scheduler {
         for priority in
             is_upkeep_first.then_some(Priority::Upkeep).into_iter().chain(BULK_PRIORITIES)
         {
-            if !has_spare_time && matches!(priority, Priority::Background | Priority::Upkeep) {
+            if !has_spare_time && priority == Priority::Background {
                 continue;
             }
             let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
@@ -243,9 +243,8 @@ impl Scheduler {
                 let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
                 let bytes = &message.bytes[message.offset..end];
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
-                body.is_interactive |= message.packet.as_ref().is_some_and(|packet| {
-                    packet.priority <= Priority::Discovery && !packet.is_control
-                });
+                body.is_interactive |=
+                    stream == Stream::Packets(Priority::Lock) || message.is_direct;
                 if !is_last {
                     message.offset = end;
                     self.partial_messages[index] = Some(Box::new(message));

@@ -94,6 +94,10 @@ impl Sender {
         if self.window.capacity() == 0 {
             self.window.reserve_exact(2);
         }
+        if body.is_interactive {
+            // Frames are read in order, so it also waits for any earlier one that is lost.
+            self.window.iter_mut().for_each(|frame| frame.body.is_interactive = true);
+        }
         let (first_sent_at, state) = (None, State::Due);
         self.window.push_back(SentFrame {
             sequence,
