@@ -26,7 +26,8 @@ Waiting for the proof before a kiosk link counted as an adjacency made a flappin
 | another generator's `lossy` | 88.4, 86.4 | 2.20, 2.44 | 464, 883 |
 
 The later figures include other changes of the same days. `lossy` first fell to 80.7, and that generator's `burst` town lost 14 points before its burst. Switching off
-handshakes, delivery proofs, the two-way check and pings together gave 84.4 against 83.1 with them (over 1,400 and 1,500 s): the cost is mostly the signatures, which made map updates 3.4 times as large.
+handshakes, delivery proofs, the two-way check and pings together gave 84.4 against 83.1 with them (over 1,400 and 1,500 s).
+Signatures made map updates 3.4 times as large, but a quarter of the record rate gained nothing. With onions `lossy` stood at 81.9, and at 84.4 without delivery proofs and copies.
 
 ## What failed
 

@@ -11,7 +11,9 @@ Points of on-time share that the other payments lose in the first 300 s of `port
 | --- | --- | --- | --- |
 | marked replicas are evicted first and get only spare bytes | 61, 59 | 59, 50 | |
 | kiosks also route them at a fixed rate, in the class of replicas | 0.4, 0 | 0.4, 17 | 41, 51 |
+| a connected town does not spread them (single devices: all 900 s) | 0.1, 0 | 0.6, 0 | 36, 50 |
 
+Many jammers together still overload the town; whether by locks or by replicas was not separated.
 The stores were never the weak point there: kiosks sent every junk replica across the backbone in the class that it claimed.
 Without an attacker the marks cost nothing measurable in `scattered`: remote payments were 53.0% on time with them and 50.7% without at 630 nodes, and 52.3% both ways at 420. Larger towns were not compared.
 
