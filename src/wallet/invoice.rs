@@ -53,7 +53,8 @@ pub(super) async fn create_invoice(
         return report_invoice(context, &invoice);
     }
     let limit_cents = info.balance.max_receivable_cents;
-    let limit_warning = (args.amount > limit_cents).then(|| {
+    let is_explained = limit_cents == 0 && !info.warnings.is_empty();
+    let limit_warning = (args.amount > limit_cents && !is_explained).then(|| {
         let has_reservations = info.balance.reserved_by_payers_cents > 0;
         let exception = if has_reservations { ", except from a reservation" } else { "" };
         format!("Your channels can receive at most {} now{exception}.", format_amount(limit_cents))

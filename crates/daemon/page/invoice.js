@@ -1,6 +1,6 @@
 // Shows one invoice at the till, from its QR code to its result.
 
-import { ApiError, callApi, retryCall, WAIT_QUERY } from "./api.js";
+import { ApiError, callApi, retryCall, sleep, WAIT_QUERY } from "./api.js";
 import { createCopyableText, createQrCode } from "./codes.js";
 import { createButton, createForm } from "./controls.js";
 import {
@@ -22,6 +22,7 @@ const COPY_KEY = "invoice-copy";
 /** The invoice whose final status was shown last. */
 const SHOWN_KEY = "shown-invoice";
 export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
+const PROBE_INTERVAL_MS = 16_000;
 const UNDECIDED_STATUSES = ["checking", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
@@ -57,6 +58,16 @@ export function findStoredInvoiceId(isReload) {
 }
 
 /**
+ * Has the node test its channel peers until `signal` aborts, so that its warnings are current.
+ * @param {AbortSignal} signal
+ */
+export async function probePeers(signal) {
+  while (!signal.aborted) {
+    await Promise.allSettled([callApi("/v1/funds", signal), sleep(signal, PROBE_INTERVAL_MS)]);
+  }
+}
+
+/**
  * Returns the known reasons why `invoice` cannot be paid now.
  * @param {Invoice} invoice
  * @param {Info} info
@@ -65,7 +76,8 @@ function listWarnings(invoice, { warnings, balance }) {
   const limit = formatAmount(balance.max_receivable_cents);
   const isTooLarge = invoice.amount_cents > balance.max_receivable_cents;
   const exception = balance.reserved_by_payers_cents > 0 ? ", except from a reservation" : "";
-  return isTooLarge
+  const isExplained = balance.max_receivable_cents === 0 && warnings.length > 0;
+  return isTooLarge && !isExplained
     ? [...warnings, `Your channels can receive at most ${limit} now${exception}.`]
     : warnings;
 }
@@ -127,6 +139,7 @@ async function loadInvoice(id, query, signal) {
  */
 export async function followInvoice(root, signal, id, showForm) {
   sessionStorage.setItem(INVOICE_KEY, id);
+  probePeers(signal);
   const slot = createElement("div", { role: "status" });
   setChildren(root, slot);
   const leave = () => {

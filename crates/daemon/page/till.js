@@ -13,7 +13,7 @@ import {
 } from "./dom.js";
 import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
 import { createEntryCard } from "./history.js";
-import { FINAL_STATUSES, findStoredInvoiceId, followInvoice } from "./invoice.js";
+import { FINAL_STATUSES, findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
 /** @type {Tab} */
@@ -119,5 +119,6 @@ function showInvoiceForm(root, signal) {
     const cards = takings.latest_sales.map((entry) => createEntryCard(entry, signal));
     setChildren(takingsSlot, createSection("Takings today", [total, ...cards]));
   };
+  probePeers(signal);
   return watchData(() => loadTill(signal), showData, signal);
 }

@@ -251,7 +251,7 @@ pub(super) fn describe_lost_contact(peers: &[api::PeerFunds]) -> Option<String> 
     (!peer.is_in_reach).then(|| {
         let Peer { short_address, contact, .. } = Peer::describe(peer, 0);
         format!(
-            "Your channel peer, {} {short_address}, is {contact}. No payment can pass through it now.",
+            "Your channel peer, {} {short_address}, is {contact}. Only reservations and other channels can pay now.",
             get_variant_name(kind)
         )
     })

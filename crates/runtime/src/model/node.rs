@@ -105,7 +105,9 @@ impl Info {
             balance.reserved_by_payers_cents,
         ];
         if let Some(warning) = describe_lost_contact(&info.funds.peers) {
-            warnings.extend((counters.link_count > 0).then_some(warning));
+            // The other two warnings say as much.
+            let is_new = counters.link_count > 0 && info.funds.voucher_waits.is_empty();
+            warnings.extend(is_new.then_some(warning));
         } else if capacities == [0; 4] {
             warnings.push("No channel can carry a payment now. Check yours, or open one.".into());
         }
