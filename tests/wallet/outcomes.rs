@@ -258,6 +258,7 @@ async fn abandoned_code_is_refused_and_paid_one_is_recognized() {
 
     resident.click_label("New payment").await;
     resident.enter_target(&payee.create_invoice("5.00", "").1).await;
+    resident.wait_for_row("Total", "5.00").await;
     payee.get_process().send_signal(Signal::STOP);
     resident.click_label("Pay now").await;
     resident.click_label("Stop this payment").await;

@@ -126,6 +126,7 @@ async fn page_explains_errors_failures_and_locked_funds() {
     browser.fill_field("amount", "12").await;
     browser.click_label("Fee and timeout").await;
     browser.fill_field("timeout", "5").await;
+    browser.wait_for_row("Total", "12.00").await;
     browser.capture_view("pay-address").await;
 
     // The payee stays linked, but cannot answer the lock.
