@@ -47,6 +47,9 @@ enum State {
     },
 }
 
+/// Holds a few datagrams from each of a kiosk's links. Linux's default overflows at about 250.
+const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+
 impl DatagramSocket {
     /// Binds `address`. An unspecified one takes both IP versions where the system has both, since
     /// discovery also uses link-local IPv6.
@@ -61,6 +64,8 @@ impl DatagramSocket {
             UdpSocket::bind(address)?
         };
         socket.set_nonblocking(true)?;
+        // A system that refuses the size keeps its default, which only costs retransmissions.
+        socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES).ok();
         let bound = socket.local_addr()?;
         address.set_port(bound.port());
         #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
