@@ -105,3 +105,29 @@ fn duplicates_hide_most_of_the_delay_of_losses() {
     });
     assert!(lossy < lossless + Duration::from_millis(20), "{lossy:?} against {lossless:?}");
 }
+
+#[test]
+fn replica_for_an_absent_phone_waits_for_its_return() {
+    let mut network = Network::new("KKKKKKKKKKKKKP");
+    let links = network.connect_path(&Vec::from_iter(0..13));
+    let (mut last_link, phone_link) = (links[11], network.connect(6, 13));
+    network.run_for_ms(60_000);
+    network.disconnect(phone_link);
+    network.run_for_ms(20_000);
+    network.send(0, create_carried_message(13, &[7; 400]));
+    network.run_for_ms(60_000);
+    let count_copies = |network: &Network| {
+        network.links.iter().flat_map(|link| &link.frames).filter(|frame| frame.2 > 400).count()
+    };
+    let copy_count = count_copies(&network);
+    for _ in 0..10 {
+        network.disconnect(last_link);
+        network.run_for_ms(30_000);
+        last_link = network.connect(11, 12);
+        network.run_for_ms(30_000);
+    }
+    assert_eq!(count_copies(&network), copy_count);
+    network.connect(9, 13);
+    network.run_for_ms(5000);
+    assert!(network.find_delivery(13, &[7; 400]).is_some());
+}
