@@ -32,6 +32,7 @@ use self::directory::VendorDirectory;
 pub(crate) use self::directory::{Listing, MAX_LISTING_COUNT};
 pub(crate) use self::driver::PolicyDriver;
 pub use self::funds::is_automatic_reservation;
+pub(crate) use self::funds::is_prepared_reservation;
 use self::funds::{Funds, Origin, get_remainder, get_unspent, take_percent};
 use self::history::PurchaseHistory;
 use self::preparation::FollowUp;

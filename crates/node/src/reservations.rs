@@ -19,6 +19,7 @@ use crate::api::WalletEvent;
 use crate::io::Output;
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::reservation_policy::is_prepared_reservation;
 use crate::transport::encode_locator;
 
 /// The failed reservations that a node still lists, so that a client can learn why.
@@ -40,7 +41,7 @@ struct ReservationSearch {
     /// Its view while it has no funding lock.
     view: ReservationView,
     failed_lock_count: usize,
-    /// Present if the search began while the internet was up. It ends then, or with the internet.
+    /// Present if the search is meant for the internet. It ends then, or when the internet fails.
     online_deadline: Option<Instant>,
 }
 
@@ -52,6 +53,8 @@ pub(crate) struct Reservations {
     /// The searches of the payments that a voucher is expected to pay.
     deferred_searches: BTreeMap<PaymentId, RouteRequest>,
     online_retry_at: Option<Instant>,
+    /// Whether the internet was up at the last start or retry of a search.
+    was_online: bool,
 }
 
 impl Reservations {
@@ -110,7 +113,10 @@ impl Node {
             path: None,
         };
         let mut deadline = now.monotonic + timeout;
-        let online_deadline = self.is_online(now.monotonic).then_some(deadline);
+        // A preparation may come just before the internet links, as after a boot.
+        let is_online = self.is_online(now.monotonic);
+        let online_deadline = (is_online || is_prepared_reservation(id)).then_some(deadline);
+        self.reservations.was_online = is_online;
         if online_deadline.is_some() {
             deadline = deadline.max(now.monotonic + ONLINE_ROUTER_TIMEOUT);
             self.reservations.online_retry_at.get_or_insert(now.monotonic + ONLINE_RETRY_INTERVAL);
@@ -131,15 +137,18 @@ impl Node {
         Ok(view)
     }
 
-    /// Continues or ends the searches that began while the internet was up.
+    /// Continues or ends the searches that are meant for the internet.
     pub(crate) fn retry_online_searches(&mut self, now: Instant) {
         if self.reservations.online_retry_at.take_if(|retry_at| *retry_at <= now).is_none() {
             return;
         }
-        let (searches, is_online) = (self.reservations.searches.iter(), self.is_online(now));
+        let is_online = self.is_online(now);
+        let has_failed =
+            std::mem::replace(&mut self.reservations.was_online, is_online) && !is_online;
+        let searches = self.reservations.searches.iter();
         let deadlines = searches.filter_map(|(id, search)| Some((*id, search.online_deadline?)));
         for (id, deadline) in Vec::from_iter(deadlines) {
-            if is_online && now < deadline {
+            if !has_failed && now < deadline {
                 self.reservations.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
             } else {
                 self.give_up_reservation(now, id, FailureReason::Timeout);

@@ -35,6 +35,10 @@ pub fn is_automatic_reservation(id: ReservationId) -> bool {
     Origin::from_id(id).is_some()
 }
 
+pub(crate) fn is_prepared_reservation(id: ReservationId) -> bool {
+    Origin::from_id(id) == Some(Origin::Prepared)
+}
+
 /// The wallet's money at one time.
 #[derive(Clone, Debug)]
 pub(crate) struct Funds {
