@@ -40,7 +40,10 @@ struct ReservationSearch {
     order: ReservationOrder,
     /// Its view while it has no funding lock.
     view: ReservationView,
+    request: RouteRequest,
     failed_lock_count: usize,
+    /// Whether the router has dropped a route because the key of a relay was unknown.
+    lacked_key: bool,
     /// Present if the search is meant for the internet. It ends then, or when the internet fails.
     online_deadline: Option<Instant>,
 }
@@ -69,6 +72,10 @@ impl Reservations {
         let unlocked = searching.filter(|view| views.iter().all(|other| other.id != view.id));
         views.extend(Vec::from_iter(unlocked.cloned()));
         views
+    }
+
+    pub fn record_missing_key(&mut self, id: ReservationId) {
+        self.searches.entry(id).and_modify(|search| search.lacked_key = true);
     }
 
     /// Forgets the deferred search of the payment `id`, which is no longer pending.
@@ -121,9 +128,6 @@ impl Node {
             deadline = deadline.max(now.monotonic + ONLINE_ROUTER_TIMEOUT);
             self.reservations.online_retry_at.get_or_insert(now.monotonic + ONLINE_RETRY_INTERVAL);
         }
-        let search =
-            ReservationSearch { order, view: view.clone(), failed_lock_count: 0, online_deadline };
-        self.reservations.searches.insert(id, search);
         let request = RouteRequest {
             payee: beneficiary.key,
             hints: beneficiary.hints.clone(),
@@ -134,6 +138,15 @@ impl Node {
         };
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
         self.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
+        let search = ReservationSearch {
+            order,
+            view: view.clone(),
+            failed_lock_count: 0,
+            online_deadline,
+            request,
+            lacked_key: false,
+        };
+        self.reservations.searches.insert(id, search);
         Ok(view)
     }
 
@@ -150,11 +163,26 @@ impl Node {
         for (id, deadline) in Vec::from_iter(deadlines) {
             if !has_failed && now < deadline {
                 self.reservations.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
+                self.retry_dropped_routes(now, id);
             } else {
                 self.give_up_reservation(now, id, FailureReason::Timeout);
             }
         }
         self.pathfinder.router.handle_reachability_changed(now);
+    }
+
+    /// Starts the search of `id` anew if it lacked a key and has found no other route. Over the
+    /// internet, keys follow the routing table within seconds.
+    fn retry_dropped_routes(&mut self, now: Instant, id: ReservationId) {
+        if let Some(search) = self.reservations.searches.get_mut(&id).filter(|it| it.lacked_key)
+            && self.engine.iter_reservations().all(|view| view.id != id)
+        {
+            search.lacked_key = false;
+            let (radio, subject) =
+                (MeshRadio { mesh: &self.mesh, now }, SearchSubject::Reservation(id));
+            self.pathfinder.finish_search(now, subject, None);
+            self.pathfinder.start_search(&radio, subject, &search.request);
+        }
     }
 
     /// Closes the reservation `id` at either end. Returns its view, or `None` if there is none.

@@ -58,6 +58,9 @@ impl Node {
         let cause = ReleaseCause::Unreachable;
         match step {
             Step::Attempt(subject, _) => {
+                if let SearchSubject::Reservation(id) = subject {
+                    self.reservations.record_missing_key(id);
+                }
                 self.report_failed_route(now, subject, (&nodes, index), cause)
             }
             Step::Part(id, _, amount) => {
