@@ -25,7 +25,7 @@ const MIN_LOCKS_PER_SALE: f32 = 0.1;
 const MAX_RESERVED_PERCENT: u64 = 45;
 /// Nor does it while more sales than this are under way. They need the channels that funding locks
 /// would take.
-const MAX_OPEN_SALE_COUNT: usize = 3;
+const MAX_OPEN_SALE_COUNT: usize = 8;
 const WATCHED_SALE_COUNT: usize = 32;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 /// Measuring takes time in proportion to the channels and reservations.

@@ -488,7 +488,7 @@ fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advert
 #[test]
 fn vendor_invites_no_strangers_while_its_sales_are_under_way() {
     let (mut advertiser, mut history) = (Advertiser::default(), PurchaseHistory::default());
-    let ids = [1, 2, 3, 4].map(|index| meshpay_protocol::InvoiceId([index; _]));
+    let ids = [1, 2, 3, 4, 5, 6, 7, 8, 9].map(|index| meshpay_protocol::InvoiceId([index; _]));
     for id in ids {
         history.record_sale(START, PRICE);
         advertiser.handle_invoice(id, Instant(0) + HOUR);
