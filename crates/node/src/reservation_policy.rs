@@ -170,6 +170,12 @@ impl ReservationPolicy {
         }
     }
 
+    /// Whether the user's choices allow `action`, which may have been planned before them.
+    fn is_allowed(&self, time: Timestamp, action: &Action) -> bool {
+        let Action::Open { payee, .. } = action else { return true };
+        self.is_enabled() && !self.record.is_blocked(payee.key.to_address(), time)
+    }
+
     fn get_next_deadline(&self) -> Option<Instant> {
         let ends = self.purchases.iter().filter_map(|purchase| purchase.end);
         ends.map(|(_, ended_at)| ended_at).chain(self.upkeep_at).min()

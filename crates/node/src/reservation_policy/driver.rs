@@ -338,7 +338,8 @@ impl Node {
         let (instant, time) = self.get_times(now);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
         self.retry_online_searches(instant);
-        let actions = std::mem::take(&mut self.policy_driver.due_actions);
+        let mut actions = std::mem::take(&mut self.policy_driver.due_actions);
+        actions.retain(|action| self.policy_driver.policy.is_allowed(time, action));
         self.apply_actions(now, store, actions);
         while is_due(self.policy_driver.policy.get_next_deadline()) {
             let get_funds = || measure_funds(&self.engine, &self.reservations, time);

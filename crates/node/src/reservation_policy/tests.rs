@@ -242,8 +242,16 @@ fn declined_payee_and_switch_hold_over_a_reboot() {
     wallet.receive_advert(1, PRICE);
     assert_eq!(wallet.prepare(&[], &directory), [0; 0]);
     [1, 2].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
+    let may_restore = |wallet: &Wallet| {
+        [1, 2].map(|index| {
+            let (payee, origin) = (create_contact(index), Origin::Learned);
+            wallet.policy.is_allowed(START, &Action::Open { payee, capacity: PRICE, origin })
+        })
+    };
+    assert_eq!(may_restore(&wallet), [false, true]);
     wallet.policy.record.is_enabled = Some(false);
     wallet.reboot();
+    assert_eq!(may_restore(&wallet), [false, false]);
     wallet.buy(3, PRICE, Route::Slow);
     assert_eq!(wallet.list_remainders(), [(2, 1200)]);
 }
