@@ -40,4 +40,19 @@ The first guess was that remote locks needed only a lower class. That alone gave
 deadline cannot tell the two kinds of lock apart, so an update marks the urgent ones. A channel has one pending list, so a list in the
 lower class inherits the priority of a counter lock behind it.
 
+## With signed routing state and onions
+
+Signatures tripled the bytes of map records and bindings, and a lock grew from 320 to 370 bytes. Those now take a quarter of the
+congested links. The whole `burst` town, with no violation:
+
+| variant | counter, % | worst 100 s | remote, % |
+| --- | --- | --- | --- |
+| cdf1f41 | 66.5 | 25 | 52.2 |
+| background up to 60%; a node is congested at a mean delay of 300 ms | 82.9 | 72 | 37.0 |
+| 75% and 150 ms (kept) | 84.0 | 72 | 42.1 |
+| the same with a third of the map's record rate, and no record for the sender's neighbors | 83.4 | 73 | 43.1 |
+
+On the shorter run, a threshold of 900 ms lost 12 points at the counter, and holding upkeep to the same share as probes lost 2, because
+tables went stale. Serving probes newest first, shorter vicinity floods and later notices of departures gained nothing.
+
 Not built: replacing a queued message at a relay. Repeats were 3% of the new locks under this load, and a relay would need the topic.

@@ -42,3 +42,5 @@ Another generator's `lossy` town (6% loss), counter payments on time, seeds 1 to
 | urgent frames twice while the link has time (kept) | 89.8, 89.8, 88.7, 89.1 | 2.05 |
 
 The median phone sends 2% more.
+With the later, larger locks and probes, only the frames that a counter lock or a neighbor's payment waits for
+are duplicated. Over the first 520 s the median is then 2.7 s, and 3.2 s with no duplicates.

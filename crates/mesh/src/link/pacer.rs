@@ -23,8 +23,8 @@ const BULK_TARGET_DELAY: Duration = Duration::from_millis(25);
 const PAUSE_FACTOR: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// Optional traffic fills a link up to this utilization. Its frames cannot be preempted, so on a full
-/// link they would triple the latency of urgent ones.
-const SPARE_UTILIZATION_PERCENT: u32 = 60;
+/// link they would double the latency of urgent ones.
+const SPARE_UTILIZATION_PERCENT: u32 = 75;
 /// For this long a link may exceed that utilization.
 const SPARE_BURST_TIME: Duration = Duration::from_millis(250);
 

@@ -17,6 +17,7 @@ impl Mesh {
     /// Whether the packets that this node has lately received or relayed met congestion. The node
     /// should then start no optional work.
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY
+        // The mean includes the packets of idle paths.
+        self.links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY / 2
     }
 }

@@ -79,14 +79,14 @@ fn congestion_reaches_the_source_and_is_no_missing_route() {
 }
 
 #[test]
-fn background_traffic_leaves_a_third_of_a_link_idle() {
+fn background_traffic_leaves_a_quarter_of_a_link_idle() {
     let delivery_counts = [Priority::Background, Priority::Discovery].map(|priority| {
         let mut network = build_line("PP");
         flood_pairs(&mut network, &[[0, 1]], priority, 20_000);
         network.iter_deliveries(1).count()
     });
     let percent = 100 * delivery_counts[0] / delivery_counts[1];
-    assert!((50..70).contains(&percent), "{delivery_counts:?}");
+    assert!((65..85).contains(&percent), "{delivery_counts:?}");
 }
 
 /// Without duplicates, each loss costs a timeout of about 40 ms.
