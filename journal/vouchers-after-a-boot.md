@@ -28,7 +28,8 @@ resumed was rejected: its first hop shows a closed reservation as open until the
 | the funder's side | Equal totals are not enough: a commit of its lost boot may still be on its way. So the beneficiary stores every accept, also without an invoice, and never pays one that the funder has aborted. That costs payments to an address one more commit. |
 | an absent funder | It keeps the earlier boot's invoices `checking` until its lock ends. A replacement invoice (V15) finishes the sale meanwhile. |
 
-A replacement's id could not be derived from the original's: an old disk would issue the same id twice. At first any returned receipt showed
+A replacement's id cannot simply follow from the original's: an old disk would issue it twice. With a wholly random id, the independent check paid a sale
+twice: a vendor that had lost a replacement replaced it again, and could not name the first invoice. So the ids of a sale share their first 4 bytes. At first any returned receipt showed
 `paid`, which let a lying payer abort the rest of a split payment at a wiped payee. The terms now say whether they are of a part.
 
 ## The ledger as the third copy (V14)

@@ -25,6 +25,22 @@ define_bytes! {
     SecretHash, 20
 }
 
+impl InvoiceId {
+    /// The leading bytes that an invoice shares with its replacements (V15).
+    const SALE_BYTES: usize = 4;
+
+    /// This id, moved into the sale of `other`.
+    pub(crate) fn with_sale_of(mut self, other: Self) -> Self {
+        self.0[..Self::SALE_BYTES].copy_from_slice(&other.0[..Self::SALE_BYTES]);
+        self
+    }
+
+    /// Names the sale of this invoice, also on a store that has no record of it.
+    pub(crate) fn to_sale_key(self) -> Self {
+        Self([0; 8]).with_sale_of(self)
+    }
+}
+
 impl Secret {
     /// The hash that locks carry.
     pub fn to_hash(&self) -> SecretHash {

@@ -66,10 +66,10 @@ pub(crate) enum Key {
     PaymentProvenance(PaymentId),
     /// A boot that no payment with this payer and id precedes, if earlier history may be lost (S10).
     FirstBoot(NodeKey, PaymentId),
-    /// The other invoices of the same sale, for an invoice that replaces one or is replaced (V15).
-    InvoiceLinks(InvoiceId),
-    /// The replacements of a payee's invoice that this node has started to pay (V15).
-    AttemptedReplacements(NodeKey, InvoiceId),
+    /// The invoices of this node's sale that has a replacement, oldest first, by sale key (V15).
+    SaleInvoices(InvoiceId),
+    /// The invoices of a payee's sale that this node has started to pay, by sale key (V15).
+    AttemptedInvoices(NodeKey, InvoiceId),
 }
 
 impl Key {

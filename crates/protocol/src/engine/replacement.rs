@@ -9,25 +9,30 @@ use super::{Context, Effect, Engine, RequestError, Scope};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
 use crate::message::{CompactReceipt, Message};
-use crate::records::{FailureReason, InvoiceLinks, InvoiceStatus, Order, Payment, PaymentStatus};
+use crate::records::{
+    FailureReason, InvoiceLinks, InvoiceRecord, InvoiceStatus, Order, Payment, PaymentStatus,
+};
 use crate::store::{Store, StoreError};
 use crate::terms::InvoiceId;
 use crate::view::Refusal;
 
-fn load_links(scope: &Scope<'_>, id: InvoiceId) -> Result<InvoiceLinks, StoreError> {
-    Ok(scope.load(Key::InvoiceLinks(id))?.unwrap_or_default())
-}
+const MAX_SALE_INVOICE_COUNT: usize = 256;
 
-/// The replacement of invoice `id`, the replacement of that one, and so on.
-pub(super) fn list_replacements(
-    scope: &Scope<'_>,
+/// Adds the paid invoice `id` to its sale, if that has a replacement and a lost store knew `id`. Returns
+/// the sale's later invoices.
+pub(super) fn join_sale(
+    scope: &mut Scope<'_>,
     id: InvoiceId,
 ) -> Result<Vec<InvoiceId>, StoreError> {
-    let mut ids = Vec::new();
-    while let Some(next) = load_links(scope, *ids.last().unwrap_or(&id))?.replacement {
-        ids.push(next);
+    let key = Key::SaleInvoices(id.to_sale_key());
+    let Some(mut sale) = scope.load::<Vec<InvoiceId>>(key)? else { return Ok(Vec::new()) };
+    if !sale.contains(&id) {
+        // A client follows the links from the first invoice, which needs a record for that.
+        let first = scope.load::<InvoiceRecord>(Key::Invoice(sale[0]))?;
+        sale.insert(usize::from(first.is_some()), id);
+        scope.services.outbox.put(key, &sale);
     }
-    Ok(ids)
+    Ok(sale.into_iter().skip_while(|other| *other != id).skip(1).collect())
 }
 
 impl Engine {
@@ -41,9 +46,10 @@ impl Engine {
         memo: String,
         lifetime: Duration,
     ) -> Result<InvoiceId, RequestError> {
-        let (scope, _) = &self.enter_scope(context);
-        let original = load_links(scope, id)?.original.unwrap_or(id);
-        let sale = [vec![original], list_replacements(scope, original)?].concat();
+        let mut sale = self.list_sale_invoices(context.store, id)?;
+        if !sale.contains(&id) {
+            sale.insert(sale.len().min(1), id);
+        }
         for id in sale.iter().copied() {
             match self.get_invoice(context, id)? {
                 Some((record, _)) if record.amount != amount => {
@@ -58,17 +64,34 @@ impl Engine {
                 _ => {}
             }
         }
-        let replacement = self.create_invoice(context, amount, memo, lifetime)?.id;
-        let ((scope, _), replaced) = (&mut self.enter_scope(context), sale[sale.len() - 1]);
-        let links = InvoiceLinks { replacement: Some(replacement), ..load_links(scope, replaced)? };
-        let outbox = &mut scope.services.outbox;
-        outbox.put(Key::InvoiceLinks(replaced), &links);
-        outbox.put(
-            Key::InvoiceLinks(replacement),
-            &InvoiceLinks { original: Some(original), replacement: None },
-        );
-        outbox.push(Effect::Invoice(replaced));
+        if sale.len() >= MAX_SALE_INVOICE_COUNT {
+            return Err(Refusal::LimitReached {
+                subject: "invoices of one sale",
+                limit: MAX_SALE_INVOICE_COUNT,
+            }
+            .into());
+        }
+        let (scope, roles) = &mut self.enter_scope(context);
+        let mut candidates = std::iter::repeat_with(|| scope.services.draw_invoice_id(Some(id)));
+        let replacement = candidates.find(|it| !sale.contains(it)).expect("the draws do not end");
+        roles.payee.invoices.prune(scope)?;
+        roles.payee.invoices.create(scope, replacement, amount, memo, lifetime)?;
+        scope.services.outbox.push(Effect::Invoice(sale[sale.len() - 1]));
+        sale.push(replacement);
+        scope.services.outbox.put(Key::SaleInvoices(id.to_sale_key()), &sale);
         Ok(replacement)
+    }
+
+    fn list_sale_invoices(
+        &self,
+        store: &dyn Store,
+        id: InvoiceId,
+    ) -> Result<Vec<InvoiceId>, StoreError> {
+        Ok(self
+            .services
+            .outbox
+            .get(store, Key::SaleInvoices(id.to_sale_key()))?
+            .unwrap_or_default())
     }
 
     /// How this node's invoice `id` relates to the others of its sale.
@@ -77,7 +100,12 @@ impl Engine {
         store: &dyn Store,
         id: InvoiceId,
     ) -> Result<InvoiceLinks, StoreError> {
-        Ok(self.services.outbox.get(store, Key::InvoiceLinks(id))?.unwrap_or_default())
+        let sale = self.list_sale_invoices(store, id)?;
+        let index = sale.iter().position(|other| *other == id);
+        Ok(index.map_or_else(InvoiceLinks::default, |index| InvoiceLinks {
+            original: (index > 0).then_some(sale[0]),
+            replacement: sale.get(index + 1).copied(),
+        }))
     }
 
     /// This node's payment, unless it has failed, of another invoice of the same sale as the invoice `id`
@@ -89,8 +117,8 @@ impl Engine {
         id: InvoiceId,
         original: Option<InvoiceId>,
     ) -> Result<Option<Payment>, StoreError> {
-        let original = original.unwrap_or(id);
-        let attempted = self.list_attempted_replacements(context.store, payee, original)?;
+        let Some(original) = original else { return Ok(None) };
+        let attempted = self.list_attempted_invoices(context.store, payee, original)?;
         for other in attempted.into_iter().chain([original]).filter(|other| *other != id) {
             let Some(payment) = self.find_invoice_payment(context.store, payee, other)? else {
                 continue;
@@ -118,38 +146,31 @@ impl Engine {
         };
         let payee = (order.payee, &order.payee_locator[..]);
         let mut earlier = self.resolve_replacement(context, payee, id, original)?;
-        if let Some(pending) =
-            earlier.take_if(|it| it.status == PaymentStatus::Pending && original.is_some())
-        {
+        if let Some(pending) = earlier.take_if(|it| it.status == PaymentStatus::Pending) {
             // A replaced invoice takes no new lock.
             self.give_up(context, pending.order.id, FailureReason::Cancelled);
             earlier = self.resolve_replacement(context, payee, id, original)?;
         }
-        match (earlier, original) {
-            (Some(Payment { order, status: PaymentStatus::Saved { .. }, .. }), _) => {
+        match earlier {
+            Some(Payment { order, status: PaymentStatus::Saved { .. }, .. }) => {
                 return Err(Refusal::InvoiceAlreadyPaid(order.id).into());
             }
-            (Some(payment), _) => return Err(Refusal::InvoiceBeingPaid(payment.order.id).into()),
-            (None, Some(original)) => {
-                let mut attempted =
-                    self.list_attempted_replacements(context.store, order.payee, original)?;
-                attempted.insert(id);
-                self.services
-                    .outbox
-                    .put(Key::AttemptedReplacements(order.payee, original), &attempted);
-            }
-            (None, None) => {}
+            Some(payment) => return Err(Refusal::InvoiceBeingPaid(payment.order.id).into()),
+            None => {}
         }
+        let mut attempted = self.list_attempted_invoices(context.store, order.payee, id)?;
+        attempted.insert(id);
+        self.services.outbox.put(Key::AttemptedInvoices(order.payee, id.to_sale_key()), &attempted);
         Ok(())
     }
 
-    fn list_attempted_replacements(
+    fn list_attempted_invoices(
         &self,
         store: &dyn Store,
         payee: NodeKey,
-        original: InvoiceId,
+        id: InvoiceId,
     ) -> Result<BTreeSet<InvoiceId>, StoreError> {
-        let key = Key::AttemptedReplacements(payee, original);
+        let key = Key::AttemptedInvoices(payee, id.to_sale_key());
         Ok(self.services.outbox.get(store, key)?.unwrap_or_default())
     }
 }

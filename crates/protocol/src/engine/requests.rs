@@ -233,7 +233,8 @@ impl Engine {
     ) -> Result<InvoiceRecord, RequestError> {
         let (scope, roles) = &mut self.enter_scope(context);
         roles.payee.invoices.prune(scope)?;
-        Ok(roles.payee.invoices.create(scope, amount, memo, lifetime)?)
+        let id = scope.services.draw_invoice_id(None);
+        Ok(roles.payee.invoices.create(scope, id, amount, memo, lifetime)?)
     }
 
     /// The invoice `id` and its status, which may not be durable yet.

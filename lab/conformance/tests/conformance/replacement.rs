@@ -140,3 +140,31 @@ fn receipt_of_a_part_cancels_the_replacement_and_shows_nothing_as_paid() {
         ["checking", "cancelled"]
     );
 }
+
+#[test]
+fn sale_is_paid_once_although_the_vendor_loses_a_replacement() {
+    for (paid_index, replaced_index) in [(0, 1), (1, 0), (1, 1)] {
+        for lose_disk in [World::restore, World::wipe] {
+            let mut world = create_open(3);
+            let original = world.create_invoice(BENEFICIARY, CENTS);
+            world.back_up(BENEFICIARY);
+            let mut ids = vec![original];
+            for index in 0..2 {
+                if index == paid_index {
+                    world.pay_by_voucher(ENDS, CENTS, Some(ids[index]));
+                    world.deliver_matching(is_direct);
+                    assert_eq!(world.get_status(0), Some(Status::Saved));
+                }
+                world.drop_packets();
+                lose_disk(&mut world, BENEFICIARY);
+                resume_channels(&mut world);
+                ids.push(replace_invoice(&mut world, ids[index.min(replaced_index)]));
+            }
+            let payment = world.pay_by_voucher(ENDS, CENTS, Some(ids[2]));
+            assert_eq!(world.get_status(payment), None);
+            world.deliver_one(FUNDER, Kind::ReturnedReceipt);
+            assert_eq!(get_invoice_status(&world, ids[2]), "cancelled");
+            assert_eq!(replace_invoice(&mut world, ids[2]), ids[paid_index]);
+        }
+    }
+}

@@ -13,10 +13,11 @@ use crate::terms::{InvoiceId, PaymentId, Terms};
 const INVOICE_NONCE_BYTES: usize = 6;
 
 impl Services {
-    /// A new invoice id, which this node recognizes as its own on any store.
-    pub fn draw_invoice_id(&mut self) -> InvoiceId {
+    /// A new invoice id, which this node recognizes as its own on any store. It is of the same sale as
+    /// `replaced`.
+    pub fn draw_invoice_id(&mut self, replaced: Option<InvoiceId>) -> InvoiceId {
         let id = InvoiceId(self.draw_random());
-        self.tag_invoice_id(id)
+        self.tag_invoice_id(replaced.map_or(id, |replaced| id.with_sale_of(replaced)))
     }
 
     fn tag_invoice_id(&self, InvoiceId(mut bytes): InvoiceId) -> InvoiceId {

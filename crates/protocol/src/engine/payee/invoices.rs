@@ -71,6 +71,7 @@ impl Invoices {
     pub fn create(
         &mut self,
         scope: &mut Scope<'_>,
+        id: InvoiceId,
         amount: Amount,
         memo: String,
         lifetime: Duration,
@@ -80,7 +81,7 @@ impl Invoices {
             let limit = MAX_OPEN_INVOICE_COUNT;
             return Err(Refusal::LimitReached { subject: "open invoices", limit });
         }
-        let (id, expires_at) = (scope.services.draw_invoice_id(), scope.now.monotonic + lifetime);
+        let expires_at = scope.now.monotonic + lifetime;
         let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
         scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
@@ -106,7 +107,6 @@ impl Invoices {
             };
             if load_record(scope, id)?.is_some_and(is_unpaid) {
                 scope.services.outbox.delete(Key::Invoice(id));
-                scope.services.outbox.delete(Key::InvoiceLinks(id));
                 scope.services.outbox.delete(Key::for_invoice_order(sequence, id));
             }
         }

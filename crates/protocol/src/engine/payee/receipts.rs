@@ -1,8 +1,8 @@
 //! Takes back this node's own receipts, of payments that a lost copy of the store took (V15).
 
-use super::{Payee, load_record};
+use super::{IncomingRecord, Payee, load_record};
 use crate::engine::Scope;
-use crate::engine::replacement::list_replacements;
+use crate::engine::replacement::join_sale;
 use crate::store::StoreError;
 use crate::terms::{Receipt, Terms, TermsBlinding};
 
@@ -15,9 +15,11 @@ impl Payee {
         receipt: Receipt,
     ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
-        if load_record(scope, key)?.is_some()
-            || self.invoices.check_commit(scope, &receipt.terms)?.is_some()
-        {
+        let record = load_record(scope, key)?;
+        if let Some(IncomingRecord::Paid(stored)) = &record {
+            return self.cancel_replacements(scope, &stored.terms);
+        }
+        if record.is_some() || self.invoices.check_commit(scope, &receipt.terms)?.is_some() {
             return Ok(());
         }
         if !receipt.verify() {
@@ -41,7 +43,7 @@ impl Payee {
         terms: &Terms,
     ) -> Result<(), StoreError> {
         let Some(id) = terms.invoice_id else { return Ok(()) };
-        for replacement in list_replacements(scope, id)? {
+        for replacement in join_sale(scope, id)? {
             self.start_cancellation(scope, replacement);
         }
         Ok(())
