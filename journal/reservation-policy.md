@@ -101,3 +101,43 @@ record, written 30 s after a change; losing it restarts the idle timers and cost
 
 The median was 0.104 s, of which 6 ms were the simulator's: a client saw its invoice only at the end of the
 engine's 10.6 ms window. With the window ended at that commit it is 0.097 s, 1.18 times the roofline of 0.082 s.
+
+## A failed purchase changes nothing
+
+The policy used to open a reservation 3 s into a purchase, and to close reservations for any payment that needed their money. With the kiosk off, that closed
+a reservation whose money could not return; with the payee off, it locked money much later, when little was left. Now only a saved purchase opens one, and a close needs
+an echo from its path and from the payee. The mesh's estimate was not enough, since it calls a dead kiosk live for seconds.
+
+Opening after failed purchases too would pay 60.3% from day 3 on `scattered-days`, against 58.0%, and the loss was larger on `patchy`. Vendors that are cut off
+now advertise from their fourth sale, which took `patchy` from 19.5 back to 23.0% of the counter payments.
+
+## What reservations cost other payments
+
+Another generator's `scattered`, whole runs, one each. Points of the ceiling committed, against the same or a nearby build with reservations off.
+
+| build | funding locks | loss |
+| --- | --- | --- |
+| cdf1f41 | 5,461 | 7.9 |
+| a funding lock waits 30 minutes for another list (0cf15b7) | 4,532 | 4.9 |
+| earlier adverts, and a wait by the carry delay (9370922) | 5,294 | 8.8 |
+| the same with a four times longer wait | 5,161 | 8.3 |
+| payments displace waiting locks; a tenth of the funds an hour; no invitation with over 3 sales under way | 2,736 | 1.7 |
+| the same without the limit per hour | 2,689 | 2.7 |
+| **with over 8 sales (kept)** | 3,462 | 4.1 |
+| and the limit per hour on live channels of a partitioned town too | 3,729 | 1.5 |
+| that limit, 3 sales, and no advert followed while the wallet has an open lock | 1,419 | -0.6 |
+
+I expected the channel's turn to be the whole cost. Funds matter as much, and my first delay made that worse: a waiting funding lock still kept its amount from payments.
+
+The cheapest rows lose the main job. Counter payments on time on `scattered-days`, with rule R1:
+
+| rule | day 1 | from day 3 | funding locks per voucher payment |
+| --- | --- | --- | --- |
+| **8 sales (kept)** | 30.3% | 59.0% | 2.4 |
+| 3 sales | 21.6% | 57.8% | 2.4 |
+| the last row above | 14.3% | 51.5% | 2.4 |
+
+The limit on live channels more than halves the vouchers of the first hours, and would hold a user's own second reservation for an hour beside a working kiosk.
+
+Over a quarter of the funding locks are refused for a relay's shares or funds. Shares of 95% per channel and 60% per funder gave 58.2% and 2.0 locks, against 56.5% and 2.6 in the same build.
+They were not adopted: they leave payments a twentieth of a channel.

@@ -49,6 +49,10 @@ impl Town<'_> {
         let (amount, timeout) = (Amount(amount_cents), ROUTE_TIMEOUT);
         let request = Request::OpenReservation { target, amount, max_fee: Some(amount), timeout };
         self.send_request(funder, request, Purpose::Ignored);
+        // A paused beneficiary may give its address only after the drain has closed the others.
+        if self.phase == Phase::Drain {
+            self.drain_reservations(funder);
+        }
     }
 
     /// Keeps the wallet of `node` from opening reservations, and closes those that it has.
