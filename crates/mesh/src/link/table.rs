@@ -398,6 +398,11 @@ impl LinkTable {
         radios.filter_map(|radio| radio.1.rtt.get_mean()).max()
     }
 
+    /// Whether a radio of this node loses many frames.
+    pub fn has_lossy_radio(&self) -> bool {
+        self.radios.iter().any(|radio| radio.0.0 == LinkKind::Radio && radio.1.is_lossy())
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.slots.len() * size_of::<Slot>()
     }

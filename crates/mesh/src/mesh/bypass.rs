@@ -72,8 +72,10 @@ impl Mesh {
         now: Instant,
         link: LinkId,
         ingress: Option<LinkId>,
-        packet: Packet,
+        mut packet: Packet,
     ) {
+        packet.detour.skips_proof |=
+            packet.is_local && packet.commitment.is_some() && self.links.has_lossy_radio();
         match self.find_relay(link, &packet) {
             Some(relay)
                 if self.deliveries.is_avoided(now, relay.into())

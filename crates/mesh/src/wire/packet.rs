@@ -144,12 +144,14 @@ pub struct Detour {
     pub diversion_count: u8,
     /// Whether this is a copy of a packet whose proof of delivery is overdue.
     pub is_copy: bool,
+    /// Whether the source asks for no proof of delivery. On a lossy radio, each lost proof would delay the frames behind it.
+    pub skips_proof: bool,
 }
 
 impl Detour {
     /// Forgets the way to the previous target.
     pub fn clear(&mut self) {
-        *self = Self { is_copy: self.is_copy, ..Self::default() };
+        *self = Self { is_copy: self.is_copy, skips_proof: self.skips_proof, ..Self::default() };
     }
 
     pub fn has_failed(&self, edge: Edge) -> bool {

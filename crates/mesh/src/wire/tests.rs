@@ -28,6 +28,7 @@ fn generate_detour() -> impl Strategy<Value = Detour> {
     (option::of(edge.clone()), vec(any::<u16>().prop_map(ShortId), 0..3), vec(edge, 0..3)).prop_map(
         |(bridge, route, failed_edges)| Detour {
             is_copy: true,
+            skips_proof: true,
             bridge,
             diversion_count: route.len() as u8,
             route,
