@@ -30,7 +30,7 @@ const EXCUSE_RATE: Rate = Rate { token_interval: Duration::from_secs(5), burst_t
 
 #[derive(Debug, Default)]
 struct Record {
-    /// Where the packet first came from, and the hash of its payload.
+    /// Where the packet first came from, and its [`hash_packet`].
     ingress: Option<(LinkId, [u8; 4])>,
     egress: Option<Egress>,
     /// The neighbor that a copy was sent around.
@@ -70,11 +70,10 @@ impl DeliveryTracker {
     /// here, unless it comes back from where that packet went.
     pub fn record_arrival(&mut self, now: Instant, link: LinkId, packet: &Packet) -> bool {
         let Some(commitment) = get_commitment(packet) else { return true };
-        let (record, payload_hash) =
-            (self.get_or_insert(now, commitment), hash_payload(&packet.payload));
-        let is_known = record.ingress.is_some_and(|ingress| ingress.1 == payload_hash);
+        let (record, packet_hash) = (self.get_or_insert(now, commitment), hash_packet(packet));
+        let is_known = record.ingress.is_some_and(|ingress| ingress.1 == packet_hash);
         if !is_known {
-            record.ingress = Some((link, payload_hash));
+            record.ingress = Some((link, packet_hash));
         }
         !(is_known && packet.detour.is_copy)
             || record.egress.as_ref().is_some_and(|it| it.link == link)
@@ -111,7 +110,16 @@ impl DeliveryTracker {
     ) -> (Option<LinkId>, bool) {
         let commitment = Commitment::from(token).0;
         let Some(record) = self.records.remove(now, &commitment) else { return (None, false) };
-        self.proving_neighbors.insert(now, neighbor, (), now + RECORD_LIFETIME);
+        // A neighbor knows the tokens of its own packets.
+        let is_own_packet = record
+            .ingress
+            .zip(record.egress.as_ref())
+            .is_some_and(|(ingress, egress)| ingress.0 == egress.link);
+        if !is_own_packet
+            && record.egress.as_ref().is_some_and(|egress| egress.neighbor == neighbor)
+        {
+            self.proving_neighbors.insert(now, neighbor, (), now + RECORD_LIFETIME);
+        }
         if let Some(egress) = record.egress {
             self.deadlines.remove(&(egress.deadline, commitment));
             let sample = (now - egress.sent_at) / egress.hop_count;
@@ -222,4 +230,10 @@ impl DeliveryTracker {
 /// The hash of the token that proves the delivery of `packet`. One with replicas needs no proof.
 pub(crate) fn get_commitment(packet: &Packet) -> Option<Commitment> {
     packet.commitment.filter(|_| packet.replica.is_none() && !packet.detour.skips_proof)
+}
+
+/// Covers the destination, so that a redirected packet does not pass for the original.
+fn hash_packet(packet: &Packet) -> [u8; 4] {
+    let destination = packet.destination.address.map_or([0; 6], |address| address.0);
+    hash_payload(&[&hash_payload(&packet.payload)[..], &destination].concat())
 }
