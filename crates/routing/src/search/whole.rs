@@ -16,6 +16,8 @@ use crate::path;
 
 /// How long a search stays cautious after a report of congestion (`journal/source-control.md`).
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
+/// The least wait for a confirmed route, in which the relays learn that a payee has left.
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest wait for a confirmed route before a lock is left to the mesh to carry.
 const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(100);
 /// A faster route is not worth the round trip to a kiosk.
@@ -317,7 +319,7 @@ impl WholePayment {
             true if !is_interactive || self.attempts.has_started() => order.timeout,
             _ if is_interactive => Duration::ZERO,
             _ if knowledge.failures.predicts_refusal(&plan.get_route(path)) => order.timeout,
-            _ => MAX_CONFIRMATION_TIMEOUT.min(order.timeout / 8),
+            _ => (order.timeout / 8).clamp(MIN_CONFIRMATION_TIMEOUT, MAX_CONFIRMATION_TIMEOUT),
         };
         let wait_until = *self.waiting_since.get_or_insert(now) + timeout;
         (now < wait_until && sent_count < MAX_PROBE_COUNT).then_some(wait_until)

@@ -139,3 +139,14 @@ fn carried_lock_avoids_a_kiosk_without_report() {
         assert_eq!(network.pay_address(4, 5, 3600).result, Some(Ok(vec![0, expected_kiosk, 3, 5])));
     }
 }
+
+#[test]
+fn payment_to_the_address_of_a_silent_phone_signs_no_lock_for_3_seconds() {
+    for timeout_s in [4, 10] {
+        let mut network = create_detour(RouterOptions::default());
+        network.mesh.silent_nodes.insert(4);
+        let payment = network.pay_address(3, 4, timeout_s);
+        assert_eq!(payment.result, Some(Err(FailureReason::Timeout)));
+        assert!(payment.first_attempt_delay.is_none_or(|delay| delay >= Duration::from_secs(3)));
+    }
+}
