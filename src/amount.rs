@@ -29,12 +29,13 @@ pub fn is_currency_symbol(character: char) -> bool {
     character.general_category() == GeneralCategory::CurrencySymbol && !"¢￠₥₰".contains(character)
 }
 
-/// Whether `left,right` reads as one number, in which the comma marks decimals or thousands.
+/// Whether `left,right` starts with one number, in which the comma marks decimals or thousands.
 pub fn is_split_number(left: &str, right: &str) -> bool {
-    let joined = format!("{left},{right}");
-    let joined = joined.trim().trim_matches(is_currency_symbol).trim();
+    let mut words = right.trim_start().split(|it: char| !it.is_numeric() && it != '.');
+    let right = words.next().unwrap_or_default().trim_end_matches('.');
+    let joined = format!("{},{right}", left.trim());
     right.starts_with(char::is_numeric)
-        && [joined, &format!("{joined}.")].iter().any(|it| parse_spreadsheet_amount(it).is_ok())
+        && [&joined, &format!("{joined}.")].iter().any(|it| parse_spreadsheet_amount(it).is_ok())
 }
 
 fn parse_cents(digits: Option<String>, expectation: &str) -> Result<u64, String> {

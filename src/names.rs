@@ -15,6 +15,7 @@ pub fn fold_name(name: &str) -> String {
         | (_, InitialPunctuation | FinalPunctuation) => Some('\''),
         _ => Some(it),
     });
-    let folded = String::from_iter(characters.nfkc()).to_lowercase();
+    // Upper case in between joins letters such as ß and ss.
+    let folded = String::from_iter(characters.nfkc()).to_lowercase().to_uppercase().to_lowercase();
     Vec::from_iter(folded.split_whitespace()).join(" ")
 }
