@@ -28,3 +28,18 @@ One exception is deliberate. Only its payer knows of a failure, so after a disk 
 `--repeat` never does.
 
 The load audit had a fault of its own: it took the channels for healed while a payment without a lock was still searching. It now waits for those.
+
+## A disk that nobody in reach can expose
+
+An independent check restored a whole home from before a second channel was opened, with that channel's peer and the ledger out of reach. The node and its
+first peer are then in exactly the state of an ordinary reboot, so the store passes for current. It lacked a batch's failure and its paid retry, derived the first
+id again, and paid twice.
+
+| option | price |
+| --- | --- |
+| A store is current only after a ledger visit | After any reboot in a storm, no invoice expires and no batch runs. Rejected. |
+| A new channel waits until an older peer has countersigned | A resident whose kiosk is dead cannot use another. Rejected. |
+| A retry's id names its series, and the payee closes the series when it is paid (S11) | One more read per lookup. Chosen. |
+
+S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own. Such a store still answers
+`not_found` for a payment on the later channel, until the ledger or that peer answers.

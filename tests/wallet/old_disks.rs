@@ -205,3 +205,28 @@ fn node_exits_if_the_last_page_of_its_log_is_zeroed() {
     fs::write(&path, bytes).unwrap();
     Exit::run(&mut network.nodes[1].create_command(&["node"])).expect_error(1, "is damaged");
 }
+
+#[test]
+fn payee_refuses_a_batch_row_whose_retry_it_was_paid() {
+    let mut network = Network::start_line(3);
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},5\n", network.nodes[2].get_address())).unwrap();
+    let run_batch = |network: &Network, timeout_s: &str| {
+        fs::remove_file(path.with_extension("aid.result.csv")).ok();
+        let options = ["--batch=aid", "--force", "--timeout", timeout_s];
+        network.nodes[0].run(&[&["pay-all", path.to_str().unwrap()], &options[..]].concat())
+    };
+    let backup = Backup::create_of_store(&mut network, 0);
+    network.nodes[2].kill();
+    run_batch(&network, "1").expect_code(3);
+    network.nodes[2].start();
+    network.wait_until_idle();
+    run_batch(&network, "60").expect_code(0);
+    network.pay_invoice(0, 1, "1.00");
+    let balances = network.get_idle_balances();
+    backup.restore(&mut network);
+    network.wait_until_idle();
+    run_batch(&network, "20").expect_code(3);
+    run_batch(&network, "60").expect_code(0);
+    assert_eq!(network.get_idle_balances(), balances);
+}

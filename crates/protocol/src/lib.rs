@@ -21,6 +21,7 @@ pub mod migration;
 pub mod onion;
 mod records;
 mod reservation;
+mod retry;
 mod route;
 pub mod state;
 mod store;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::model::derive_payment_id;
+use meshpay_runtime::model::derive_payment_ids;
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use crate::names::fold_name;
@@ -61,8 +61,8 @@ impl BatchName {
         [canonical].into_iter().chain(others).collect()
     }
 
-    pub fn derive_id(&self, payee: NodeKey, failure_count: u64) -> PaymentId {
-        derive_payment_id("batch", payee, failure_count, &self.to_slug())
+    pub fn derive_ids(&self, payee: NodeKey, failure_count: u64) -> [PaymentId; 2] {
+        derive_payment_ids("batch", payee, failure_count, &self.to_slug())
     }
 }
 
@@ -70,15 +70,15 @@ impl BatchName {
 mod tests {
     use super::*;
 
-    fn derive_new_id(name: &str) -> String {
+    fn derive_canonical_id(name: &str) -> String {
         let name = name.parse::<BatchName>().unwrap();
-        name.list_spellings([].iter())[0].derive_id(NodeKey([7; 32]), 1).to_string()
+        name.list_spellings([].iter())[0].derive_ids(NodeKey([7; 32]), 1)[1].to_string()
     }
 
     #[test]
     fn payment_ids_are_those_of_the_first_release() {
         for name in ["January water", " january-WATER! ", "January\u{a0}– wa\u{ad}ter…"] {
-            assert_eq!(derive_new_id(name), "0f83bd86f3217068a6276913b9cb1d67");
+            assert_eq!(derive_canonical_id(name), "0f83bd86f3217068a6276913b9cb1d67");
         }
     }
 
@@ -86,11 +86,12 @@ mod tests {
     fn only_letters_digits_and_symbols_distinguish_names() {
         for name in ["Lucia’s cafe\u{301} １", "LUCIA´S CAFÉ\u{2212}1", "«Luciaʼs café» 1"]
         {
-            assert_eq!(derive_new_id(name), derive_new_id("Lucia's café 1"), "{name}");
+            assert_eq!(derive_canonical_id(name), derive_canonical_id("Lucia's café 1"), "{name}");
         }
+        assert_eq!(derive_canonical_id("Straße 1"), derive_canonical_id("STRASSE 1"));
         for [first, second] in [["week 1", "week 2"], ["💧 1", "🍞 1"], ["काम", "कम"]]
         {
-            assert_ne!(derive_new_id(first), derive_new_id(second));
+            assert_ne!(derive_canonical_id(first), derive_canonical_id(second));
         }
     }
 }

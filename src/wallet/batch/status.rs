@@ -86,9 +86,15 @@ fn find_status(
 ) -> Status {
     let (mut failure, mut failure_count) = (None, 0);
     loop {
-        let id = batch.derive_id(key, failure_count);
-        let text = Some(id.to_string());
-        match (entries.iter().find(|entry| entry.id == text), active_payments.get(&id)) {
+        let ids = batch.derive_ids(key, failure_count);
+        let find_entry = |id: PaymentId| {
+            let text = Some(id.to_string());
+            entries.iter().find(|entry| entry.id == text)
+        };
+        let has_record =
+            |id: &PaymentId| find_entry(*id).is_some() || active_payments.contains_key(id);
+        let id = ids.into_iter().find(has_record).unwrap_or(ids[0]);
+        match (find_entry(id), active_payments.get(&id)) {
             (Some(HistoryEntry { failure: Some(cause), .. }), _) => {
                 (failure, failure_count) = (Some(describe_failure(cause)), failure_count + 1);
             }

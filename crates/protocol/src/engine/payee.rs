@@ -284,7 +284,11 @@ impl Payee {
 }
 
 fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingRecord>, StoreError> {
-    scope.load(Key::IncomingPayment(key.0, key.1))
+    match scope.load(Key::IncomingPayment(key.0, key.1))? {
+        // A paid retry has closed the other payments of its series (S11).
+        None => scope.load(Key::IncomingPayment(key.0, key.1.to_series())),
+        record => Ok(record),
+    }
 }
 
 /// Whether the store shows every payment that `payer` ever made to this node (S10).

@@ -23,17 +23,24 @@ pub struct Refund {
     pub warnings: Vec<String>,
 }
 
-/// Returns the id of the payment to `payee` for `subject`, after `failure_count` of them have
-/// failed. The derivation must never change: what an earlier release paid would be paid again.
+/// Returns the id of the payment to `payee` for `subject` after `failure_count` of them have failed,
+/// and then the id that release 0.2 gave it. Look for a record of either, and pay the first.
 ///
-/// An old store lacks failures too, and so derives an id that the payee has never seen. Pay it only if
+/// An old store lacks failures too, and so derives an earlier id. The payee refuses that after a paid
+/// retry, except one of release 0.2. Pay only if
 /// [`Wallet::get_sent_history`](crate::Wallet::get_sent_history) is complete.
-pub fn derive_payment_id(
+pub fn derive_payment_ids(
     purpose: &str,
     payee: NodeKey,
     failure_count: u64,
     subject: &str,
-) -> PaymentId {
-    let digest = Sha256::digest(format!("meshpay {purpose}\n{payee}\n{failure_count}\n{subject}"));
-    PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
+) -> [PaymentId; 2] {
+    let [first, earlier] = [0, failure_count].map(|count| {
+        let digest = Sha256::digest(format!("meshpay {purpose}\n{payee}\n{count}\n{subject}"));
+        PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
+    });
+    match u16::try_from(failure_count) {
+        Ok(count @ 1..) => [first.to_retry(count), earlier],
+        _ => [earlier; 2],
+    }
 }

@@ -11,7 +11,7 @@ use meshpay_protocol::{
 use tokio::sync::MutexGuard;
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{HistoryEntry, HistoryQuery, TakingsInterval, derive_payment_id};
+use crate::model::{HistoryEntry, HistoryQuery, TakingsInterval, derive_payment_ids};
 
 /// A refund that follows more failed attempts than this is listed as an ordinary payment.
 const MAX_REFUND_FAILURE_COUNT: u64 = 31;
@@ -112,9 +112,9 @@ impl HistoryIndex {
             let group_index = *self.group_indexes.entry(opposite).or_insert(group_count);
             for original in originals {
                 let subject = original.1.to_string();
-                self.refund_ids.extend((0..=MAX_REFUND_FAILURE_COUNT).map(|failure_count| {
-                    let id = derive_payment_id("refund", payee, failure_count, &subject);
-                    (id, (group_index, original))
+                self.refund_ids.extend((0..=MAX_REFUND_FAILURE_COUNT).flat_map(|failure_count| {
+                    let ids = derive_payment_ids("refund", payee, failure_count, &subject);
+                    ids.map(|id| (id, (group_index, original)))
                 }));
             }
         }

@@ -3,15 +3,29 @@
 use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{NodeKey, PaymentStatus, Receipt};
+use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt};
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_id};
+use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_ids};
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Answer<HistoryState> {
         Ok(call_node!(self, Request::GetSentHistory { payee }, Response::HistoryState))
+    }
+
+    async fn find_payment(&self, ids: [PaymentId; 2]) -> Answer<Option<Box<Payment>>> {
+        for id in ids {
+            let request = Request::GetPayment { id, wait: Wait::None, timeout: Default::default() };
+            match self.handle.call_node(request).await {
+                Ok(Response::Payment(payment)) => return Ok(Some(payment)),
+                Ok(other) => unreachable!("expected a payment, got {other:?}"),
+                Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
@@ -31,18 +45,11 @@ impl Wallet {
         let (key, subject) = (receipt.terms.payer, receipt.terms.payment_id.to_string());
         let mut failure_count = 0;
         let (id, payment) = loop {
-            let id = derive_payment_id("refund", key, failure_count, &subject);
-            let request = Request::GetPayment { id, wait: Wait::None, timeout: Default::default() };
-            match self.handle.call_node(request).await {
-                Ok(Response::Payment(it)) if matches!(it.status, PaymentStatus::Failed(..)) => {
-                    failure_count += 1;
-                }
-                Ok(Response::Payment(payment)) => break (id, Some((&*payment).into())),
-                Ok(other) => unreachable!("expected a payment, got {other:?}"),
-                Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
-                    break (id, None);
-                }
-                Err(error) => return Err(error),
+            let ids = derive_payment_ids("refund", key, failure_count, &subject);
+            match self.find_payment(ids).await? {
+                Some(it) if matches!(it.status, PaymentStatus::Failed(..)) => failure_count += 1,
+                Some(payment) => break (payment.order.id, Some((&*payment).into())),
+                None => break (ids[0], None),
             }
         };
         let request = Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };

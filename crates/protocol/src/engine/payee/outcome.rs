@@ -90,6 +90,10 @@ impl Payee {
             return Ok(());
         }
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
+        if key.1.is_retry() {
+            let series = Key::IncomingPayment(key.0, key.1.to_series());
+            scope.services.outbox.put(series, &IncomingRecord::Closed);
+        }
         scope
             .services
             .outbox
