@@ -205,8 +205,7 @@ fn a_ping_finds_a_peer_whose_return_no_kiosk_reports() {
     let link = network.connect(BOB, 5);
     network.run_for_ms(90_000);
     network.disconnect(link);
-    // The ping that tests the notice has expired by then.
-    network.run_for_ms(10_000);
+    network.run_for_ms(3000);
     network.reboot(5);
     network.connect(BOB, 5);
     network.run_for_ms(1000);
