@@ -21,7 +21,7 @@ not signed. With those corrected, polling payer, relay and payee through six pay
 | echo requests while a client looks (chosen) | the loss showed after 12 s and the return after 3 s; those quotes fail like their payments |
 
 Echoes cost at most four small messages for each of 12 peers in 15 s, and none while no client reads the funds. The reply also names the last hops
-that a restarted vendor waits for (R1); without that, his customer got a firm quote and then a bare timeout. The first version kept an answer for 15 s
+that a restarted vendor waits for (V3); without that, his customer got a firm quote and then a bare timeout. The first version kept an answer for 15 s
 after the direct link that had carried it was gone, which was worse than the estimate; a change of the link now discards it.
 
 A payment is not refused for lack of reach, since walkers may carry it before its deadline. It fails with the same explanation as its quote.

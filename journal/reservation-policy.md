@@ -129,7 +129,7 @@ Another generator's `scattered`, whole runs, one each. Points of the ceiling com
 
 I expected the channel's turn to be the whole cost. Funds matter as much, and my first delay made that worse: a waiting funding lock still kept its amount from payments.
 
-The cheapest rows lose the main job. Counter payments on time on `scattered-days`, with rule R1:
+The cheapest rows lose the main job. Counter payments on time on `scattered-days`, with rule V3:
 
 | rule | day 1 | from day 3 | funding locks per voucher payment |
 | --- | --- | --- | --- |

@@ -82,7 +82,7 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
             format_field("Links", info.statistics.link_count),
             format_field("Channels", info.statistics.channel_count),
             format_field("Open locks", info.statistics.open_lock_count),
-            format_field("Ledger visit", last_visit.as_deref().unwrap_or("never")),
+            format_field("Ledger data of", last_visit.as_deref().unwrap_or("never")),
         ];
         if !info.links.is_empty() {
             let rows = info.links.iter().map(|link| {

@@ -145,7 +145,7 @@ async fn pay_without_relays(network: &Arc<Network>) {
     others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
     restart_node(network, CUSTOMER).await;
     expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
-    // By default a restarted vendor would wait for its kiosk (R1).
+    // By default a restarted vendor would wait for its kiosk (V3).
     restart_with_config(network, VENDOR, |config| {
         config.funding.get_or_insert_default().sell_before_resume = true
     })

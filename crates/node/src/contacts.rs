@@ -38,7 +38,7 @@ struct Round {
     /// The start of the oldest round since the last answer.
     unanswered_since: Option<Instant>,
     answered_at: Option<Instant>,
-    /// The last hops through which the peer takes no voucher yet, by its last answer (R1).
+    /// The last hops through which the peer takes no voucher yet, by its last answer (V3).
     voucher_waits: Vec<Address>,
 }
 

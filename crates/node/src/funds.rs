@@ -46,7 +46,7 @@ pub struct Funds {
     pub room: Amount,
     /// The peers of the channels that are not closed, and the payees of open reservations.
     pub peers: Vec<PeerFunds>,
-    /// The channel peers that must answer since the boot before reservations through them pay (R1).
+    /// The channel peers that must answer since the boot before reservations through them pay (V3).
     pub voucher_waits: Vec<Address>,
 }
 
@@ -63,7 +63,7 @@ pub struct PeerFunds {
     pub balance: Amount,
     /// The most that one payment to the peer can take from reservations.
     pub reserved: Amount,
-    /// Whether the peer has restarted, and takes no voucher on some reservation yet (R1).
+    /// Whether the peer has restarted, and takes no voucher on some reservation yet (V3).
     pub is_suspended: bool,
 }
 

@@ -7,7 +7,6 @@ mod channels;
 mod fading;
 mod faults;
 mod grid;
-mod habits;
 mod layout;
 mod link_settings;
 mod links;
@@ -17,17 +16,18 @@ mod options;
 mod past_purchases;
 mod payments;
 mod preset;
+mod profiles;
 mod radio;
 
 use clap::ValueEnum;
 
-use self::habits::Habits;
 use self::layout::Layout;
 use self::market::Vendor;
 use self::movement::Movement;
 pub use self::options::{FaultClass, GeneratorOptions};
 pub(crate) use self::options::{GENERATOR_VERSION, check_range, check_seed};
 pub use self::preset::Preset;
+use self::profiles::ResidentProfile;
 use self::radio::ContactStream;
 use crate::graph::ChannelGraph;
 use crate::{
@@ -42,7 +42,7 @@ struct Town {
     vendors: Vec<Vendor>,
     channels: Vec<Channel>,
     graph: ChannelGraph,
-    habits: Vec<Habits>,
+    profiles: Vec<ResidentProfile>,
     movement: Movement,
 }
 
@@ -52,9 +52,9 @@ impl Town {
         let vendors = market::generate_vendors(options, &layout);
         let channels = channels::generate_channels(options, &layout, &vendors);
         let graph = ChannelGraph::new(layout.get_node_count(), &channels);
-        let habits = habits::generate_habits(options, &layout, &graph);
-        let movement = Movement::generate(options, &layout, &habits, &vendors, &graph);
-        Self { layout, vendors, channels, graph, habits, movement }
+        let profiles = profiles::generate_profiles(options, &layout, &graph);
+        let movement = Movement::generate(options, &layout, &profiles, &vendors, &graph);
+        Self { layout, vendors, channels, graph, profiles, movement }
     }
 
     fn is_vendor(&self, node: NodeId) -> bool {
@@ -118,7 +118,7 @@ fn build_settings(options: &GeneratorOptions) -> Settings {
     let name = options.preset.to_possible_value().map(|value| value.get_name().to_owned());
     let mut settings = Settings::new(name.unwrap_or_default(), get_duration_us(options));
     settings.seed = options.seed;
-    settings.max_hop_count = habits::MAX_HOP_COUNT;
+    settings.max_hop_count = profiles::MAX_HOP_COUNT;
     if let Some(pre_storm_s) = options.pre_storm_s {
         settings.pre_storm_us = (pre_storm_s * SECOND_US as f64) as u64;
     }

@@ -17,7 +17,7 @@ pub(crate) enum ReservationMessage {
     Vendors(Vec<Listing>),
     Tunnel(TunnelPacket),
     EchoRequest,
-    /// With some of the last hops through which the sender takes no voucher yet (R1).
+    /// With some of the last hops through which the sender takes no voucher yet (V3).
     EchoReply(Vec<Address>),
 }
 

@@ -66,18 +66,18 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             tokio::select! {
                 () = self.links.wait_for_activity() => {}
                 () = timer.sleep_until(self.node.get_next_deadline()) => {
-                    self.give_input(Input::Timeout)?;
+                    self.dispatch_input(Input::Timeout)?;
                 }
                 Some(call) = calls.recv() => self.handle_calls(call)?,
                 Some(joined) = self.tasks.join_next() => {
                     let result = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
-                    self.give_input(result?)?;
+                    self.dispatch_input(result?)?;
                 }
                 Some(command) = commands.recv() => {
                     if self.runtime.handle_command(command, self.links).is_break() {
                         return Ok(());
                     }
-                    self.give_input(Input::Fees(self.runtime.config.fees))?;
+                    self.dispatch_input(Input::Fees(self.runtime.config.fees))?;
                 }
             }
         }
@@ -104,7 +104,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         let mut event_count = 0;
         while let Some(event) = self.links.poll_event() {
             event_count += 1;
-            self.give_input(match event {
+            self.dispatch_input(match event {
                 LinkEvent::LinkUp { link, kind, mtu_bytes } => {
                     Input::LinkUp { link, kind, mtu_bytes }
                 }
@@ -121,7 +121,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         Ok(event_count)
     }
 
-    fn give_input(&mut self, input: Input) -> Result<(), Fault> {
+    fn dispatch_input(&mut self, input: Input) -> Result<(), Fault> {
         let now = self.runtime.handle.clock.get_now();
         let result = self.node.handle_input(now, input, &*self.store);
         result.map_err(|error| Fault::from_store_error(&self.runtime.home, error))
@@ -139,7 +139,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
                 Ok(id) => {
                     self.replies.insert(id, reply);
-                    self.give_input(Input::Request { id, request })?;
+                    self.dispatch_input(Input::Request { id, request })?;
                 }
                 Err(error) => drop(reply.send(Err(error))),
             }

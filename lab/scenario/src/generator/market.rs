@@ -6,10 +6,10 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
-use super::habits::is_payable;
 use super::layout::{Layout, scatter_position};
 use super::options::{GeneratorOptions, Stream};
 use super::preset::Preset;
+use super::profiles::is_payable;
 use crate::graph::PathFinder;
 use crate::{NodeId, Position, SECOND_US};
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 use rand::{Rng, RngExt};
 use rand_distr::Exp1;
 
-use super::habits::Habits;
 use super::layout::{BLOCK_M, Layout, Resident, scatter_position};
 use super::market::{Customer, Site, Vendor};
 use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
 use super::preset::{DailyCycle, PresetParameters};
+use super::profiles::ResidentProfile;
 use crate::graph::{ChannelGraph, PathFinder};
 use crate::{NodeId, Position, SECOND_US, Waypoint};
 
@@ -56,11 +56,11 @@ pub(super) struct Movement {
 }
 
 impl Movement {
-    /// Residents buy from `vendors`, or from the kiosks of their `habits` if there are none.
+    /// Residents buy from `vendors`, or from the kiosks of their `profiles` if there are none.
     pub fn generate(
         options: &GeneratorOptions,
         layout: &Layout,
-        habits: &[Habits],
+        profiles: &[ResidentProfile],
         vendors: &[Vendor],
         graph: &ChannelGraph,
     ) -> Self {
@@ -98,7 +98,8 @@ impl Movement {
                         movement.visits.extend(visit.filter(is_attended));
                         continue;
                     }
-                } else if is_shopping && let Some(kiosk) = habits[phone as usize].draw_kiosk(rng) {
+                } else if is_shopping && let Some(kiosk) = profiles[phone as usize].draw_kiosk(rng)
+                {
                     movement.visits.extend(walker.visit_kiosk(layout, kiosk, rng));
                     continue;
                 }

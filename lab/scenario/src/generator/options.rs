@@ -111,7 +111,7 @@ const DEFAULT_FAULT_RATE: f64 = 0.01;
 pub(super) enum Stream {
     Layout,
     Channels,
-    Habits,
+    Profiles,
     Movement,
     Radio,
     Payments,

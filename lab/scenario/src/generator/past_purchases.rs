@@ -25,7 +25,7 @@ pub(super) fn generate_past_purchases(
         let payer = customer.phone;
         for _ in 0..rng.sample(counts) as usize {
             let payee = if town.vendors.is_empty() {
-                town.habits[payer as usize].draw_kiosk(rng)
+                town.profiles[payer as usize].draw_kiosk(rng)
             } else {
                 // At time 0, which stands for the warm-up, a customer would not remember the trip.
                 customer.draw_vendor(&town.vendors, 1, finder, rng).map(|(vendor, _)| vendor.node)

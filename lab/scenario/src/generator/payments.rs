@@ -7,10 +7,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
 use super::Town;
-use super::habits::is_payable;
 use super::movement::{NIGHT_S, PEAK_S, TRADING_S, Visit};
 use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
 use super::preset::{DailyCycle, Preset};
+use super::profiles::is_payable;
 use super::radio::ROUND_US;
 use crate::economy::{COUNTER_SHARE, COUNTER_TIMEOUT_US, REMOTE_TIMEOUT_S, draw_amount_cents};
 use crate::graph::PathFinder;
@@ -196,15 +196,15 @@ pub(super) fn draw_time_us(window_us: Range<u64>, rng: &mut impl Rng) -> u64 {
 /// Draws the payer and payee of a remote payment where the vendors are kiosks.
 fn draw_remote_pair(town: &Town, rng: &mut impl Rng) -> Option<(NodeId, NodeId)> {
     let phone = rng.random_range(town.layout.get_phone_ids());
-    let habits = &town.habits[phone as usize];
+    let profiles = &town.profiles[phone as usize];
     let (purpose, _) = REMOTE_SHARES.choose_weighted(rng, |(_, share)| *share).ok()?;
     Some(match purpose {
-        RemotePurpose::Order => (phone, habits.vendor?),
-        RemotePurpose::Transfer => (phone, habits.partner?),
-        RemotePurpose::Wage => (habits.draw_kiosk(rng)?, phone),
+        RemotePurpose::Order => (phone, profiles.vendor?),
+        RemotePurpose::Transfer => (phone, profiles.partner?),
+        RemotePurpose::Wage => (profiles.draw_kiosk(rng)?, phone),
         RemotePurpose::Supply => {
-            let kiosk = habits.draw_kiosk(rng)?;
-            (kiosk, town.habits[kiosk as usize].partner?)
+            let kiosk = profiles.draw_kiosk(rng)?;
+            (kiosk, town.profiles[kiosk as usize].partner?)
         }
     })
 }
@@ -220,9 +220,9 @@ fn draw_market_remote_pair(
     let (purpose, _) = MARKET_REMOTE_SHARES.choose_weighted(rng, |(_, share)| *share).ok()?;
     Some(match purpose {
         RemotePurpose::Order => (visit.phone, visit.vendor),
-        RemotePurpose::Transfer => (visit.phone, town.habits[visit.phone as usize].partner?),
+        RemotePurpose::Transfer => (visit.phone, town.profiles[visit.phone as usize].partner?),
         RemotePurpose::Wage => (visit.vendor, visit.phone),
-        RemotePurpose::Supply => (visit.vendor, town.habits[visit.vendor as usize].partner?),
+        RemotePurpose::Supply => (visit.vendor, town.profiles[visit.vendor as usize].partner?),
     })
 }
 

@@ -23,7 +23,7 @@ const PARTNER_CANDIDATE_COUNT: usize = 20;
 
 /// The usual payees of one node.
 #[derive(Default)]
-pub(super) struct Habits {
+pub(super) struct ResidentProfile {
     /// A resident's large vendor.
     pub vendor: Option<NodeId>,
     /// A resident's small kiosks.
@@ -32,7 +32,7 @@ pub(super) struct Habits {
     pub partner: Option<NodeId>,
 }
 
-impl Habits {
+impl ResidentProfile {
     /// Draws the kiosk of one purchase.
     pub fn draw_kiosk(&self, rng: &mut impl Rng) -> Option<NodeId> {
         let vendor = self.vendor.filter(|_| rng.random_bool(VENDOR_SHARE));
@@ -45,23 +45,23 @@ pub(super) fn is_payable(finder: &mut PathFinder, ends: [NodeId; 2]) -> bool {
     ends[0] != ends[1] && finder.find_hop_count(ends, MAX_HOP_COUNT) >= Some(MIN_HOP_COUNT)
 }
 
-/// Returns every node's habits, indexed by id.
-pub(super) fn generate_habits(
+/// Returns every node's profiles, indexed by id.
+pub(super) fn generate_profiles(
     options: &GeneratorOptions,
     layout: &Layout,
     graph: &ChannelGraph,
-) -> Vec<Habits> {
-    let rng = &mut options.create_rng(Stream::Habits);
+) -> Vec<ResidentProfile> {
+    let rng = &mut options.create_rng(Stream::Profiles);
     let finder = &mut PathFinder::new(graph);
     let (kiosk_count, phone_ids) = (layout.kiosks.len(), layout.get_phone_ids());
-    let mut habits = Vec::new();
+    let mut profiles = Vec::new();
     for node in 0..phone_ids.end {
         let peer_ids =
             if phone_ids.contains(&node) { phone_ids.clone() } else { 0..phone_ids.start };
         let mut candidates =
             (0..PARTNER_CANDIDATE_COUNT).map(|_| rng.random_range(peer_ids.clone()));
         let partner = candidates.find(|peer| is_payable(finder, [node, *peer]));
-        habits.push(Habits { partner, ..Habits::default() });
+        profiles.push(ResidentProfile { partner, ..ResidentProfile::default() });
     }
     for (phone, resident) in phone_ids.zip(&layout.residents) {
         let mut choose_kiosks = |ids, candidate_count, count| {
@@ -70,10 +70,10 @@ pub(super) fn generate_habits(
             let kiosks = kiosks.into_iter().filter(|kiosk| is_payable(finder, [phone, *kiosk]));
             kiosks.take(count).collect::<Vec<_>>()
         };
-        let habits = &mut habits[phone as usize];
-        habits.vendor = choose_kiosks(0..layout.vendor_count, NEARBY_VENDOR_COUNT, 1).pop();
-        habits.shops =
+        let profiles = &mut profiles[phone as usize];
+        profiles.vendor = choose_kiosks(0..layout.vendor_count, NEARBY_VENDOR_COUNT, 1).pop();
+        profiles.shops =
             choose_kiosks(layout.vendor_count..kiosk_count, NEARBY_SHOP_COUNT, SHOP_COUNT);
     }
-    habits
+    profiles
 }
