@@ -204,6 +204,16 @@ fn split_for_the_payees_channels_that_lacks_only_its_fees_says_so() {
 }
 
 #[test]
+fn split_reaches_an_address_whose_hints_show_full_channels() {
+    let town = start_fan(2, 5_000, 5_000);
+    town.wait_until_idle();
+    let old_address = town["payer"].get_address();
+    town.pay_payee(&["53.35"]);
+    town.wait_until_idle();
+    assert_eq!(town["payee"].run_json(&["pay", &old_address, "51.62"])["part_count"], 2);
+}
+
+#[test]
 fn twelve_parts_are_paid_right_after_the_start() {
     for (payer_cents, is_invoice) in [(1_002, false), (1_002, true), (20_000, true)] {
         let town = start_fan(12, payer_cents, 1_000);

@@ -55,6 +55,8 @@ impl Knowledge {
     pub fn load_hints(&mut self, step: &Step<'_>) {
         if self.overlay.get_edge_count() == 0 {
             let tick = step.shared.get_tick(step.order.started_at);
+            // An address does not tell its age, and any answer is newer.
+            let tick = tick.subtract_seconds(u32::from(!step.order.is_invoice));
             self.overlay = decode_hints(&self.hints, tick).unwrap_or_default();
         }
     }

@@ -417,7 +417,8 @@ impl Strategy {
     fn lacks_wide_route(&self, step: &Step<'_>, plan: &Plan) -> bool {
         let (amount, failures) = (step.order.amount, &self.knowledge.failures);
         let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
-        if inbound < amount && plan.has_all_last_hops() {
+        // The balances in an address may be old.
+        if inbound < amount && plan.has_all_last_hops() && step.order.is_invoice {
             return false;
         }
         // An answer may still bring a wide route around a relay's channel, but not around the payee's.
