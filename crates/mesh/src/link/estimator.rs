@@ -4,6 +4,8 @@ use std::time::Duration;
 
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RTT_SAMPLE: Duration = Duration::from_secs(5);
+/// The most that one false stall adds to the timeout, since the neighbor may only have been paused.
+const MAX_STALL_MARGIN: Duration = Duration::from_millis(1500);
 /// An acknowledgement may wait this long for a frame that is on the air.
 const MIN_TIMEOUT_MARGIN_US: u32 = 20_000;
 /// The accepted probability that random loss makes a working link look dead, per frame.
@@ -32,6 +34,14 @@ impl RttEstimator {
         }
         self.deviation_us = (3 * self.deviation_us + sample_us.abs_diff(self.mean_us)) / 4;
         self.mean_us = (7 * self.mean_us + sample_us).div_ceil(8);
+    }
+
+    /// Raises the timeout to the round trip `sample` of a frame that stalled its link and then arrived.
+    pub fn allow_round_trip(&mut self, sample: Duration) {
+        if sample <= MAX_RTT_SAMPLE {
+            let margin_us = sample.min(MAX_STALL_MARGIN).as_micros() as u32;
+            self.deviation_us = self.deviation_us.max(margin_us / 4);
+        }
     }
 
     pub fn get_mean(self) -> Option<Duration> {

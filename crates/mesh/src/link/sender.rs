@@ -211,6 +211,11 @@ impl Sender {
         }
         if let Some(sent_at) = newest_sent_at.filter(|_| acknowledgement.is_rtt_sample) {
             self.rtt.add_sample(now - sent_at);
+            if self.is_stalled {
+                self.rtt.allow_round_trip(now - sent_at);
+                // A delay that has stalled the link needs no second sample to count.
+                self.path.add_sample(now - sent_at);
+            }
             self.path.add_sample(now - sent_at);
             radio.rtt.add_sample(now - sent_at);
         }

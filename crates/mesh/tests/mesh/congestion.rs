@@ -131,3 +131,14 @@ fn replica_for_an_absent_phone_waits_for_its_return() {
     network.run_for_ms(5000);
     assert!(network.find_delivery(13, &[7; 400]).is_some());
 }
+
+#[test]
+fn link_that_suddenly_becomes_slow_stalls_only_once() {
+    for latency_ms in [400, 700, 1200] {
+        let mut network = build_line("PP");
+        (0..20).for_each(|_| assert!(network.is_delivered(0, 1, 100)));
+        network.links[0].latency = Duration::from_millis(latency_ms);
+        (0..10).for_each(|_| assert!(network.is_delivered(0, 1, 3000)));
+        assert_eq!(network.meshes[0].get_statistics().link_stall_count, 1, "{latency_ms} ms");
+    }
+}
