@@ -179,6 +179,12 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
     });
     assert_eq!(network.pay_invoice(0, 3, "5.00")["reservation_id"], manifest["reservations"][0]);
 
+    // One voucher cannot draw on reservations of both formats, so this payment takes a route.
+    let vendor = get_text(&manifest["addresses"][3]);
+    let top_up = get_text(&nodes[0].run_json(&["reservation", "open", &vendor, "3.00"])["id"]);
+    assert_eq!(network.pay_invoice(0, 3, "7.00")["reservation_id"], Value::Null);
+    nodes[0].run_json(&["reservation", "close", &top_up]);
+
     let list_path = network.directory.path().join("list.csv");
     // The batches are older than the day in which equal payments make the command ask.
     set_clock_offset(&nodes[1], nodes[1].home.read_clock_offset().unwrap() + 25 * 3600);
@@ -195,12 +201,12 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
     for (payer, id) in [0, 4].into_iter().zip(manifest["reservations"].as_array().unwrap()) {
         nodes[payer].run(&["reservation", "close", &get_text(id)]);
     }
-    let (batches, committed, relay_fees) = (600, 400, 2 * 2);
+    let (batches, committed, relay_fees) = (600, 400, 3 * 2);
     let expected = [
-        10_000 - 4 - 1503,
+        10_000 - 4 - 1503 - 704,
         30_000 - batches - committed + relay_fees + 3,
         20_000 + batches + committed + relay_fees + 2,
-        10_000 - 4 + 2000,
+        10_000 - 4 + 2000 + 700,
         10_000 - 502,
     ];
     assert_eq!(close_all_channels(&network), expected);

@@ -47,13 +47,15 @@ impl LiveOffer {
 struct DrawPlan<'a>(Vec<(&'a Reservation, Amount)>);
 
 impl<'a> DrawPlan<'a> {
-    /// Takes `amount` from as few of `reservations` as possible. The last draw is on the smallest
+    fn new(reservations: impl Iterator<Item = &'a Reservation>, amount: Amount) -> Option<Self> {
+        let groups = group_by_keys(reservations).into_iter();
+        groups.filter_map(|group| Self::from_group(group, amount)).min_by_key(|plan| plan.0.len())
+    }
+
+    /// Takes `amount` from as few of `unused` as possible. The last draw is on the smallest
     /// remainder that covers it, so that the others still cover large payments.
-    fn new(
-        reservations: impl Iterator<Item = &'a Reservation>,
-        mut amount: Amount,
-    ) -> Option<Self> {
-        let (mut unused, mut draws) = (Vec::from_iter(reservations), Vec::new());
+    fn from_group(mut unused: Vec<&'a Reservation>, mut amount: Amount) -> Option<Self> {
+        let mut draws = Vec::new();
         unused.sort_by_key(|it| it.get_remainder());
         while draws.len() < MAX_DRAW_COUNT {
             if let Some(last) = unused.iter().find(|it| it.get_remainder() >= amount) {
@@ -70,6 +72,14 @@ impl<'a> DrawPlan<'a> {
     fn compute_fee(&self) -> Amount {
         self.0.iter().map(|(reservation, amount)| reservation.compute_fee(*amount)).sum()
     }
+}
+
+/// Separates one payee's reservations of format 2 from the later ones. Their conditions have other
+/// keys, so no voucher or receipt is valid for both.
+fn group_by_keys<'a>(
+    reservations: impl Iterator<Item = &'a Reservation>,
+) -> [Vec<&'a Reservation>; 2] {
+    reservations.partition(|it| it.condition.blinding.is_none()).into()
 }
 
 impl Reservation {
@@ -97,10 +107,11 @@ impl Funder {
 
     /// The most that one voucher can pay `payee`.
     pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
-        let mut remainders =
-            Vec::from_iter(self.iter_usable(payee).map(Reservation::get_remainder));
-        remainders.sort_unstable_by_key(|remainder| Reverse(*remainder));
-        remainders.into_iter().take(MAX_DRAW_COUNT).sum()
+        let [clear, blinded] = group_by_keys(self.iter_usable(payee)).map(|mut group| {
+            group.sort_unstable_by_key(|it| Reverse(it.get_remainder()));
+            group.into_iter().take(MAX_DRAW_COUNT).map(Reservation::get_remainder).sum::<Amount>()
+        });
+        clear.max(blinded)
     }
 
     /// The fee of a voucher for `amount` to `payee`, if the reservations there cover it.
