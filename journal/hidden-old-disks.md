@@ -42,4 +42,5 @@ id again, and paid twice.
 | A retry's id names its series, and the payee closes the series when it is paid (S11) | One more read per lookup. Chosen. |
 
 S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own. Such a store still answers
-`not_found` for a payment on the later channel, until the ledger or that peer answers.
+`not_found` for a payment on the later channel until the ledger or that peer answers, and `failed` for its repeat while the payee is off. That is not solved.
+The first version closed the series only for a paid retry, and the same check paid twice with a paid first id.

@@ -230,3 +230,18 @@ fn payee_refuses_a_batch_row_whose_retry_it_was_paid() {
     run_batch(&network, "60").expect_code(0);
     assert_eq!(network.get_idle_balances(), balances);
 }
+
+#[test]
+fn payee_refuses_the_retry_of_a_payment_that_it_was_paid() {
+    let network = Network::start_line(2);
+    let (address, first) = (
+        network.nodes[1].get_address(),
+        PAYMENT_ID.parse::<meshpay_protocol::PaymentId>().unwrap(),
+    );
+    for (id, expected_code) in [(first, 0), (first.to_retry(1), 3)] {
+        network.nodes[0]
+            .run(&["pay", &address, "1.00", "--id", &id.to_string()])
+            .expect_code(expected_code);
+    }
+    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS + 100);
+}

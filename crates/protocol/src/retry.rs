@@ -19,6 +19,14 @@ impl PaymentId {
         self.0[PREFIX_BYTES..].starts_with(&MARKER)
     }
 
+    /// The lowest and the highest id that a payment of this one's series can have.
+    pub(crate) fn get_series_bounds(mut self) -> [Self; 2] {
+        [0, u8::MAX].map(|byte| {
+            self.0[PREFIX_BYTES..].fill(byte);
+            self
+        })
+    }
+
     /// The id that stands for a payment and all its retries.
     pub(crate) fn to_series(self) -> Self {
         self.to_retry(0)

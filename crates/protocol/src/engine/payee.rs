@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
 use super::deadlines::Deadlines;
-use super::outbox::Key;
+use super::outbox::{Key, scan_records};
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
@@ -283,12 +283,25 @@ impl Payee {
     }
 }
 
+/// Bounds the work for one retry, since a payer can give many payments one prefix.
+const MAX_SERIES_RECORD_COUNT: usize = 256;
+
 fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingRecord>, StoreError> {
-    match scope.load(Key::IncomingPayment(key.0, key.1))? {
-        // A paid retry has closed the other payments of its series (S11).
-        None => scope.load(Key::IncomingPayment(key.0, key.1.to_series())),
-        record => Ok(record),
+    let (payer, id) = key;
+    let make_key = |id| Key::IncomingPayment(payer, id);
+    if let Some(record) = scope.load(make_key(id))? {
+        return Ok(Some(record));
     }
+    // One paid payment closes the others of its series (S11).
+    if id.is_retry() {
+        let [start, end] = id.get_series_bounds().map(make_key);
+        let records =
+            scan_records::<IncomingRecord>(scope.store, start, end, MAX_SERIES_RECORD_COUNT)?;
+        if records.iter().any(|record| !matches!(record, IncomingRecord::Closed)) {
+            return Ok(Some(IncomingRecord::Closed));
+        }
+    }
+    scope.load(make_key(id.to_series()))
 }
 
 /// Whether the store shows every payment that `payer` ever made to this node (S10).
