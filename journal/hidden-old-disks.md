@@ -38,6 +38,7 @@ id again, and paid twice.
 | option | price |
 | --- | --- |
 | A store is current only after a ledger visit | After any reboot in a storm, no invoice expires and no batch runs. Rejected. |
+| An unmarked id fails only after a ledger visit or the payee's answer | After any reboot in a storm, such a payment to an absent payee has no final answer by its deadline. Rejected. |
 | A new channel waits until an older peer has countersigned | A resident whose kiosk is dead cannot use another. Rejected. |
 | A retry's id names its series, and the payee closes the series when it is paid (S11) | One more read per lookup. Chosen. |
 
