@@ -96,7 +96,8 @@ impl From<api::ReceivingRoom> for ReceivingRoom {
         let verdict = match (room.is_vendor, room.has_room) {
             (true, true) => " That is enough for your recent customers.",
             (false, true) => "",
-            (_, false) => {
+            (false, false) => " That matters only if you will sell: a vendor needs more.",
+            (true, false) => {
                 " That is too little for a vendor. Before the outage, open a channel that its peer \
                  funds, or spend some of your balance."
             }
