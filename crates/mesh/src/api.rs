@@ -236,7 +236,7 @@ pub struct MeshStatistics {
     /// The most frames of classes below `Lock` that one `Resolve` packet waited for on a link,
     /// without their retransmissions.
     pub max_resolve_wait_frame_count: u32,
-    /// Link messages refused because the neighbor exceeded its rate.
+    /// Link messages and packets refused because the neighbor exceeded its rate.
     pub rate_limited_count: u64,
     /// Neighbors whose proof of their address was wrong or late.
     pub unproven_neighbor_count: u64,

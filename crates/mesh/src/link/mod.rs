@@ -22,7 +22,7 @@ pub use self::receiver::Received;
 use self::receiver::Receiver;
 use self::scheduler::Scheduler;
 use self::sender::{Sender, WINDOW_FRAME_COUNT};
-pub(crate) use self::table::{LinkChange, LinkTable};
+pub(crate) use self::table::{LinkChange, LinkTable, Neighbor};
 use crate::wire::WireError;
 use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
 use crate::wire::packet::Packet;

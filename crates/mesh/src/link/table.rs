@@ -36,6 +36,8 @@ pub(crate) struct Neighbor {
     pub advertisement: Advertisement,
     /// Whether a registration came from this neighbor since this node's path last changed.
     pub is_child: bool,
+    /// Limits the bytes that are relayed for this neighbor in the lowest class, unless it is certified.
+    pub demoted_bucket: TokenBucket,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -267,6 +269,7 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             authentication: Authentication::Claimed,
             is_child: false,
+            demoted_bucket: TokenBucket::default(),
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;

@@ -22,7 +22,9 @@ impl Mesh {
     pub(super) fn handle_packet(&mut self, now: Instant, link: LinkId, mut packet: Packet) {
         let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else { return };
         let may_relay = neighbor.is_radio && self.config.options.relay;
-        if self.is_destination(&packet) || may_relay {
+        if (self.is_destination(&packet) || may_relay)
+            && self.admit_packet(now, neighbor, &mut packet)
+        {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
             self.links.record_arrival(now, link, &mut packet);
@@ -41,7 +43,7 @@ impl Mesh {
         }
     }
 
-    fn is_destination(&self, packet: &Packet) -> bool {
+    pub(super) fn is_destination(&self, packet: &Packet) -> bool {
         match packet.destination.address {
             Some(address) => address == self.config.address,
             None => {

@@ -11,6 +11,7 @@ mod forwarding;
 pub mod interception;
 mod location;
 mod lookup;
+mod policing;
 mod presence;
 mod return_paths;
 mod search;
@@ -71,6 +72,7 @@ pub struct Mesh {
     replicator: Replicator,
     peers: Peers,
     presence: Presence,
+    uncertified_bucket: TokenBucket,
     advertisement_bucket: TokenBucket,
     /// When advertisements that the rate limit held back are sent.
     advertise_at: Option<Instant>,
@@ -105,6 +107,7 @@ impl Mesh {
             held: HoldBuffer::default(),
             peers: Peers::default(),
             presence: Presence::default(),
+            uncertified_bucket: TokenBucket::default(),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
             unrouted: VecDeque::new(),

@@ -24,6 +24,7 @@ use self::ages::{AgeTable, LINK_AGE_S};
 use self::budget::{Budget, Demand};
 use self::clock::{Seconds, to_seconds};
 use self::quota::Quotas;
+pub(crate) use self::quota::compute_cost_bytes;
 pub(crate) use self::replica::ReplicaId;
 use self::replica::{PhoneLocation, Replica};
 use self::session::Session;

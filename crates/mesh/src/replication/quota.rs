@@ -39,13 +39,7 @@ impl Quotas {
 
     /// Marks the replica `packet` if it exceeds the quota of `neighbor`.
     pub fn mark_excess(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
-        let copy_factor = match packet.spread {
-            Spread::Epidemic => 16,
-            _ if packet.destination.kiosk.is_none() => 4,
-            Spread::Wide => 3,
-            Spread::Narrow => 1,
-        };
-        let cost_bytes = copy_factor * packet.get_size_bytes();
+        let cost_bytes = compute_cost_bytes(packet);
         let Some(tag) = packet.replica.as_mut().filter(|tag| !tag.is_excess) else { return };
         let mut bucket = self.by_neighbor.get(now, &neighbor).copied().unwrap_or_default();
         tag.is_excess = (bucket.count_tokens(now, QUOTA) as usize) < cost_bytes;
@@ -60,4 +54,15 @@ impl Quotas {
 pub(super) fn limit_budget_share(replica: &Replica, budget_share: f32) -> f32 {
     let reserved_share = if replica.is_excess { RESERVED_BUDGET_SHARE } else { 0.0 };
     (budget_share - reserved_share) / (1.0 - reserved_share)
+}
+
+/// The size of `packet`, weighted by how far its replicas would spread.
+pub(crate) fn compute_cost_bytes(packet: &Packet) -> usize {
+    let copy_factor = match packet.spread {
+        Spread::Epidemic => 16,
+        _ if packet.destination.kiosk.is_none() => 4,
+        Spread::Wide => 3,
+        Spread::Narrow => 1,
+    };
+    copy_factor * packet.get_size_bytes()
 }

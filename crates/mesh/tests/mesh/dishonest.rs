@@ -262,3 +262,51 @@ fn replicas_from_one_neighbor_do_not_displace_a_carried_message() {
     network.run_for_ms(10_000);
     assert!(network.find_delivery(3, b"honest").is_some());
 }
+
+/// Three kiosks in a line, and the uncertified phone 3 on the returned link to kiosk 0.
+fn create_network_with_uncertified_phone() -> (Network, LinkId) {
+    let mut network = Network::new("KKKP");
+    network.uncertified_nodes.push(3);
+    network.reboot(3);
+    let links = network.connect_path(&[3, 0, 1, 2]);
+    network.run_for_ms(10_000);
+    (network, LinkId(links[0] as u32))
+}
+
+/// A packet from phone 3 to kiosk 2.
+fn create_junk_packet(network: &Network) -> Packet {
+    let (source, destination) =
+        (Endpoint::new(get_address(3), None), Endpoint::new(get_address(2), Some(get_id(2))));
+    let expires_at = network.now + Duration::from_secs(10);
+    Packet::new(Priority::Resolve, source, destination, expires_at, vec![0; 1000])
+}
+
+#[test]
+fn uncertified_neighbor_cannot_signal_congestion() {
+    let (mut network, link) = create_network_with_uncertified_phone();
+    let mut packet = create_junk_packet(&network);
+    packet.progress.queue_delay = u8::MAX;
+    network.meshes[3].inject_packet(network.now, link, packet);
+    network.drain_outputs(3);
+    network.run_for_ms(1000);
+    assert_eq!(network.iter_deliveries(2).count(), 1);
+    assert!(!network.meshes.iter().any(|mesh| mesh.is_congested(network.now)));
+}
+
+#[test]
+fn flood_from_an_uncertified_neighbor_is_demoted_and_limited() {
+    let (mut network, link) = create_network_with_uncertified_phone();
+    network.set_filter(
+        1,
+        |message| !matches!(message, Received::Packet(it) if it.priority == Priority::Resolve),
+    );
+    for _ in 0..300 {
+        let packet = create_junk_packet(&network);
+        network.meshes[3].inject_packet(network.now, link, packet);
+        network.drain_outputs(3);
+        network.run_for_ms(200);
+    }
+    // In 60 s, about 61 packets keep their class, which kiosk 1 drops, and at most 180 are demoted.
+    let demoted_count = network.iter_deliveries(2).count();
+    assert!((160..=180).contains(&demoted_count), "{demoted_count}");
+}
