@@ -56,7 +56,7 @@ pub struct MeshOptions {
     /// the gradient (`journal/replication.md`).
     pub replica_slack_s: u16,
     /// What a phone spends on other nodes' replicas. A kiosk spends four times as much. By default
-    /// 10 MB, and up to 14 MB in a large town.
+    /// 24 MB, and up to 28 MB in a large town.
     pub replica_bytes_per_hour: Option<u64>,
 }
 

@@ -7,7 +7,7 @@ use meshpay_base::{Instant, NodeKind, Rate, TokenBucket};
 use crate::MeshConfig;
 
 /// A phone's default budget: a fixed part, and one that grows with the town's scale.
-const FIXED_BYTES_PER_HOUR: u64 = 6_000_000;
+const FIXED_BYTES_PER_HOUR: u64 = 20_000_000;
 const SCALED_BYTES_PER_HOUR: f32 = 4_000_000.0;
 /// A kiosk has mains power, and more neighbors.
 const KIOSK_BUDGET_FACTOR: u64 = 4;
