@@ -1,0 +1,67 @@
+# Dishonest devices that know the defences
+
+**Problem.** The first doubles of the four faults only did what the defences expected. Stronger ones were written from the defences' code:
+
+- `blackhole` also uses each way to prevent a detour that the [threat model](../docs/threat-model.md#what-one-dishonest-device-can-still-do) lists.
+- `forge_routes` does the same, changes its offers every second, replays bindings as departures, and claims congestion toward 16 kiosks a second.
+- `impersonate` also spreads replicas with the victim as their source.
+- `jam` also sends 22 kB a second on each link in the class `Resolve`, toward unknown phones at random kiosks, and 50 searches.
+
+They are in d44127e, and the tree has the plain ones: with the stronger ones, the remote payment of
+`dishonest_kiosk_fails_no_payment_that_has_a_path_without_it` times out under every fault but `impersonate`. That weakness is still open.
+
+## Results
+
+```sh
+git revert --no-commit 46c40d9 && cargo build --release
+lab/scripts/dishonest_devices.py port-halder --out out/port-halder
+lab/scripts/dishonest_devices.py scattered --out out/scattered
+```
+
+Change in the other payments' on-time share, in points. Each is one run of seed 201 with about 700 counter and 300 remote payments, and no
+finished run had a violation. The targets are 1 point for one device and 3 for 2% of the nodes.
+
+`port-halder`, 1,260 nodes: counter / remote, from 93% / 88%.
+
+| placement | `blackhole` | `forge_routes` | `impersonate` | `jam` |
+| --- | --- | --- | --- | --- |
+| kiosk | -12.4 / -3.1 | -12.3 / -5.2 | +0.1 / +0.3 | -61.2 / -63.8 |
+| phone | +0.1 / -0.3 | -0.3 / +0.3 | -0.1 / -0.3 | -50.3 / -30.8 |
+| 2% | -21.5 / -9.0 | -32.9 / -62.1 | -0.8 / -0.3 | -92.5 / -86.9 |
+| uncertified kiosk | -0.1 / 0.0 | -0.1 / 0.0 | 0.0 / -0.3 | -0.7 / -4.0 |
+| uncertified phone | 0.0 / 0.0 | 0.0 / 0.0 | +0.1 / 0.0 | +0.3 / 0.0 |
+| uncertified 2% | +0.3 / -0.7 | -3.4 / -31.7 | -0.3 / 0.0 | -3.1 / -7.7 |
+
+`scattered`, 630 nodes: remote, from 46%. Only 1% of its counter payments are on time without an attacker. The rows of certified nodes
+were measured before the limit below. An empty cell was not measured.
+
+| placement | `blackhole` | `forge_routes` | `impersonate` | `jam` |
+| --- | --- | --- | --- | --- |
+| kiosk | -1.0 | -6.5 | 0.0 | -18.5 |
+| phone | -0.3 | 0.0 | +0.3 | -28.0 |
+| 2% | -1.5 | -22.6 | -4.4 | |
+| uncertified kiosk | | -2.3 | | |
+| uncertified phone | 0.0 | +0.3 | +0.7 | -8.3 |
+
+## Limiting neighbors without a credential
+
+One uncertified phone with `jam`, in the first 150 s of `port-halder` (seed 1):
+
+| case | counter | remote |
+| --- | --- | --- |
+| it sends only searches, only replicas, or neither | 91.9 | 77.6 |
+| it sends routed packets, with no limit | 13.2 | 8.6 |
+| the excess over a shared rate moves to the lowest class | 90.4 | 50.0 |
+| that class also has a rate per link (chosen) | 91.2 | 77.6 |
+
+Without the limit, the uncertified kiosk of the first table cost 61.1 / 67.3. Payments on time in another generator's honest towns, without and with it:
+`thin` 884 and 884, `burst` 4,564 and 4,590, `lossy` 3,535 and 3,529 over three seeds.
+
+The same limit cannot apply to certified neighbors, because a phone that bridges two districts carries all their traffic. Stopping their floods
+needs a cost per source, which a packet that hides its source does not offer.
+
+## What failed
+
+- A kiosk that counted each neighbor's overdue packets against its timely ones, and from 3 on ignored its claims, lowered the `blackhole` costs to 6.3 / 2.4 for the
+  kiosk and 13.1 / 2.8 for 2%. The double was not adapted to it, it also acts in honest towns, and in a town of 7 nodes it failed a counter payment under `jam`.
+- A congested remote payment that locks after half its timeout without a probe's answer was on time in that town under `forge_routes`, but not under `blackhole` or `jam`.
