@@ -37,6 +37,10 @@ const MAX_FRAME_AIRTIME: Duration = Duration::from_millis(200);
 /// A session restarts after every acknowledgement has been outside the window for this long. A
 /// delayed frame must not restart it, because the frames in flight would then restart the next one.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An urgent frame cannot preempt a bulk one, so those are short on a slow link: about 15 ms, unless
+/// headers would then take much of it.
+const BULK_FRAMES_PER_S: usize = 66;
+const MIN_BULK_FRAME_BYTES: usize = 170;
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 
@@ -212,13 +216,16 @@ impl Link {
             None if is_duplicate_due => self.sender.start_duplicate()?,
             None => {
                 let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
+                let bulk_capacity = (radio.get_bytes_per_s() / BULK_FRAMES_PER_S)
+                    .max(MIN_BULK_FRAME_BYTES)
+                    .min(capacity);
                 let has_spare_time = self.pacer.find_spare_time(now).is_none();
                 if !may_send_new {
                     return None;
                 }
                 self.sender.push(self.scheduler.build_frame(
                     now,
-                    capacity,
+                    [capacity, bulk_capacity],
                     may_send_bulk,
                     has_spare_time,
                 )?);

@@ -154,12 +154,12 @@ impl Scheduler {
             && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
-    /// Fills a frame with at most `capacity` bytes of records. Without `has_spare_time`, `Background`
-    /// gets only the guaranteed share.
+    /// Fills a frame with at most `capacity` bytes of records, or `bulk_capacity` of bulk ones.
+    /// Without `has_spare_time`, `Background` gets only the guaranteed share.
     pub fn build_frame(
         &mut self,
         now: Instant,
-        capacity: usize,
+        [capacity, bulk_capacity]: [usize; 2],
         may_send_bulk: bool,
         has_spare_time: bool,
     ) -> Option<FrameBody> {
@@ -168,7 +168,7 @@ impl Scheduler {
         }
         let mut body = FrameBody::default();
         if may_send_bulk && self.is_bulk_share_due() {
-            self.fill_bulk(now, capacity, true, &mut body);
+            self.fill_bulk(now, bulk_capacity, true, &mut body);
         }
         if !body.is_bulk {
             self.fill_urgent(now, capacity, &mut body);
@@ -176,7 +176,7 @@ impl Scheduler {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
             if may_send_bulk && body.payment_byte_count == 0 {
-                self.fill_bulk(now, capacity, has_spare_time, &mut body);
+                self.fill_bulk(now, bulk_capacity, has_spare_time, &mut body);
             }
         }
         (!body.records.is_empty()).then_some(body)
