@@ -199,7 +199,10 @@ impl Mesh {
             let is_congested = self.is_congested(now)
                 && (matches!(self.role, Role::Phone(_))
                     || self.deliveries.is_delivering(now, neighbor));
+            // A neighbor that delivers others is probably slow, which only a counter lock cannot wait for.
             if !is_congested
+                && (packet.priority == Priority::Lock
+                    || !self.deliveries.is_delivering(now, neighbor))
                 && packet.progress.hop_count < MAX_HOP_COUNT
                 && self.bypass.copy_bucket.try_consume(now, COPY_RATE, 1)
             {
@@ -317,7 +320,9 @@ impl Mesh {
                 Some(link) => self.transmit_packet(now, link, None, packet),
                 None => self.links.orphans.push(packet),
             }
-        } else if self.replicator.has_demand() {
+        } else if self.replicator.has_demand()
+            && (packet.priority == Priority::Lock || self.replicator.is_hedging_useful(now))
+        {
             self.replicate(now, &mut packet);
         }
     }
