@@ -55,4 +55,29 @@ congested links. The whole `burst` town, with no violation:
 On the shorter run, a threshold of 900 ms lost 12 points at the counter, and holding upkeep to the same share as probes lost 2, because
 tables went stale. Serving probes newest first, shorter vicinity floods and later notices of departures gained nothing.
 
+### What each mechanism costs
+
+An experimental build sent each kind of message at its former size. Counter payments on time, and remote ones in brackets:
+
+| restored to the former size | `burst` | `lossy` |
+| --- | --- | --- |
+| nothing | 83.3 (42.8) | 85.0 |
+| map and vicinity records | 84.7 (44.0) | 84.7 |
+| bindings | 84.3 (47.8) | 85.0 |
+| registrations and link identities | | 85.1 |
+| no proofs of delivery | 84.9 (46.9) | 85.3 |
+| all of those | 86.3 (53.0) | 86.8 |
+| locks; queries and probes | together 84.3 (47.0) | 86.9; 85.6 |
+| everything | 88.5 (59.7) | 88.3 |
+
+No one mechanism is the cause. These remedies were tried:
+
+| remedy | `burst` | elsewhere |
+| --- | --- | --- |
+| bulk frames of 15 ms (kept) | 84.9 (39.9) | |
+| with that, copies around a neighbor that delivers other packets only for counter locks (kept) | 85.2 (43.2) | with 5% blackholes and the next two rows' rates and threshold, 0 to 0.4 points fewer counter payments and 0.5 to 0.9 remote ones |
+| a third of the record rate, vicinity floods of 3 hops, departures after 10 s | 84.2 (44.8) | with all other rows, `port-halder` 91.4 to 91.0 |
+| congested from a mean of 75 ms | 84.7 (43.1) | nothing on top of the other rows |
+| no bulk frame on any link for 50 ms after a lock's frame arrives | | `lossy` 86.2 alone, and 85.1 with the last two rows |
+
 Not built: replacing a queued message at a relay. Repeats were 3% of the new locks under this load, and a relay would need the topic.
