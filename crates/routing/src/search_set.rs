@@ -94,7 +94,7 @@ impl SearchSet {
         let [min_count, max_count] = OVERLAY_EDGE_COUNTS;
         let max_edge_count = share.max(free_count).clamp(min_count, max_count);
         let may_send = self.has_room(now) && (search.is_queued() || !self.has_queue());
-        Allowance { may_send, max_edge_count }
+        Allowance { may_send, is_batch: self.searches.len() >= MIN_WINDOW_SIZE, max_edge_count }
     }
 
     pub fn insert(&mut self, id: SearchId, search: Box<Search>) {

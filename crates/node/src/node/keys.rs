@@ -77,9 +77,12 @@ impl Node {
         let may_arrive = payee.is_none_or(|payee| is_live(self, payee))
             || missing.iter().all(|it| is_live(self, *it));
         // A probe needs a live route, and a lock can be carried once the keys have been.
-        if let Some(payee) = payee
-            .filter(|_| !addresses.is_empty() && (may_arrive || !matches!(step, Step::Probe(_))))
-        {
+        let asks_payee = match &step {
+            // The relays of a live route answer too, so only a waiting customer needs both.
+            Step::Probe(request) => may_arrive && request.terms.is_interactive,
+            _ => true,
+        };
+        if let Some(payee) = payee.filter(|_| !addresses.is_empty() && asks_payee) {
             let key_use = if may_arrive { KeyUse::LiveRoute } else { KeyUse::CarriedRoute };
             self.send_advice(
                 now,

@@ -69,6 +69,8 @@ pub enum Event<'a> {
 pub struct Allowance {
     /// Whether the congestion window has room.
     pub may_send: bool,
+    /// Whether the payer has so many searches that the window paces them.
+    pub is_batch: bool,
     pub max_edge_count: usize,
 }
 
@@ -171,7 +173,8 @@ impl Search {
         let may_send =
             allowance.may_send || schedule.is_interactive || now < timers.in_flight_until;
         (timers.wake_at, timers.replan_from) = (give_up_at, None);
-        let step = &mut Step { shared, radio, order, now, schedule, timers };
+        let step =
+            &mut Step { shared, radio, order, now, schedule, timers, is_batch: allowance.is_batch };
         strategy.knowledge.load_hints(step);
         strategy.handle_event(step, event)?;
         if let Some(queued_at) = queued_at.take() {

@@ -10,6 +10,9 @@ use super::schedule::Schedule;
 use crate::context::Shared;
 use crate::{ChannelInfo, Radio, SearchId};
 
+/// How much longer a reply takes through full queues.
+const CONGESTED_REPLY_MARGIN: Duration = Duration::from_secs(6);
+
 /// The nodes from the first hop to the payee.
 pub type Route = Vec<Address>;
 
@@ -56,6 +59,8 @@ pub struct Step<'a> {
     pub now: Instant,
     pub schedule: Schedule,
     pub timers: &'a mut Timers,
+    /// Whether the congestion window paces the payer's searches.
+    pub is_batch: bool,
 }
 
 impl Step<'_> {
@@ -77,6 +82,7 @@ impl Step<'_> {
 
     /// Occupies the congestion window until `time`.
     pub fn expect_reply(&mut self, time: Instant) {
+        let time = time + CONGESTED_REPLY_MARGIN * u32::from(self.radio.is_congested());
         self.timers.turn_count += u32::from(self.timers.in_flight_until <= self.now);
         self.timers.in_flight_until = self.timers.in_flight_until.max(time);
     }

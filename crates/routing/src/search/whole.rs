@@ -14,8 +14,10 @@ use super::step::{Step, iter_hops};
 use crate::fees::sum_fees;
 use crate::path;
 
-/// How long a search stays cautious after a report of congestion (`journal/source-control.md`).
-const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
+/// live and on a carried route. A payer whose probes are dropped gets no further report.
+const CONGESTION_LIFETIMES: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(30)];
+const CONGESTED_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The least wait for a confirmed route, in which the relays learn that a payee has left.
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest wait for a confirmed route before a lock is left to the mesh to carry.
@@ -51,6 +53,8 @@ pub struct WholePayment {
     /// The cheapest route of the last step, if none was affordable.
     unaffordable: Option<Unaffordable>,
     probe_round_at: Option<Instant>,
+    /// While congestion lasts, no round starts before this time.
+    backoff_until: Instant,
     /// Since when the next lock has waited for a confirmed route.
     waiting_since: Option<Instant>,
     /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
@@ -86,8 +90,15 @@ impl WholePayment {
         now < self.congested_until
     }
 
+    /// Whether the payment has met congestion, and has the time to wait for its end.
+    fn is_deferrable(&self, step: &Step<'_>) -> bool {
+        self.is_congested(step.now)
+            && !step.schedule.is_interactive
+            && step.order.timeout > MAX_INTERACTIVE_TIMEOUT
+    }
+
     pub fn handle_congestion(&mut self, now: Instant) {
-        self.congested_until = now + CONGESTION_LIFETIME;
+        self.congested_until = now + CONGESTION_LIFETIMES[usize::from(!self.carry_delay.is_zero())];
     }
 
     pub fn handle_confirmation(&mut self, now: Instant) {
@@ -309,7 +320,12 @@ impl WholePayment {
         // A probe is not carried. An interactive payment also probes for a live alternative.
         let is_live = self.carry_delay.is_zero();
         let is_useful = if is_interactive { is_risky || !is_live } else { is_risky && is_live };
-        if path.len() == 1 || !is_useful {
+        // A probe costs almost as much as a lock, and the locks of a batch share their messages.
+        let is_paced = step.is_batch
+            && self.is_deferrable(step)
+            && sent_count == 0
+            && !self.attempts.has_started();
+        if path.len() == 1 || !is_useful || is_paced {
             return None;
         }
         if self.waiting_since.is_none() {
@@ -328,7 +344,13 @@ impl WholePayment {
     /// Probes the cheapest routes that overlap little, if a round is due.
     fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
         let now = step.now;
+        if self.is_deferrable(step) {
+            self.probe_round_at = self.probe_round_at.map(|time| time.max(self.backoff_until));
+        }
         if self.probe_round_at.take_if(|time| *time <= now).is_some() {
+            if self.is_deferrable(step) {
+                self.backoff_until = now + step.shared.add_jitter(CONGESTED_PROBE_INTERVAL);
+            }
             self.run_probe_round(step, probes, plan);
             let is_useful = step.schedule.is_interactive || self.carry_delay.is_zero();
             if is_useful && probes.get_sent_count() < MAX_PROBE_COUNT {

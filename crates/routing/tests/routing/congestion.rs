@@ -41,3 +41,14 @@ fn payments_wait_for_the_window_but_a_counter_payment_does_not() {
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.attempted_idle_searches.len(), 100);
 }
+
+#[test]
+fn congested_batch_locks_without_probes() {
+    let mut network = create_detour(RouterOptions::default());
+    network.mesh.congested_nodes.insert(3);
+    network.mesh.silent_nodes.insert(4);
+    (0..100).for_each(|_| network.start_idle_search(3, 4));
+    network.run_for(Duration::from_secs(30));
+    // The first 32 searches start before the payer has a batch.
+    assert_eq!(network.attempted_idle_searches.len(), 100 - 32);
+}
