@@ -56,6 +56,25 @@ with remote locks gave 48, 49 and 44%, and was dropped. The steady load then gav
 A search that waits for the window keeps its payee's hints as the address's bytes, and decodes them when it runs. This reverses
 [payer-bursts.md](payer-bursts.md), where it lost them and asked the payee again.
 
+## After probes went into onions
+
+A probe now took 148 bytes a hop. In `burst`, payers and relays sent 39,500 probe messages for 718 confirmations. Counter and remote payments
+on time, one run each; `burst` until 1,520 s. The losing variants were not committed.
+
+| option | `burst` | `disbursement` |
+| --- | --- | --- |
+| before | 84.4, 39.0 | 92.3, 58.8 |
+| optional traffic may fill a link | 81.9, 43.0 | 90.1, 68.9 |
+| a queue drops a probe after 1.5 s | 84.0, 38.4 | |
+| an unconfirmed lock after half the timeout | 79.7, 42.5 | 91.8, 64.6 |
+| **a probe asks only the relays for their keys** | 83.8, 41.6 | |
+| **a report counts for 2 minutes, and probes are 30 s apart** (20 s was chosen) | 85.6, 39.9 | |
+| **a batch locks without probes** | 81.9, 44.3 | 89.3, 70.6 |
+| the three together, with a window slot held 6 s longer (whole runs) | 83.4, 46.0 | 92.2, 73.5 |
+| the same with a window of 16 | 82.4, 48.7 | 92.4, 68.8 |
+
+The price is the counter's worst 100 s in `burst`: 68% on time, from 73%. A lock of a batch toward an absent phone also keeps its funds until that phone returns.
+
 ## Rules that were deleted
 
 `port-halder` at 6,300 nodes, seed 4, 30,000 payments an hour for 15 minutes. They are last in 8df38a4.
