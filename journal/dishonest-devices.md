@@ -40,7 +40,7 @@ were measured before the limit below. An empty cell was not measured.
 | kiosk | -1.0 | -6.5 | 0.0 | -18.5 |
 | phone | -0.3 | 0.0 | +0.3 | -28.0 |
 | 2% | -1.5 | -22.6 | -4.4 | |
-| uncertified kiosk | | -2.3 | | |
+| uncertified kiosk | | -2.3 | | -11.3 |
 | uncertified phone | 0.0 | +0.3 | +0.7 | -8.3 |
 
 ## Limiting neighbors without a credential
@@ -55,7 +55,7 @@ One uncertified phone with `jam`, in the first 150 s of `port-halder` (seed 1):
 | that class also has a rate per link (chosen) | 91.2 | 77.6 |
 
 Without the limit, the uncertified kiosk of the first table cost 61.1 / 67.3. Payments on time in another generator's honest towns, without and with it:
-`thin` 884 and 884, `burst` 4,564 and 4,590, `lossy` 3,535 and 3,529 over three seeds.
+`thin` 884 and 884, `burst` 4,564 and 4,590, `patchy` 638 and 690, `lossy` 3,535 and 3,529 over three seeds.
 
 The same limit cannot apply to certified neighbors, because a phone that bridges two districts carries all their traffic. Stopping their floods
 needs a cost per source, which a packet that hides its source does not offer.
