@@ -45,3 +45,10 @@ id again, and paid twice.
 S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own. Such a store still answers
 `not_found` for a payment on the later channel until the ledger or that peer answers, and `failed` for its repeat while the payee is off. That is not solved.
 The first version closed the series only for a paid retry, and the same check paid twice with a paid first id.
+
+## Unmarked repeats when both ends of a channel are wiped
+
+The fault search's clients now repeat saved payments after a restart, some without the mark. One seed in about 20,000 (5013695) then answered `failed`: the payer
+and its only peer had both been wiped, and resumed at the opening state. That is exactly a new wallet with a new request, which promise 4 obliges to answer without
+the payee. So those repeats are sent only in the seven of eight seeds that stay within the guarantee. The other seeds keep the marked repeats, and the checker is unchanged.
+Asking the payee until the deadline would narrow the case, at the price of slow failures. It was not tried.

@@ -16,7 +16,7 @@ use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 use super::machine::Command;
 use super::preparation::build_requests;
 use super::tasks::{Purpose, Task};
-use super::{Cancellation, Town, TownError};
+use super::{Cancellation, Town, TownError, TownOptions};
 
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
@@ -58,10 +58,11 @@ pub(super) struct Clients {
     requests: Vec<BTreeMap<RequestId, Purpose>>,
     next_request_id: u64,
     repeats_finished_payments: bool,
+    sends_unmarked_repeats: bool,
 }
 
 impl Clients {
-    pub fn new(scenario: &Scenario, repeats_finished_payments: bool) -> Self {
+    pub fn new(scenario: &Scenario, options: &TownOptions) -> Self {
         Self {
             addresses: HashMap::new(),
             preparations: BTreeMap::new(),
@@ -71,7 +72,8 @@ impl Clients {
             paid_hashes: HashSet::new(),
             requests: vec![BTreeMap::new(); scenario.nodes.len()],
             next_request_id: 0,
-            repeats_finished_payments,
+            repeats_finished_payments: options.repeats_finished_payments,
+            sends_unmarked_repeats: options.sends_unmarked_repeats,
         }
     }
 
@@ -296,7 +298,7 @@ impl Town<'_> {
                 && self.clients.unfinished.insert((node, index))
             {
                 let is_saved = order.status == Some(meshpay_history::PaymentStatus::Saved);
-                let is_unmarked = is_saved && index % 4 != 0;
+                let is_unmarked = self.clients.sends_unmarked_repeats && is_saved && index % 4 != 0;
                 self.send_payment(
                     index,
                     if is_unmarked { IdUse::Unspecified } else { IdUse::Repeat },
