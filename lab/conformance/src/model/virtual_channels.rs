@@ -242,7 +242,7 @@ fn list_top_up_models() -> Vec<Model> {
             PayByVoucher([0, 2], 1),
             CloseReservation(0),
         ]),
-        // The first payment takes the funding lock along, and the second may displace it.
+        // The first payment makes the funding lock wait, and the second may displace it.
         Model::new("funding-waits-for-payments", 3, 1, &[Reboot, DiskLoss(&[1])])
             .with_preparation(|world| world.set_reachable(1, false))
             .with_script(&[Reserve(PATH, 100)])

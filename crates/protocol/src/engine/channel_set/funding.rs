@@ -267,7 +267,13 @@ impl ChannelSet {
         };
         let (mut are_adds_due, mut pacing_time) = (false, None);
         if let Some(queued_at) = find_funding_queue_time(channel) {
-            let delay = admission.get_funding_delay(channel.peer_address);
+            // A channel without an open payment is unlikely to get one during this round trip.
+            let is_idle = channel.own_state().iter_open_locks().next().is_none();
+            let delay = if is_idle {
+                Duration::ZERO
+            } else {
+                admission.get_funding_delay(channel.peer_address)
+            };
             (are_adds_due, pacing_time) =
                 (now - queued_at >= delay, (!delay.is_zero()).then_some(now));
         }
