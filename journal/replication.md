@@ -143,3 +143,10 @@ from the destination has arrived yet.
 
 A scan now reads 8 bytes of a replica that cannot spread, not 88. That was the largest item of the simulator's profile at 11%, and the rest is flat: 31 million
 frames in 2,400 s, each a few cache misses. Halving the simulator's time needs fewer frames, which is the opposite of what the payments need.
+
+## The budget began to bind
+
+Onions made locks larger, and replicas beyond a neighbor's quota get only part of the budget. Remote payments on time in the first 1,500 s of another generator's
+`patchy`, with reservations off: 70.2% in cdf1f41, and then 65.5%. Without the quota they were 68.5%, and with 60 MB an hour 70.2%, for 7% more bytes. Knowing every key,
+ignoring congestion, or not charging for silent kiosks each gained under a point. The default rose from 10 to 24 MB. That leaves the shares of `burst` and `outage` within a point,
+adds 12% to the bytes of `outage`, and 23% in `port-halder` with three jamming phones.

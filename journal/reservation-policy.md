@@ -141,3 +141,15 @@ The limit on live channels more than halves the vouchers of the first hours, and
 
 Over a quarter of the funding locks are refused for a relay's shares or funds. Shares of 95% per channel and 60% per funder gave 58.2% and 2.0 locks, against 56.5% and 2.6 in the same build.
 They were not adopted: they leave payments a twentieth of a channel.
+
+## Only a busy channel holds a funding lock back
+
+Those rules cost `patchy` its vouchers, although its channels are mostly idle. With the larger budget for replicas, one run each:
+
+| funding locks wait and are limited | `patchy`: counter, remote on time | `scattered`: committed, saved |
+| --- | --- | --- |
+| never, in cdf1f41 | 24.1%, 79.1% | 60.4%, 50.9% |
+| on every carried channel | 21.0%, 82.4% | 69.3%, 60.6% |
+| the same, with a wait of at most 30 s | 21.8%, 80.4% | 68.5%, 59.4% |
+| never | 24.7%, 80.0% | not run |
+| **while the channel has an open payment (kept)** | 25.0%, 80.0% | 67.9%, 59.4% |
