@@ -38,7 +38,7 @@ that is out of reach, and most remote payments' deadlines lie after the end of t
 
 We expected the baseline to lock more funds here too. It locks less at the peak, because it signs fewer
 locks. But it finishes 2 payments with them instead of 749, and 27% of its locks are still open at the end,
-against 7%. [custody.md](../docs/custody.md) covers the full-size town.
+against 7%. [custody.md](custody.md) covers the full-size town.
 
 ## Decision
 

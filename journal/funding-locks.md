@@ -14,7 +14,7 @@ states of format version 1 also had to stay valid.
 | A binary Patricia trie over the indices, with shared nodes | Chosen. About 13 hashes per change at 5,000 locks, computed once per list. Comparing two versions skips shared nodes, and that one difference drives the store writes and every index. |
 
 No crate was tried: the trie needs pruned subtrees and sums in its nodes, which general persistent maps do not expose.
-The figures are in [the manual](../docs/virtual-channels.md#cost-at-a-relay): 5,000 locks add at most 5 bytes to an update,
+By `cargo run --release -p meshpay-conformance --example channel_benchmark`, 5,000 locks add at most 5 bytes to an update,
 no measurable time to an ordinary payment, and about 15 µs to a redeem.
 
 **Staying at version 1.** Two choices make a state without funding locks encode exactly as before, so there is no second

@@ -10,7 +10,7 @@ reviewed the project.
 
 ## Design of the audit
 
-[promises.md](../docs/promises.md#black-box-audit) lists its faults, checks and figures.
+[promises.md](../docs/promises.md#how-they-are-tested) lists its faults and checks.
 
 | Choice | Alternative | Reason |
 | --- | --- | --- |

@@ -63,3 +63,5 @@ And on the small `scattered`, where larger messages use up the carriers' budgets
 | remote payments on time | 58.2, 40.5% | 54.2, 37.7% |
 | median of all payments | 1,988, 2,595 s | 2,060, 2,625 s |
 | payment bytes per channel hop | 1,535, 1,787 | 1,924, 2,249 |
+
+Release 0.2.0 fails the [privacy test](../docs/threat-model.md#the-test) with 13 kinds of leak.

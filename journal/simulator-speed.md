@@ -4,7 +4,7 @@
 
 The target is one peak hour of `port-halder` in 2 minutes, with real cryptography and results that do not
 depend on the thread count. It is missed: the current figures are in
-[docs/simulator.md](../docs/simulator.md#speed). Unless a row says otherwise, the numbers below are CPU
+[docs/performance.md](../docs/performance.md). Unless a row says otherwise, the numbers below are CPU
 times on a 32-core AMD EPYC VM that other work kept busy, so differences under about 5% mean nothing.
 
 ## Where the time goes
