@@ -1,12 +1,13 @@
 //! Faults that must stop no payment, applied to an otherwise healthy network before the load.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshpay_protocol::NodeKey;
 use meshpay_runtime::Config;
 use meshpay_runtime::model::{ChannelPhase, PayRequest, ReservationPhase, Wait};
 use rustix::process::Signal;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::clients::{create_invoice, pay_order};
 use crate::faults::{EPOCH_OFFSET_S, WEEK_S, correct_clock};
@@ -16,6 +17,7 @@ use crate::record::Order;
 use crate::reservations::{close_reservations, list_reservations, open_reservation};
 
 const AMOUNT_CENTS: u64 = 20;
+const MAX_SETUP_COUNT: usize = 30;
 
 /// Phones that share a link but no channel.
 const CUSTOMER: usize = 4;
@@ -97,28 +99,45 @@ async fn is_unlocked(network: &Network, node: usize, peer_keys: &[NodeKey]) -> b
     })
 }
 
+/// Returns the invoice and the call of a payment whose last lock is signed, with its payee paused.
+/// A relay that has noticed the pause rightly signs nothing, and the payment is then made anew.
+async fn lock_toward_paused_payee(network: &Arc<Network>) -> (Option<usize>, JoinHandle<usize>) {
+    let (payee, relay) = (&network.nodes[VENDOR], list_peers(VENDOR)[0]);
+    let payee_key = payee.client.get_info().await.unwrap().key;
+    let has_last_lock = || async {
+        let channels = network.nodes[relay].client.list_channels().await.unwrap_or_default();
+        channels.iter().any(|channel| channel.peer_key == payee_key && !channel.locks.is_empty())
+    };
+    for _ in 0..MAX_SETUP_COUNT {
+        expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+        network.expect_progress("the relay is idle", || is_unlocked(network, relay, &[])).await;
+        let invoice_index = create_till_invoice(network, VENDOR).await;
+        let mut order = build_order(network, [CUSTOMER, VENDOR], invoice_index);
+        (order.must_succeed, order.request.timeout_ms) = (false, Some(6_000));
+        order.request.skips_reservations = true;
+        // A frame in flight would show the pause to the relay.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        payee.service.stop().await;
+        let shared_network = network.clone();
+        let call =
+            tokio::spawn(async move { pay_order(&shared_network, order, false, TIMEOUT).await });
+        let is_decided = || async { has_last_lock().await || call.is_finished() };
+        network.expect_progress("the relay has signed or refused the last lock", is_decided).await;
+        if has_last_lock().await {
+            return (invoice_index, call);
+        }
+        payee.service.send_signal(Signal::CONT);
+    }
+    panic!("the relay signed the last lock of none of {MAX_SETUP_COUNT} payments");
+}
+
 /// Kills a payer between its lock and its secret. While it stays away, every hop but its own must
 /// come free, and another customer must be able to pay the same invoice.
 async fn abandon_payment(network: &Arc<Network>) {
     let (payer, payee) = (&network.nodes[CUSTOMER], &network.nodes[VENDOR]);
     restart_with_config(network, CUSTOMER, |config| config.grace_period_s = Some(1)).await;
-    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
     let payer_keys = [payer.client.get_info().await.unwrap().key];
-    let relay = list_peers(VENDOR)[0];
-    network.expect_progress("the relay is idle", || is_unlocked(network, relay, &[])).await;
-
-    let invoice_index = create_till_invoice(network, VENDOR).await;
-    let mut order = build_order(network, [CUSTOMER, VENDOR], invoice_index);
-    (order.must_succeed, order.request.timeout_ms) = (false, Some(6_000));
-    let payee_key = payee.client.get_info().await.unwrap().key;
-    payee.service.stop().await;
-    let shared_network = network.clone();
-    let call = tokio::spawn(async move { pay_order(&shared_network, order, false, TIMEOUT).await });
-    let has_last_lock = || async {
-        let channels = network.nodes[relay].client.list_channels().await.unwrap_or_default();
-        channels.iter().any(|channel| channel.peer_key == payee_key && !channel.locks.is_empty())
-    };
-    network.expect_progress("the relay has signed the last lock", has_last_lock).await;
+    let (invoice_index, call) = lock_toward_paused_payee(network).await;
     network.kill_service(&payer.service);
     payee.service.send_signal(Signal::CONT);
     for node in (0..NODE_COUNT).rev().filter(|&node| node != CUSTOMER) {
