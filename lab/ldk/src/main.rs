@@ -1,4 +1,4 @@
-//! Measures LDK beside meshpay. `docs/benchmarks.md` describes the method.
+//! Measures LDK beside meshpay. `docs/performance.md` describes the method.
 
 mod capacity;
 mod chart;

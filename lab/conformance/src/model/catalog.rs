@@ -1,4 +1,4 @@
-//! The models. `docs/promises.md` lists their state counts.
+//! The models.
 
 use meshpay_protocol::state::Operation;
 

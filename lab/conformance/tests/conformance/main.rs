@@ -1,4 +1,4 @@
-//! The regression cases X1 to X43, dishonest peers, the model checks and the fuzz targets.
+//! The regression cases, dishonest peers, the model checks and the fuzz targets.
 
 mod channel;
 mod clock;
