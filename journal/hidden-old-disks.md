@@ -52,3 +52,8 @@ The fault search's clients now repeat saved payments after a restart, some witho
 and its only peer had both been wiped, and resumed at the opening state. That is exactly a new wallet with a new request, which promise 4 obliges to answer without
 the payee. So those repeats are sent only in the seven of eight seeds that stay within the guarantee. The other seeds keep the marked repeats, and the checker is unchanged.
 Asking the payee until the deadline would narrow the case, at the price of slow failures. It was not tried.
+
+## The drill of the vanished payer
+
+It pauses the payee, so that the payer can be killed between lock and secret. In two of three seeds the relay now noticed the pause, probably by frames of the
+preceding payment, and rightly signed nothing; the drill then timed out. It now lets the link fall idle for 3 s first, and repeats its set-up only after exactly that refusal.

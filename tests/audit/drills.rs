@@ -17,7 +17,7 @@ use crate::record::Order;
 use crate::reservations::{close_reservations, list_reservations, open_reservation};
 
 const AMOUNT_CENTS: u64 = 20;
-const MAX_SETUP_COUNT: usize = 30;
+const MAX_SETUP_COUNT: usize = 10;
 
 /// Phones that share a link but no channel.
 const CUSTOMER: usize = 4;
@@ -126,6 +126,16 @@ async fn lock_toward_paused_payee(network: &Arc<Network>) -> (Option<usize>, Joi
         if has_last_lock().await {
             return (invoice_index, call);
         }
+        let index = call.await.unwrap();
+        let failure =
+            network.lock_record().orders[index].iter_answers().find_map(|it| it.failure.clone());
+        let failure = failure.expect("a payment to a paused payee fails");
+        assert!(
+            failure.message.starts_with("No answer from the payee reached relay"),
+            "{failure:?}"
+        );
+        assert_eq!(failure.locked_cents, Some(0));
+        println!("the relay noticed the pause; repeating the set-up");
         payee.service.send_signal(Signal::CONT);
     }
     panic!("the relay signed the last lock of none of {MAX_SETUP_COUNT} payments");
