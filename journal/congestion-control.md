@@ -81,3 +81,9 @@ No one mechanism is the cause. These remedies were tried:
 | no bulk frame on any link for 50 ms after a lock's frame arrives | | `lossy` 86.2 alone, and 85.1 with the last two rows |
 
 Not built: replacing a queued message at a relay. Repeats were 3% of the new locks under this load, and a relay would need the topic.
+
+## Seen only in the release's measurements
+
+- The rebooted kiosk with 4,000 channels relayed 9 and 14 of 20 payments in its first two 10 s on an earlier build. At 748c280, seed 201, it relays 7 to 13 for at least 90 s,
+  against 15 to 19 without a reboot. The cause is not known.
+- On real processes, a power loss of a quarter of the nodes within the burst left the counter at 13, 22, 39, 60 and 52% in the following minutes. That case was never simulated.
