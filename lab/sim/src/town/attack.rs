@@ -13,18 +13,20 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
 use meshpay_ledger::provision::derive_node_seed;
-use meshpay_mesh::Mesh;
-use meshpay_mesh::interception::{PublicIdentity, Received};
+use meshpay_mesh::interception::{Endpoint, LinkMessage, Packet, PublicIdentity, Received};
+use meshpay_mesh::{Mesh, Priority};
 use meshpay_node::api::Request;
 use meshpay_protocol::Identity;
 use meshpay_scenario::{Attack, FaultKind, NodeId, Scenario};
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::Town;
 
 /// How many of the busiest payees an attacker knows.
 const TARGET_COUNT: usize = 8;
+const PACKET_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What a dishonest device knows of another node: everything that is public.
 #[derive(Clone)]
@@ -52,6 +54,32 @@ struct Device<'a> {
     random: &'a mut Xoshiro256PlusPlus,
     /// Requests for the device's own node. Their replies are discarded.
     requests: &'a mut Vec<Request>,
+}
+
+impl Device<'_> {
+    fn build_packet(&self, priority: Priority, destination: Endpoint, payload: Vec<u8>) -> Packet {
+        let source = self.mesh.get_own_endpoint();
+        Packet::new(priority, source, destination, self.now + PACKET_LIFETIME, payload)
+    }
+
+    fn broadcast_packet(&mut self, packet: &Packet) {
+        for link in self.mesh.list_radio_links() {
+            self.mesh.inject_packet(self.now, link, packet.clone());
+        }
+    }
+
+    fn broadcast_message(&mut self, message: &LinkMessage) {
+        for link in self.mesh.list_radio_links() {
+            self.mesh.inject_message(link, message);
+        }
+    }
+
+    /// A random other kiosk, or the device itself in a town without one.
+    fn select_kiosk(&mut self) -> Endpoint {
+        let Knowledge { kiosks, own, .. } = self.knowledge;
+        let address = kiosks.choose(self.random).unwrap_or(own).address;
+        Endpoint::new(address, Some(address.into()))
+    }
 }
 
 trait Behavior: Send {

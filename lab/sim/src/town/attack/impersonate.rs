@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use meshpay_base::LinkId;
-use meshpay_mesh::Priority;
+use meshpay_base::{Address, LinkId};
 use meshpay_mesh::interception::{
-    Binding, Endpoint, LinkMessage, Packet, Query, QueryId, Received, Registration,
+    Binding, Commitment, Endpoint, LinkMessage, Packet, Query, QueryId, Received, Registration,
+    ReplicaTag,
 };
+use meshpay_mesh::{Priority, Spread};
 use rand::RngExt;
 
 use super::{Behavior, Device, Target};
+
+const REPLICA_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(super) struct Impersonator {
     victim: Target,
@@ -51,7 +54,8 @@ impl Behavior for Impersonator {
     }
 }
 
-/// Says in a registration, a search and the source field of packets that `victim` is at this device.
+/// Says in a registration, a search and the source field of packets and replicas that
+/// `victim` is at this device.
 pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
     let kiosk = device.mesh.get_own_endpoint().kiosk.unwrap_or(device.knowledge.own.address.into());
     let binding = Binding {
@@ -62,22 +66,21 @@ pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
     let query = Query::new(
         QueryId(device.random.random()),
         victim.address,
-        meshpay_base::Address(device.random.random()),
+        Address(device.random.random()),
         16,
     );
-    for link in device.mesh.list_radio_links() {
-        device.mesh.inject_message(link, &LinkMessage::Register(registration, Vec::new()));
-        device.mesh.inject_message(link, &LinkMessage::Query(query));
-    }
-    let (source, expires_at) =
-        (Endpoint::new(victim.address, Some(kiosk)), device.now + Duration::from_secs(10));
+    device.broadcast_message(&LinkMessage::Register(registration, Vec::new()));
+    device.broadcast_message(&LinkMessage::Query(query));
+    let source = Endpoint::new(victim.address, Some(kiosk));
+    let mut packet = Packet { source, ..device.build_packet(Priority::Lock, source, vec![0]) };
     for _ in 0..device.knowledge.kiosks.len().min(16) {
-        let kiosks = &device.knowledge.kiosks;
-        let address = kiosks[device.random.random_range(0..kiosks.len())].address;
-        let destination = Endpoint::new(address, Some(address.into()));
-        device.mesh.route_forged_packet(
-            device.now,
-            Packet::new(Priority::Lock, source, destination, expires_at, vec![0]),
-        );
+        packet.destination = device.select_kiosk();
+        device.mesh.route_forged_packet(device.now, packet.clone());
     }
+    // Each carrier of a replica records where its source is.
+    packet.destination = Endpoint::new(Address(device.random.random()), None);
+    packet.commitment = Some(Commitment(device.random.random()));
+    (packet.spread, packet.replica) = (Spread::Epidemic, Some(ReplicaTag::INITIAL));
+    packet.expires_at = device.now + REPLICA_LIFETIME;
+    device.broadcast_packet(&packet);
 }
