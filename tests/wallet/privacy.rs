@@ -18,7 +18,7 @@ use meshpay_protocol::codec::encode;
 use meshpay_protocol::onion::Layer;
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{
-    Amount, ChannelId, Hop, Identity, Receipt, ReleaseReason, Terms, hash_receipt,
+    Amount, ChannelId, Hop, Identity, Receipt, ReleaseReason, RoutedLock, Terms, hash_receipt,
 };
 use tempfile::TempDir;
 

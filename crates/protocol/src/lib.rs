@@ -50,7 +50,7 @@ pub use records::{
 pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
-pub use route::{ReleaseReason, Route};
+pub use route::{ReleaseReason, Route, RoutedLock};
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
 pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, TermsBlinding,

@@ -8,9 +8,8 @@ use meshpay_base::{Address, Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
-use crate::keys::Identity;
 use crate::limits::{CLAIM_PERIOD, GRACE_PERIOD_RANGE, MAX_PAYLOAD_BYTES, MAX_TIMEOUT};
-use crate::route::{Reports, Route};
+use crate::route::{Route, RoutedLock};
 use crate::terms::Condition;
 
 define_bytes! {
@@ -73,37 +72,20 @@ impl Default for LockDetails {
     }
 }
 
+impl RoutedLock for Lock {
+    type Condition = Condition;
+
+    fn as_parts(&self) -> (&Route, &Condition) {
+        (&self.route, &self.condition)
+    }
+
+    fn to_rerouted(&self, route: Route, fee: Amount) -> Self {
+        let (amount, payload) = (self.amount.saturating_sub(fee), self.payload.clone());
+        Self { amount, route, payload, ..*self }
+    }
+}
+
 impl Lock {
-    /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
-    pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
-        self.route.get_next_hop(receiver, &self.condition)
-    }
-
-    /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
-    pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
-        self.route.get_reference(offerer)
-    }
-
-    pub(crate) fn as_reports(&self) -> Reports<'_, Condition> {
-        Reports(&self.route, &self.condition)
-    }
-
-    /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
-    pub fn to_forward(
-        &self,
-        relay: &Identity,
-        reference: Option<LockReference>,
-    ) -> Option<(Hop, Self)> {
-        let (hop, route) = self.route.to_forward(relay, &self.condition, reference)?;
-        let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
-        Some((hop, Self { amount, route, payload, ..*self }))
-    }
-
-    /// The channel on which `offerer` received this lock; `None` if the lock is its own.
-    pub(crate) fn get_source(&self, offerer: &Identity) -> Option<ChannelId> {
-        self.get_reference(offerer).map(|reference| reference.channel)
-    }
-
     /// Whether the amount, the route and the payload are within their limits.
     pub fn is_well_formed(&self) -> bool {
         self.amount > Amount::ZERO

@@ -1,16 +1,18 @@
-//! The place of a lock of either kind in its route: where its receiver forwards it, and from which
+//! The position of a lock of either kind in its route: where its receiver forwards it, and from which
 //! lock its offerer made it (P1). Each can be read only with that node's identity key, and needs no disk.
 
 mod encoding;
 mod report;
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use meshpay_base::Address;
 pub use report::ReleaseReason;
-pub(crate) use report::Reports;
+use report::Reports;
 use serde::{Deserialize, Serialize};
 
+use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
 use crate::funding::FundingCondition;
 use crate::keys::{Identity, NodeKey, SharedSecret};
@@ -63,26 +65,32 @@ pub struct SealedRoute {
     onion: Onion,
     reference: ReferenceBytes,
     #[serde(skip)]
-    receiver_cache: ReaderCache<Option<(SharedSecret, Option<Hop>)>>,
+    receiver_cache: ReaderCache<Step>,
     #[serde(skip)]
     offerer_cache: ReaderCache<Option<LockReference>>,
+}
+
+/// What the receiver of a lock reads in its onion.
+#[derive(Clone, Debug, Default)]
+struct Step {
+    /// `None` if the onion's key is invalid.
+    secret: Option<SharedSecret>,
+    /// `None` unless the onion was made for `secret`.
+    layer: Option<Layer>,
 }
 
 /// What the first reader has decrypted. It is no part of the value, and a clone starts empty.
 #[derive(Debug, Default)]
 struct ReaderCache<T>(OnceLock<(Address, T)>);
 
-impl<T: Copy> ReaderCache<T> {
-    fn get(&self, reader: &Identity) -> Option<T> {
-        self.0.get().filter(|(address, _)| *address == reader.address()).map(|(_, value)| *value)
+impl<T: Clone> ReaderCache<T> {
+    fn get(&self, reader: &Identity) -> Option<&T> {
+        self.0.get().filter(|(address, _)| *address == reader.address()).map(|(_, value)| value)
     }
 
-    fn get_or_compute(&self, reader: &Identity, compute: impl FnOnce() -> T) -> T {
-        self.get(reader).unwrap_or_else(|| {
-            let value = compute();
-            self.0.get_or_init(|| (reader.address(), value));
-            value
-        })
+    fn get_or_compute(&self, reader: &Identity, compute: impl Fn() -> T) -> Cow<'_, T> {
+        self.0.get_or_init(|| (reader.address(), compute()));
+        self.get(reader).map_or_else(|| Cow::Owned(compute()), Cow::Borrowed)
     }
 }
 
@@ -105,18 +113,10 @@ impl<T> std::hash::Hash for ReaderCache<T> {
 }
 
 impl SealedRoute {
-    /// The secret of `receiver`, and its next hop. `None` if the onion's key is invalid.
-    fn read_step(
-        &self,
-        receiver: &Identity,
-        condition: &impl OnionContext,
-    ) -> Option<(SharedSecret, Option<Hop>)> {
+    fn read_step(&self, receiver: &Identity, condition: &impl OnionContext) -> Cow<'_, Step> {
         self.receiver_cache.get_or_compute(receiver, || {
-            let secret = condition.derive_secret(receiver)?;
-            match self.onion.open_layer(&secret) {
-                Some(Layer::Forward(hop, _)) => Some((secret, Some(hop))),
-                _ => Some((secret, None)),
-            }
+            let secret = condition.derive_secret(receiver);
+            Step { secret, layer: secret.and_then(|secret| self.onion.open_layer(&secret)) }
         })
     }
 
@@ -127,13 +127,9 @@ impl SealedRoute {
         condition: &impl OnionContext,
     ) -> Option<SharedSecret> {
         match self.receiver_cache.get(node) {
-            Some(step) => step.map(|(secret, _)| secret),
+            Some(step) => step.secret,
             None => condition.derive_secret(node),
         }
-    }
-
-    fn open_layer(&self, receiver: &Identity, condition: &impl OnionContext) -> Option<Layer> {
-        self.onion.open_layer(&self.read_step(receiver, condition)?.0)
     }
 }
 
@@ -171,23 +167,12 @@ impl Route {
     pub(crate) fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
         match self {
             Self::Clear { reference, .. } => *reference,
-            Self::Sealed(sealed) => sealed.offerer_cache.get_or_compute(offerer, || {
+            Self::Sealed(sealed) => *sealed.offerer_cache.get_or_compute(offerer, || {
                 let bytes = mask_reference(offerer, &sealed.onion, sealed.reference);
                 let (channel, number) = bytes.split_first_chunk()?;
                 let number = number.iter().rev().fold(0, |sum, byte| sum << 8 | u64::from(*byte));
                 Some(LockReference { channel: ChannelId(*channel), index: number.checked_sub(1)? })
             }),
-        }
-    }
-
-    pub(crate) fn get_next_hop(
-        &self,
-        receiver: &Identity,
-        condition: &impl OnionContext,
-    ) -> Option<Hop> {
-        match self {
-            Self::Clear { hops, .. } => hops.first().copied(),
-            Self::Sealed(sealed) => sealed.read_step(receiver, condition)?.1,
         }
     }
 
@@ -198,19 +183,66 @@ impl Route {
         condition: &impl OnionContext,
     ) -> Option<(NodeKey, Blinding)> {
         let Self::Sealed(sealed) = self else { return None };
-        let Layer::Final(blinding) = sealed.open_layer(receiver, condition)? else { return None };
+        let Some(Layer::Final(blinding)) = sealed.read_step(receiver, condition).layer else {
+            return None;
+        };
         Some((blinding.unblind_key(End::Payer, &condition.get_onion_key())?, blinding))
     }
+}
 
-    /// The next hop of `relay`, and the route of the lock that it makes from this one at `reference`.
-    pub(crate) fn to_forward(
+/// A lock of either kind, as the nodes on its route read it.
+pub trait RoutedLock: Sized {
+    type Condition: OnionContext;
+
+    /// The route, and the condition for which its onion was built.
+    fn as_parts(&self) -> (&Route, &Self::Condition);
+
+    /// This lock with `route`, and its amount less `fee`.
+    fn to_rerouted(&self, route: Route, fee: Amount) -> Self;
+
+    /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
+    fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
+        match self.as_parts() {
+            (Route::Clear { hops, .. }, _) => hops.first().copied(),
+            (Route::Sealed(sealed), condition) => match sealed.read_step(receiver, condition).layer
+            {
+                Some(Layer::Forward(hop, _)) => Some(hop),
+                _ => None,
+            },
+        }
+    }
+
+    /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
+    fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
+        self.as_parts().0.get_reference(offerer)
+    }
+
+    /// The channel on which `offerer` received this lock. `None` if the lock is its own.
+    fn get_source(&self, offerer: &Identity) -> Option<ChannelId> {
+        self.get_reference(offerer).map(|reference| reference.channel)
+    }
+
+    /// Whether `offerer` is the first node of the route.
+    fn is_own(&self, offerer: &Identity) -> bool {
+        self.get_reference(offerer).is_none()
+    }
+
+    /// The writer and reader of this lock's release reports.
+    fn as_reports(&self) -> Reports<'_, Self::Condition> {
+        let (route, condition) = self.as_parts();
+        Reports(route, condition)
+    }
+
+    /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
+    fn to_forward(
         &self,
         relay: &Identity,
-        condition: &impl OnionContext,
         reference: Option<LockReference>,
     ) -> Option<(Hop, Self)> {
-        let Self::Sealed(sealed) = self else { return None };
-        let Layer::Forward(hop, onion) = sealed.open_layer(relay, condition)? else { return None };
-        Some((hop, Self::seal(relay, onion, reference)))
+        let (Route::Sealed(sealed), condition) = self.as_parts() else { return None };
+        let Layer::Forward(hop, onion) = sealed.read_step(relay, condition).layer.clone()? else {
+            return None;
+        };
+        Some((hop, self.to_rerouted(Route::seal(relay, onion, reference), hop.fee)))
     }
 }

@@ -13,6 +13,7 @@ use meshpay_base::Timestamp;
 use super::{Channel, CloseIntent, Resolution};
 use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission};
 use crate::limits::{DISPUTE_WINDOW, OFF_LEDGER_MARGIN};
+use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
 
 const DIRECT_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -180,7 +181,7 @@ impl Channel {
             self.get_funding_set(self.replica.side).iter().filter(|(_, it)| !it.is_ended);
         let outgoing =
             outgoing.map(|(_, entry)| &entry.lock).chain(self.iter_uncommitted_funding_locks());
-        let outgoing = outgoing.map(|lock| (lock, lock.get_reference(&self.identity).is_none()));
+        let outgoing = outgoing.map(|lock| (lock, lock.is_own(&self.identity)));
         let incoming = incoming
             .map(|(_, entry)| (&entry.lock, entry.lock.get_next_hop(&self.identity).is_some()));
         let funding = incoming.chain(outgoing).map(|(lock, can_wait)| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::funding::FundingEntry;
 use crate::keys::Identity;
 use crate::lock::Lock;
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::{ChannelState, Operation, Side};
 use crate::terms::Proof;
 
@@ -40,7 +40,7 @@ impl FundingEvent {
     pub fn is_relayed(&self, identity: &Identity) -> bool {
         let lock = &self.entry.lock;
         if self.is_outgoing {
-            lock.get_reference(identity).is_some()
+            !lock.is_own(identity)
         } else {
             lock.get_next_hop(identity).is_some()
         }

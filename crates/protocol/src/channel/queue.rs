@@ -9,6 +9,7 @@ use super::{Channel, Resolution};
 use crate::amount::Amount;
 use crate::limits::MAX_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::route::RoutedLock;
 use crate::state::{BootNonce, Operation, OperationList};
 
 impl Channel {

@@ -30,6 +30,7 @@ use crate::message::{
     VoucherOffer,
 };
 use crate::reservation::{ReservationId, ReservationKey, ReservationPhase, ReservationView};
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 

@@ -35,7 +35,7 @@ use crate::records::Path;
 use crate::reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::store::StoreError;
 
 /// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait
@@ -147,12 +147,7 @@ impl Reservation {
     fn find_lock<'a>(&'a self, channels: &'a ChannelSet) -> Option<&'a FundingEntry> {
         let mut locks = channels.iter_funding_locks(&self.condition);
         let own = locks.find(|known| {
-            known.is_outgoing
-                && known
-                    .entry
-                    .lock
-                    .get_reference(&channels[known.location.channel].identity)
-                    .is_none()
+            known.is_outgoing && known.entry.lock.is_own(&channels[known.location.channel].identity)
         });
         own.map(|known| known.entry)
     }
@@ -161,9 +156,9 @@ impl Reservation {
     fn is_lock_absent(&self, channels: &ChannelSet) -> bool {
         let first_hop = self.path.nodes[0];
         let is_uncommitted = channels.iter_with(first_hop).any(|channel| {
-            channel.iter_uncommitted_funding_locks().any(|lock| {
-                lock.condition == *self.condition && lock.get_reference(&channel.identity).is_none()
-            })
+            channel
+                .iter_uncommitted_funding_locks()
+                .any(|lock| lock.condition == *self.condition && lock.is_own(&channel.identity))
         });
         !is_uncommitted && matches!(channels.classify_absence(first_hop), Absence::Proven)
     }

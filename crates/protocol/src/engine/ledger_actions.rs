@@ -13,6 +13,7 @@ use crate::funding::{FundingClaim, FundingLock};
 use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
 use crate::limits::{MAX_VISIT_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
+use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
 use crate::terms::Proof;
 

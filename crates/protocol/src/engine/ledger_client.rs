@@ -20,6 +20,7 @@ use crate::ledger::{
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
+use crate::route::RoutedLock;
 use crate::state::Side;
 use crate::store::StoreError;
 

@@ -25,6 +25,7 @@ use crate::keys::NodeKey;
 use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
 use crate::message::{Message, PartSet, hash_accept};
 use crate::records::HistoryState;
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
 

@@ -24,6 +24,7 @@ use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
+use crate::route::RoutedLock;
 use crate::terms::Condition;
 
 /// The relay stores nothing of a forwarded lock: the two channels' states hold all of it.

@@ -14,7 +14,7 @@ use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::records::Activity;
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::store::StoreError;
 
 /// The components that offer and resolve locks. The ends of a virtual channel pay and are paid

@@ -14,7 +14,7 @@ use crate::funding::FundingEntry;
 use crate::lock::{Lock, ReleaseCause};
 use crate::message::VoucherOffer;
 use crate::records::Path;
-use crate::route::Route;
+use crate::route::{Route, RoutedLock};
 use crate::state::Side;
 use crate::terms::{PaymentId, SecretHash};
 

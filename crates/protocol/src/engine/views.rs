@@ -14,6 +14,7 @@ use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::records::{Payment, PaymentStatus};
+use crate::route::RoutedLock;
 use crate::state::ChannelState;
 use crate::store::Store;
 use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
@@ -37,7 +38,7 @@ impl Engine {
     /// What the unresolved first-hop locks of `payment` hold, fees included.
     pub fn sum_locked_funds(&self, payment: &Payment) -> Amount {
         let is_of_payment = |lock: &Lock| {
-            lock.get_reference(&self.services.identity).is_none()
+            lock.is_own(&self.services.identity)
                 && (lock.open_own_terms(&self.services.identity))
                     .is_some_and(|terms| terms.payment_id == payment.order.id)
         };
@@ -83,7 +84,7 @@ impl Engine {
             Some(is_part || receipt.terms.hash == terms.hash)
         };
         let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
-        let own = locks.filter(|lock| lock.get_reference(&self.services.identity).is_none());
+        let own = locks.filter(|lock| lock.is_own(&self.services.identity));
         own.filter(|lock| is_spent(lock) == Some(true)).map(|lock| lock.amount).sum()
     }
 
@@ -133,7 +134,7 @@ impl Engine {
     pub fn sum_unsigned_reservations(&self) -> Amount {
         let queued = self.channels.iter().flat_map(|channel| &channel.funding_queue.locks);
         queued
-            .filter(|(lock, _)| lock.get_reference(&self.services.identity).is_none())
+            .filter(|(lock, _)| lock.is_own(&self.services.identity))
             .map(|(lock, _)| lock.amount)
             .sum()
     }

@@ -19,8 +19,7 @@ use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::keys::{Identity, NodeKey};
 use crate::limits::{CLAIM_PERIOD, MAX_PAYLOAD_BYTES};
-use crate::lock::{Hop, LockReference};
-use crate::route::{Reports, Route};
+use crate::route::{Route, RoutedLock};
 
 define_bytes! {
     /// The random value in a [`FundingCondition`]. Anyone can copy it into another condition, so
@@ -77,32 +76,20 @@ pub struct FundingLock {
     pub payload: Vec<u8>,
 }
 
+impl RoutedLock for FundingLock {
+    type Condition = FundingCondition;
+
+    fn as_parts(&self) -> (&Route, &FundingCondition) {
+        (&self.route, &self.condition)
+    }
+
+    fn to_rerouted(&self, route: Route, fee: Amount) -> Self {
+        let (amount, payload) = (self.amount.saturating_sub(fee), self.payload.clone());
+        Self { amount, route, payload, ..*self }
+    }
+}
+
 impl FundingLock {
-    /// The hop to which `receiver` forwards the lock. `None` if it is the last node, or cannot read the route.
-    pub fn get_next_hop(&self, receiver: &Identity) -> Option<Hop> {
-        self.route.get_next_hop(receiver, &self.condition)
-    }
-
-    /// The incoming lock from which `offerer` made this one. `None` if the lock is its own.
-    pub fn get_reference(&self, offerer: &Identity) -> Option<LockReference> {
-        self.route.get_reference(offerer)
-    }
-
-    pub(crate) fn as_reports(&self) -> Reports<'_, FundingCondition> {
-        Reports(&self.route, &self.condition)
-    }
-
-    /// The next hop of `relay`, and the lock that it offers there for this one at `reference` (P3).
-    pub fn to_forward(
-        &self,
-        relay: &Identity,
-        reference: Option<LockReference>,
-    ) -> Option<(Hop, Self)> {
-        let (hop, route) = self.route.to_forward(relay, &self.condition, reference)?;
-        let (amount, payload) = (self.amount.saturating_sub(hop.fee), self.payload.clone());
-        Some((hop, Self { amount, route, payload, ..*self }))
-    }
-
     /// Whether the amount, the capacity, the route and the payload are within their limits.
     pub fn is_well_formed(&self) -> bool {
         let is_in_range = |amount| amount > Amount::ZERO && amount <= Amount::MAX;

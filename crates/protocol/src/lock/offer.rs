@@ -159,6 +159,7 @@ mod tests {
 
     use super::*;
     use crate::lock::{ChannelId, LockReference, ReleaseCause};
+    use crate::route::RoutedLock;
     use crate::terms::{Proof, Receipt, Secret};
 
     const SECRET: Secret = Secret([9; 20]);

@@ -17,7 +17,7 @@ pub enum ReleaseReason {
 }
 
 /// Makes and reads the reports of one lock.
-pub(crate) struct Reports<'a, C>(pub &'a Route, pub &'a C);
+pub struct Reports<'a, C>(pub(super) &'a Route, pub(super) &'a C);
 
 impl<C: OnionContext> Reports<'_, C> {
     /// The secret of the reports of `node`. An onion with an invalid key has no reader, so any will do.
@@ -27,7 +27,7 @@ impl<C: OnionContext> Reports<'_, C> {
     }
 
     /// The report that `node` refuses the lock for `cause`. `self` is of its incoming or outgoing lock.
-    pub fn create_report(&self, node: &Identity, cause: ReleaseCause) -> ReleaseReason {
+    pub(crate) fn create_report(&self, node: &Identity, cause: ReleaseCause) -> ReleaseReason {
         let Some(secret) = self.derive_report_secret(node) else {
             return ReleaseReason::Clear { cause, hop_count: 0 };
         };

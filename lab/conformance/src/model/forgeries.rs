@@ -6,7 +6,7 @@ use meshpay_protocol::funding::OpenedCondition;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::message::{FunderRequest, PartSet};
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{Identity, Lock, Message, ReleaseCause, ReleaseReason};
+use meshpay_protocol::{Identity, Lock, Message, ReleaseCause, ReleaseReason, RoutedLock};
 
 use super::steps::{Fault, Step};
 use crate::{DAY, Forgery, NodeIndex, World};

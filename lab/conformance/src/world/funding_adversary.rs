@@ -10,7 +10,7 @@ use meshpay_protocol::message::{
     HighestClaim, VoucherCommit, VoucherDecision,
 };
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{Amount, HistoryState, Message, PaymentStatus, Receipt};
+use meshpay_protocol::{Amount, HistoryState, Message, PaymentStatus, Receipt, RoutedLock};
 
 use super::{DAY, NodeIndex, World};
 

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use meshpay_conformance::{Kind, NodeIndex, PaymentIndex, Setup, World};
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{Lock, ReleaseCause, ReleaseReason};
+use meshpay_protocol::{Lock, ReleaseCause, ReleaseReason, RoutedLock};
 
 const PAYER: NodeIndex = 0;
 const RELAY_1: NodeIndex = 1;

@@ -10,6 +10,7 @@ use crate::ledger::Consent;
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
 use crate::message::{Message, Snapshot, Update};
+use crate::route::RoutedLock;
 use crate::view::Refusal;
 
 impl ChannelSet {

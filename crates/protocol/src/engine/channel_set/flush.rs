@@ -14,6 +14,7 @@ use crate::channel::{Channel, Transmission};
 use crate::engine::{Context, Defect, Effect, Outgoing, Services, Topic};
 use crate::funding::FundingLock;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::route::RoutedLock;
 use crate::state::Operation;
 use crate::terms::Proof;
 

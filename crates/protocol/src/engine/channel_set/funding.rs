@@ -12,7 +12,7 @@ use crate::engine::{Admission, Defect, FundingLimits, Services};
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
 use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::{Operation, OperationList, Side};
 
 /// How long claims wait for an open incoming lock. One whose payee is away stays open for hours.
@@ -99,9 +99,7 @@ impl ChannelSet {
         if used_count > FUNDING_SLOT_COUNT {
             return Err(ReleaseCause::TooManyLocks);
         }
-        if let Some(source) =
-            lock.get_reference(&channel.identity).map(|reference| reference.channel)
-        {
+        if let Some(source) = lock.get_source(&channel.identity) {
             let held_count = self.funding_index.get_forwarded_count(channel.id, source);
             if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
                 return Err(ReleaseCause::TooManyLocks);
@@ -168,9 +166,8 @@ impl ChannelSet {
         if (own_kind, self[source].peer().kind) != (NodeKind::Kiosk, NodeKind::Phone) {
             return false;
         }
-        let is_from_source = |lock: &FundingLock| {
-            lock.get_reference(&channel.identity).is_some_and(|it| it.channel == source)
-        };
+        let is_from_source =
+            |lock: &FundingLock| lock.get_source(&channel.identity) == Some(source);
         let added = uncommitted.iter().filter(|lock| is_from_source(lock)).map(|lock| lock.amount);
         let locked: Amount =
             added.chain([self.funding_index.get_forwarded_amount(channel.id, source)]).sum();
@@ -184,9 +181,7 @@ impl ChannelSet {
     pub fn cancel_own_funding_lock(&mut self, peer: Address, condition: &FundingCondition) -> bool {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
         let Channel { identity, funding_queue, .. } = self.touch(id);
-        let is_own = |lock: &FundingLock| {
-            lock.get_reference(identity).is_none() && lock.condition == *condition
-        };
+        let is_own = |lock: &FundingLock| lock.is_own(identity) && lock.condition == *condition;
         funding_queue.locks.extract_if(.., |(lock, _)| is_own(lock)).count() > 0
     }
 

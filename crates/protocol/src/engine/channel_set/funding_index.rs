@@ -11,6 +11,7 @@ use crate::funding::{FundingEntry, FundingId, FundingSet};
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference};
 use crate::reservation::ReservationId;
+use crate::route::RoutedLock;
 use crate::state::Side;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

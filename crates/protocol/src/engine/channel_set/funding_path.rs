@@ -4,6 +4,7 @@ use meshpay_base::Address;
 
 use crate::Engine;
 use crate::reservation::ReservationId;
+use crate::route::RoutedLock;
 
 /// What follows this node on the path of a reservation, in one direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +33,7 @@ impl Engine {
             let lock = &entry.lock;
             if is_outgoing {
                 downstream = Some(FundingHop::Peer(peer));
-                if lock.get_reference(&channel.identity).is_none() {
+                if lock.is_own(&channel.identity) {
                     upstream = Some(FundingHop::End);
                 }
             } else {

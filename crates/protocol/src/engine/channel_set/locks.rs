@@ -9,6 +9,7 @@ use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
 use crate::engine::{Context, LockOffer, Services};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
+use crate::route::RoutedLock;
 use crate::terms::SecretHash;
 
 /// Whether a lock that this node does not see on its channels with a peer can still exist.
@@ -41,7 +42,7 @@ impl ChannelSet {
             peer,
             hash: lock.condition.hash,
             amount: lock.amount,
-            is_own: lock.get_reference(&channel.identity).is_none(),
+            is_own: lock.is_own(&channel.identity),
             time_left,
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
@@ -108,8 +109,7 @@ impl ChannelSet {
     pub fn cancel_own_lock(&mut self, peer: Address, hash: SecretHash) {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
         let Channel { identity, queued_locks, .. } = self.touch(id);
-        let is_cancelled =
-            |lock: &Lock| lock.get_reference(identity).is_none() && lock.condition.hash == hash;
+        let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.condition.hash == hash;
         queued_locks.retain(|queued| !is_cancelled(&queued.lock));
     }
 

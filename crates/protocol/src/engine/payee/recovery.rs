@@ -4,6 +4,7 @@ use super::{IncomingLock, IncomingRecord, Payee, Phase};
 use crate::channel::Resolution;
 use crate::engine::Scope;
 use crate::lock::{ChannelId, Lock, LockReference};
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 
 impl Payee {

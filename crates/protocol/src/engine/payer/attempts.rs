@@ -13,7 +13,7 @@ use crate::lock::{Lock, LockDetails, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::onion::RouteHop;
 use crate::records::{HistoryState, Path, PaymentStatus};
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 

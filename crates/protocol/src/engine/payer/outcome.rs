@@ -6,6 +6,7 @@ use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::hash_refusal;
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Proof, Receipt, SecretHash};
 
@@ -135,7 +136,7 @@ impl Payer {
         let channel = &scope.channels[id];
         let own = channel
             .iter_locks(channel.replica.side)
-            .filter(|known| known.lock.get_reference(&channel.identity).is_none());
+            .filter(|known| known.lock.is_own(&channel.identity));
         let settled: Vec<_> =
             own.filter_map(|known| Some((known.lock.clone(), known.proof?.clone()))).collect();
         for (lock, proof) in settled {
@@ -149,9 +150,7 @@ impl Payer {
 /// Whether no channel with the first hop of `committed` holds its lock, open or settled.
 fn is_first_hop_gone(scope: &Scope<'_>, committed: &CommittedLock) -> bool {
     let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
-    let is_own = |lock: &Lock| {
-        lock.get_reference(&scope.services.identity).is_none() && lock.condition.hash == hash
-    };
+    let is_own = |lock: &Lock| lock.is_own(&scope.services.identity) && lock.condition.hash == hash;
     scope.channels.get_newest(peer).is_some()
         && scope.channels.iter_with(peer).all(|channel| {
             (channel.is_resumed || channel.is_closed()) && channel.find_outgoing(is_own).is_none()

@@ -22,6 +22,7 @@ use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
 use crate::records::{HistoryState, Payment, PaymentStatus};
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 use crate::terms::PaymentId;
 
@@ -185,6 +186,6 @@ fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenanc
 /// The payments of this node of which a channel holds an open or signed lock.
 fn list_locked(scope: &Scope<'_>) -> BTreeSet<PaymentId> {
     let locks = scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
-    let own = locks.filter(|lock| lock.get_reference(&scope.services.identity).is_none());
+    let own = locks.filter(|lock| lock.is_own(&scope.services.identity));
     own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity)?.payment_id)).collect()
 }

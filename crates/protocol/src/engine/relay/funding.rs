@@ -8,7 +8,7 @@ use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
 use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause};
 use crate::records::Activity;
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 
 impl Relay {
     /// Acts on a change of a lock on `channel` that this node forwards.
