@@ -25,6 +25,10 @@ a new one. Payments per second were not measured for this change alone.
 three confirmed commits together with the only sign of them. It now overwrites the generation's page, so a commit dirties two pages, still with one sync.
 Writing it there only when an entry starts a new page was rejected: that would miss a lost write within a page.
 
+**An erased log.** Zeroing the marker and every entry left the previous generation's marker. If that generation was empty, the file looked like a crash
+between the two steps of a checkpoint, and opened without its commits. A checkpoint now gives an empty generation one entry and stores its end in redb. The first
+later commit overwrites that entry, so its presence proves that none followed. Syncing the new marker before redb's commit would also do, but changes the order that released stores rely on.
+
 **What is weaker.** If the power fails before the marker reaches the disk *and* that last commit is damaged, the store takes
 it for torn. The node then boots one commit old, which the protocol treats like any old disk.
 

@@ -29,6 +29,8 @@ const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 /// The oldest generation of the log that the database does not contain.
 const GENERATION_KEY: &str = "generation";
+/// The end offset of the last generation that the database contains. Earlier releases did not store it.
+const END_OFFSET_KEY: &str = "end_offset";
 /// Holds the branch pages of a busy kiosk. A phone's whole store is smaller.
 const CACHE_BYTES: usize = 1 << 20;
 const NOT_POISONED: &str = "a panic ends the node";
@@ -116,13 +118,12 @@ impl RedbStore {
         let backend: Arc<dyn StorageBackend> = Arc::new(backend);
         let (mut log, mut changes) = Log::open(backend.clone())?;
         let database = open_database(DatabaseRegion(backend))?;
-        let generation = match database.begin_read()?.open_table(METADATA) {
-            Ok(table) => table.get(GENERATION_KEY)?.map_or(0, |value| value.value()),
-            Err(redb::TableError::TableDoesNotExist(_)) => 0,
-            Err(error) => return Err(error.into()),
-        };
-        // A crash can separate the two steps of a checkpoint.
-        if generation == log.get_generation() + 1 {
+        let generation = read_metadata(&database, GENERATION_KEY)?;
+        // A crash can separate the two steps of a checkpoint. The entries that it moved are then still in
+        // the log, where any later commit would have overwritten the first.
+        if generation == log.get_generation() + 1
+            && log.get_end_offset() >= read_metadata(&database, END_OFFSET_KEY)?
+        {
             changes.clear();
         } else if generation != log.get_generation() {
             let cause = format!(
@@ -170,6 +171,15 @@ fn open_database(backend: impl StorageBackend) -> Result<Database, DatabaseError
         .create_with_backend(backend)?)
 }
 
+/// An absent `key` has the value 0.
+fn read_metadata(database: &Database, key: &str) -> Result<u64, DatabaseError> {
+    match database.begin_read()?.open_table(METADATA) {
+        Ok(table) => Ok(table.get(key)?.map_or(0, |value| value.value())),
+        Err(redb::TableError::TableDoesNotExist(_)) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
 fn begin_transaction(database: &Database) -> Result<redb::WriteTransaction, DatabaseError> {
     let mut transaction = database.begin_write()?;
     // With one phase, redb takes a damaged last commit for a torn one and rolls it back.
@@ -183,8 +193,12 @@ fn write_checkpoint<'a>(
     log: &mut Log,
     changes: impl Iterator<Item = (&'a Vec<u8>, &'a Option<Vec<u8>>)>,
 ) -> Result<(), DatabaseError> {
+    let end_offset = log.seal_generation()?;
     let transaction = begin_transaction(database)?;
-    transaction.open_table(METADATA)?.insert(GENERATION_KEY, log.get_generation() + 1)?;
+    let mut metadata = transaction.open_table(METADATA)?;
+    metadata.insert(GENERATION_KEY, log.get_generation() + 1)?;
+    metadata.insert(END_OFFSET_KEY, end_offset)?;
+    drop(metadata);
     let mut table = transaction.open_table(RECORDS)?;
     for (key, value) in changes {
         match value {

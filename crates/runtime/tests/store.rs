@@ -207,6 +207,27 @@ fn zeroed_or_outdated_block_of_the_log_is_reported_or_loses_nothing() {
 }
 
 #[test]
+fn any_set_of_erased_log_pages_that_includes_all_commits_is_reported() {
+    let device = Device::default();
+    // The previous generation is absent, then has a commit, and then is empty.
+    for boot_count in [1, 1, 2] {
+        (1..boot_count).for_each(|_| drop(RedbStore::open_backend(device.clone()).unwrap()));
+        let store = RedbStore::open_backend(device.clone()).unwrap();
+        store.commit(&create_batch(&[("sale", "paid")])).unwrap();
+        for pages in [&[3][..], &[1, 3], &[2, 3], &[1, 2, 3]] {
+            for filler in [0, 0xff] {
+                let mut damaged = read_bytes(&device);
+                for page in pages {
+                    damaged[page * PAGE_BYTES..][..PAGE_BYTES].fill(filler);
+                }
+                let result = RedbStore::open_backend(create_device(&damaged));
+                assert!(matches!(result, Err(DatabaseError::Corrupt(_))), "pages {pages:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn file_of_an_open_store_is_locked() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("store");

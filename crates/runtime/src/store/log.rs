@@ -37,6 +37,8 @@ pub(super) struct Log {
     generation: u64,
     /// Where the next entry goes.
     offset: usize,
+    /// The end of the last entry whose sync succeeded.
+    synced_offset: usize,
 }
 
 struct LogEntry<'a> {
@@ -89,7 +91,7 @@ impl Log {
         } else if !bytes.starts_with(&encode_file_header(salt)) {
             return Err(report_damage("the file's header is invalid"));
         }
-        let mut log = Self { backend, salt, generation: 0, offset: FIRST_OFFSET };
+        let mut log = Self { backend, salt, generation: 0, offset: FIRST_OFFSET, synced_offset: 0 };
         let changes = log.replay_entries(&bytes)?;
         Ok((log, changes))
     }
@@ -114,7 +116,8 @@ impl Log {
             }
             self.offset = entry.next_offset;
         }
-        if markers.iter().any(|marker| marker.next_offset > self.offset) {
+        self.synced_offset = markers.first().map_or(FIRST_OFFSET, |marker| marker.next_offset);
+        if self.synced_offset > self.offset {
             return Err(report_gap(self.offset));
         }
         Ok(changes)
@@ -156,6 +159,19 @@ impl Log {
         self.generation
     }
 
+    pub fn get_end_offset(&self) -> u64 {
+        self.offset as u64
+    }
+
+    /// Gives an empty generation one entry, so that it differs from an erased log. Returns the end of
+    /// the entries that are known to be durable.
+    pub fn seal_generation(&mut self) -> Result<u64, DatabaseError> {
+        if self.offset == FIRST_OFFSET {
+            self.try_append(&Changes::new())?;
+        }
+        Ok(self.synced_offset as u64)
+    }
+
     /// Makes `changes` durable. Returns `false`, and writes nothing, if they do not fit.
     pub fn try_append(&mut self, changes: &Changes) -> Result<bool, DatabaseError> {
         let body = encode(changes);
@@ -167,7 +183,7 @@ impl Log {
             return Ok(false);
         }
         self.sync_entry(self.offset, next_offset, &body)?;
-        self.offset = next_offset;
+        (self.offset, self.synced_offset) = (next_offset, next_offset);
         self.write_entry(self.get_marker_offset(), next_offset, &[])
             .map_err(convert_backend_error)?;
         Ok(true)
@@ -175,7 +191,8 @@ impl Log {
 
     /// Discards all entries. The new generation is durable before any of them is overwritten.
     pub fn start_next_generation(&mut self) -> Result<(), DatabaseError> {
-        (self.generation, self.offset) = (self.generation + 1, FIRST_OFFSET);
+        self.generation += 1;
+        (self.offset, self.synced_offset) = (FIRST_OFFSET, FIRST_OFFSET);
         self.sync_entry(self.get_marker_offset(), FIRST_OFFSET, &[])
     }
 
