@@ -17,8 +17,8 @@ pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
 pub use crate::contacts::Contact;
+pub use crate::fee_limit::get_fee_limit;
 pub use crate::funds::{Funds, PeerFunds};
-pub use crate::wallet::get_fee_limit;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
-use meshpay_mesh::PathEstimate;
-use meshpay_protocol::ReservationView;
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_mesh::{Mesh, PathEstimate};
+use meshpay_protocol::{Engine, ReservationView};
 
-use crate::node::Node;
+use crate::layers::has_internet_link;
 use crate::reservations::ReservationMessage;
+use crate::scope::Scope;
 
 /// How long the result of a round of echo requests overrides the mesh's estimate.
 const RESULT_LIFETIME: Duration = Duration::from_secs(30);
@@ -17,6 +18,7 @@ const RESULT_LIFETIME: Duration = Duration::from_secs(30);
 const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 /// When the requests of one round are due, from its start.
 const REQUEST_OFFSETS_MS: [u64; 4] = [0, 800, 2000, 4000];
+const ECHO_REPLY_RATE: Rate = Rate::per_second(20, 100);
 
 /// What a round of echo requests has shown of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,9 +51,18 @@ pub(crate) struct Contacts {
     pruned_at: Instant,
     /// The last message of each peer with a channel or a reservation.
     heard_at: BTreeMap<Address, Instant>,
+    echo_bucket: TokenBucket,
 }
 
 impl Contacts {
+    pub fn answer_echo_request(&mut self, scope: &mut Scope, now: Instant, source: Address) {
+        if self.echo_bucket.try_consume(now, ECHO_REPLY_RATE, 1) {
+            let mut waits = scope.engine.list_voucher_waits();
+            waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
+            scope.send_reservation_message(now, source, &ReservationMessage::EchoReply(waits));
+        }
+    }
+
     /// Records the echo reply of `peer`.
     pub fn record_answer(&mut self, now: Instant, peer: Address, voucher_waits: Vec<Address>) {
         if let Some(round) = self.rounds.get_mut(&peer) {
@@ -120,52 +131,59 @@ impl Contacts {
         }
         round.answered_at.filter(|&at| now - at < RESULT_LIFETIME).map(|_| true)
     }
-}
 
-impl Node {
     /// Records an authenticated message from `sender`.
-    pub(crate) fn record_contact(&mut self, now: Instant, sender: Address) {
-        if let Some(heard_at) = self.contacts.heard_at.get_mut(&sender) {
+    pub fn record_contact(&mut self, engine: &Engine, now: Instant, sender: Address) {
+        if let Some(heard_at) = self.heard_at.get_mut(&sender) {
             *heard_at = now;
-        } else if self.engine.get_peer_key(sender).is_some()
-            || self.engine.find_reservation_peer_key(sender).is_some()
+        } else if engine.get_peer_key(sender).is_some()
+            || engine.find_reservation_peer_key(sender).is_some()
         {
-            self.contacts.heard_at.insert(sender, now);
+            self.heard_at.insert(sender, now);
         }
     }
 
-    fn has_direct_link(&self, now: Instant, peer: Address) -> bool {
-        self.has_internet_link(now, peer) || self.mesh.iter_neighbors().any(|(it, _)| it == peer)
-    }
-
     /// Whether a message can reach `peer` without being carried.
-    pub(crate) fn is_in_reach(&self, now: Instant, peer: Address) -> bool {
-        match self.contacts.find_reach(now, peer) {
-            Some(true) if self.mesh.iter_neighbors().next().is_some() => true,
-            Some(_) => self.has_direct_link(now, peer),
-            None => self.mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable,
+    pub fn is_in_reach(&self, mesh: &Mesh, now: Instant, peer: Address) -> bool {
+        match self.find_reach(now, peer) {
+            Some(true) if mesh.iter_neighbors().next().is_some() => true,
+            Some(_) => has_direct_link(mesh, now, peer),
+            None => mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable,
         }
     }
 
     /// Sends `peer` an echo request if one is due. There is no timer: the client's polls drive a round.
-    pub(crate) fn probe_peer(&mut self, now: Instant, peer: Address, max_age: Duration) -> Contact {
-        if self.mesh.iter_neighbors().next().is_none() && !self.has_internet_link(now, peer) {
-            self.contacts.rounds.remove(&peer);
+    pub fn probe_peer(
+        &mut self,
+        scope: &mut Scope,
+        now: Instant,
+        peer: Address,
+        max_age: Duration,
+    ) -> Contact {
+        if scope.mesh.iter_neighbors().next().is_none() && !has_internet_link(scope.mesh, now, peer)
+        {
+            self.rounds.remove(&peer);
             return Contact::Absent;
         }
-        if self.contacts.poll_request(
+        if self.poll_request(
             now,
-            (peer, self.has_direct_link(now, peer)),
+            (peer, has_direct_link(scope.mesh, now, peer)),
             max_age.min(RESULT_LIFETIME),
         ) {
-            self.send_reservation_message(now, peer, &ReservationMessage::EchoRequest);
+            scope.send_reservation_message(now, peer, &ReservationMessage::EchoRequest);
         }
-        match self.contacts.rounds[&peer].unanswered_since {
+        match self.rounds[&peer].unanswered_since {
             None => Contact::Confirmed,
-            Some(since) if now - since < REACH_TIMEOUT && self.is_in_reach(now, peer) => {
+            Some(since)
+                if now - since < REACH_TIMEOUT && self.is_in_reach(scope.mesh, now, peer) =>
+            {
                 Contact::Expected
             }
             Some(_) => Contact::Absent,
         }
     }
+}
+
+fn has_direct_link(mesh: &Mesh, now: Instant, peer: Address) -> bool {
+    has_internet_link(mesh, now, peer) || mesh.iter_neighbors().any(|(it, _)| it == peer)
 }

@@ -87,7 +87,7 @@ impl Node {
         };
         let silence =
             silence.into_iter().chain(self.contacts.get_silence(now, key.to_address())).min();
-        let is_in_reach = self.is_in_reach(now, key.to_address());
+        let is_in_reach = self.contacts.is_in_reach(&self.mesh, now, key.to_address());
         PeerFunds {
             key,
             kind: None,
@@ -118,7 +118,7 @@ impl Node {
             self.engine.iter_channels().filter(|it| !is_closing(it) && it.own_balance.0 > 0)
         {
             let peer = channel.peer.to_address();
-            match self.is_in_reach(now, peer) {
+            match self.contacts.is_in_reach(&self.mesh, now, peer) {
                 true => amount = amount.saturating_sub(channel.own_balance),
                 false => missing = Some(peer),
             }
@@ -162,9 +162,10 @@ impl Node {
         let mut outbound =
             BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
         let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
-        let releasable = self.sum_releasable_funds(now);
+        let releasable = self.get_release_estimator().sum_releasable_funds(now);
         let total = [sum_balances(&|it| !is_closing(it)), releasable].into_iter().sum();
-        for ([sender, receiver], cents) in self.predict_release(now, total) {
+        for ([sender, receiver], cents) in self.get_release_estimator().predict_release(now, total)
+        {
             if sender == self.key.to_address() {
                 outbound.entry(receiver).and_modify(|balance| balance.0 += cents);
             }

@@ -2,10 +2,9 @@
 
 mod advice;
 mod effects;
-mod keys;
 mod messages;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Now};
@@ -14,27 +13,29 @@ use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
-    ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, Store, StoreError,
+    ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, ProposalView, Store,
+    StoreError,
 };
 use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
+use crate::advice_sender::AdviceSender;
 use crate::api::{Response, Statistics};
-use crate::challenge_limit::ChallengeLimit;
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
 use crate::contacts::Contacts;
-use crate::delayed_ack::DelayedAcks;
 use crate::io::{Input, Output};
-use crate::key_directory::{KeyDirectory, KeyWaiters};
-use crate::pathfinding::{MeshRadio, Pathfinder, Step};
+use crate::key_directory::KeyDirectory;
+use crate::message_sender::MessageSender;
+use crate::output_queue::OutputQueue;
+use crate::own_address::AddressBuilder;
+use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
-use crate::reservation_policy::PolicyDriver;
+use crate::reservation_policy::{PolicyDriver, ReleaseContext, ReleaseEstimator, Releaser};
 use crate::reservations::Reservations;
-use crate::retransmit::Retransmitter;
+use crate::scope::borrow_scope;
 use crate::transport::Transport;
-use crate::urgency::Urgency;
-use crate::visits::Visits;
+use crate::visits::{LedgerRequest, Visits};
 use crate::waiters::Waiters;
 
 /// One boot of one node.
@@ -56,18 +57,12 @@ pub struct Node {
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
-    keys: KeyDirectory,
-    key_waiters: KeyWaiters<Step>,
+    releaser: Releaser,
+    pub(crate) advice_sender: AdviceSender,
     probes: Probes,
-    retransmitter: Retransmitter,
-    urgency: Urgency,
-    booted_at: Instant,
-    delayed_acks: DelayedAcks,
-    challenge_limit: ChallengeLimit,
+    pub(crate) message_sender: MessageSender,
     links: BTreeSet<LinkId>,
-    pub(crate) outputs: VecDeque<Output>,
-    /// The outputs that wait for the engine's barriers, which come in the same order.
-    held_outputs: VecDeque<Output>,
+    pub(crate) outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
     /// The next deadline of everything but the mesh. Most inputs are frames to relay, which leave
@@ -132,8 +127,8 @@ impl Node {
         Ok(Self {
             key,
             policy_driver: PolicyDriver::load(config.reservations, &engine, store, now.monotonic)?,
-            keys,
-            key_waiters: KeyWaiters::default(),
+            releaser: Releaser::default(),
+            advice_sender: AdviceSender::new(address, keys),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             transport: Transport::new(identity, engine.boot_nonce()),
             engine,
@@ -144,14 +139,12 @@ impl Node {
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),
-            retransmitter: Retransmitter::default(),
-            urgency: Urgency::default(),
-            booted_at: now.monotonic,
-            delayed_acks: DelayedAcks::new(Duration::from_millis(config.ack_delay_ms)),
-            challenge_limit: ChallengeLimit::default(),
+            message_sender: MessageSender::new(
+                now.monotonic,
+                Duration::from_millis(config.ack_delay_ms),
+            ),
             links: BTreeSet::new(),
-            outputs: VecDeque::new(),
-            held_outputs: VecDeque::new(),
+            outputs: OutputQueue::default(),
             needs_exchange: true,
             payment_deadline: Some(now.monotonic),
             counters: Statistics::default(),
@@ -197,7 +190,12 @@ impl Node {
             }
             Input::Ledger(answer) => {
                 self.needs_exchange = true;
-                self.finish_visit(now, store, answer)?;
+                let outcomes =
+                    self.visits.finish_visit(&mut borrow_scope!(self), now, store, answer)?;
+                for (id, outcome) in outcomes {
+                    let result = outcome.map(|it| self.make_ledger_response(now, store, it));
+                    self.emit_when_durable(Output::Reply { id, result });
+                }
                 self.mesh.set_certification(instant, self.engine.get_certification());
             }
         }
@@ -221,7 +219,7 @@ impl Node {
             self.exchange_outputs(now, store);
             self.payment_deadline = self.compute_payment_deadline();
         }
-        Ok(self.outputs.pop_front().or_else(|| {
+        Ok(self.outputs.pop().or_else(|| {
             let meshpay_mesh::Frame { link, bytes, payment_byte_count } =
                 self.mesh.poll_frame(now.monotonic)?;
             Some(Output::Frame { link, bytes, payment_byte_count })
@@ -248,7 +246,7 @@ impl Node {
             resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
             mesh_state_bytes: self.mesh.get_state_size_bytes(),
             routing_state_bytes: self.pathfinder.router.get_state_size_bytes()
-                + self.keys.get_size_bytes(),
+                + self.advice_sender.get_directory_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),
             rejected_message_count: self.counters.rejected_message_count
                 + self.engine.rejected_message_count(),
@@ -271,12 +269,12 @@ impl Node {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
-            self.key_waiters.get_next_deadline(),
-            self.retransmitter.get_next_deadline(),
-            self.delayed_acks.get_next_deadline(),
+            self.advice_sender.get_next_deadline(),
+            self.message_sender.get_next_deadline(),
             self.waiters.get_next_deadline(),
             self.visits.get_next_deadline(),
-            self.get_channel_query_deadline(),
+            self.channel_queries.get_next_deadline(&self.engine, &self.mesh),
+            self.releaser.get_next_deadline(),
             self.reservations.get_next_deadline(),
             self.policy_driver.get_next_deadline(),
         ];
@@ -289,18 +287,59 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, Context<'_>) -> T,
     ) -> T {
-        let admission = &Policy::new(&self.mesh, now.monotonic);
-        let result = call(&mut self.engine, Context { now, store, admission });
-        for offer in admission.offers.take() {
-            self.expedite_exchange(now.monotonic, offer);
+        borrow_scope!(self).call_engine(now, store, call)
+    }
+
+    fn call_releaser(&mut self, call: impl FnOnce(&mut Releaser, &mut ReleaseContext)) {
+        let mut context = ReleaseContext {
+            scope: &mut borrow_scope!(self),
+            driver: &mut self.policy_driver,
+            reservations: &mut self.reservations,
+            contacts: &self.contacts,
+        };
+        call(&mut self.releaser, &mut context);
+    }
+
+    pub(crate) fn get_release_estimator(&self) -> ReleaseEstimator<'_> {
+        ReleaseEstimator {
+            own_address: self.key.to_address(),
+            engine: &self.engine,
+            mesh: &self.mesh,
+            policy: &self.policy_driver.policy,
+            reservations: &self.reservations,
+            contacts: &self.contacts,
         }
-        result
+    }
+
+    pub(crate) fn get_address_builder(&self) -> AddressBuilder<'_> {
+        let (mesh, router) = (&self.mesh, &self.pathfinder.router);
+        AddressBuilder { key: self.key, kind: self.config.kind, mesh, router }
+    }
+
+    pub(crate) fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
+        self.engine.iter_proposals().find(|proposal| proposal.id == id)
+    }
+
+    /// The response to a `request` that the ledger has carried out.
+    fn make_ledger_response(
+        &self,
+        now: Now,
+        store: &dyn Store,
+        request: LedgerRequest,
+    ) -> Response {
+        match request {
+            LedgerRequest::Synchronize => Response::Info(Box::new(self.get_info(now, store))),
+            LedgerRequest::Open(opening) => {
+                let id = opening.to_channel_id();
+                self.describe_channel(id).unwrap_or(Response::Proposed(id))
+            }
+            LedgerRequest::Cancel(proposal) => Response::Withdrawn(proposal),
+        }
     }
 
     /// Emits `output` once everything that it can reveal is durable.
     pub(crate) fn emit_when_durable(&mut self, output: Output) {
-        self.held_outputs.push_back(output);
-        self.engine.add_barrier();
+        self.outputs.push_when_durable(&mut self.engine, output);
     }
 
     fn handle_timeout(&mut self, now: Now, store: &dyn Store) -> Result<(), StoreError> {
@@ -320,16 +359,17 @@ impl Node {
                 .handle_timeout(instant, &MeshRadio { mesh: &self.mesh, now: instant });
             self.run_pathfinder(now, store);
         }
-        self.handle_policy_timeout(now, store);
+        self.policy_driver.handle_timeout(
+            &mut borrow_scope!(self),
+            &mut self.reservations,
+            now,
+            store,
+        );
         self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
-        while let Some(outgoing) = self.delayed_acks.poll_expired(instant) {
-            self.send(instant, &outgoing);
+        while let Some(outgoing) = self.message_sender.delayed_acks.poll_expired(instant) {
+            self.send_message(instant, &outgoing);
         }
-        while let Some(topic) = self.retransmitter.poll_expired(instant) {
-            if !self.engine.retransmit(topic) {
-                self.retransmitter.cancel(topic);
-            }
-        }
+        self.message_sender.retransmit_expired(&mut self.engine, instant);
         while let Some((id, payment_id)) = self.waiters.poll_expired(instant) {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
             let result = payment

@@ -37,6 +37,7 @@ use self::funds::{Funds, Origin, get_remainder, get_unspent, take_percent};
 use self::history::PurchaseHistory;
 use self::preparation::FollowUp;
 use self::record::PolicyRecord;
+pub(crate) use self::release::{EchoTarget, ReleaseContext, ReleaseEstimator, Releaser};
 
 /// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
@@ -215,7 +216,7 @@ impl ReservationPolicy {
         }
     }
 
-    fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
+    pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
         let outcome = match &payment.status {
             PaymentStatus::Pending | PaymentStatus::Committed { .. } => return,
             PaymentStatus::Saved { path: Some(Path { reservation: Some(id), .. }), .. } => {

@@ -1,7 +1,7 @@
 //! Finds routes for reservations, and pays from a reservation before it looks for a route.
 
 mod message;
-mod tunnel;
+pub(crate) mod tunnel;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,9 +17,9 @@ use meshpay_protocol::{
 pub(crate) use self::message::ReservationMessage;
 use crate::api::WalletEvent;
 use crate::io::Output;
-use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
 use crate::reservation_policy::is_prepared_reservation;
+use crate::scope::Scope;
 use crate::transport::encode_locator;
 
 /// The failed reservations that a node still lists, so that a client can learn why.
@@ -82,20 +82,19 @@ impl Reservations {
     pub fn cancel_deferred_search(&mut self, id: PaymentId) {
         self.deferred_searches.remove(&id);
     }
-}
 
-impl Node {
     /// Starts to reserve `capacity` at `beneficiary`, for at most `max_fee` in all. New routes are
     /// tried for `timeout`, one at a time; a funding lock that is under way then may still arrive.
-    pub(crate) fn open_reservation(
+    pub fn open_reservation(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         id: ReservationId,
         beneficiary: &Contact,
         (capacity, max_fee): (Amount, Amount),
         timeout: Duration,
     ) -> Result<ReservationView, Refusal> {
-        if self.reservations.list_outgoing(&self.engine).len() >= MAX_RESERVATION_COUNT {
+        if self.list_outgoing(scope.engine).len() >= MAX_RESERVATION_COUNT {
             let limit = MAX_RESERVATION_COUNT;
             return Err(Refusal::LimitReached { subject: "reservations", limit });
         }
@@ -103,7 +102,7 @@ impl Node {
             id,
             beneficiary: beneficiary.key,
             beneficiary_locator: beneficiary.locator.clone(),
-            funder_locator: encode_locator(self.mesh.get_locator()),
+            funder_locator: encode_locator(scope.mesh.get_locator()),
             capacity,
             lifetime: MAX_EXPIRY_DISTANCE,
         };
@@ -121,12 +120,12 @@ impl Node {
         };
         let mut deadline = now.monotonic + timeout;
         // A preparation may come just before the internet links, as after a boot.
-        let is_online = self.is_online(now.monotonic);
+        let is_online = scope.is_online(now.monotonic);
         let online_deadline = (is_online || is_prepared_reservation(id)).then_some(deadline);
-        self.reservations.was_online = is_online;
+        self.was_online = is_online;
         if online_deadline.is_some() {
             deadline = deadline.max(now.monotonic + ONLINE_ROUTER_TIMEOUT);
-            self.reservations.online_retry_at.get_or_insert(now.monotonic + ONLINE_RETRY_INTERVAL);
+            self.online_retry_at.get_or_insert(now.monotonic + ONLINE_RETRY_INTERVAL);
         }
         let request = RouteRequest {
             payee: beneficiary.key,
@@ -136,8 +135,8 @@ impl Node {
             deadline,
             is_invoice: false,
         };
-        let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-        self.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
+        let radio = MeshRadio { mesh: scope.mesh, now: now.monotonic };
+        scope.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
         let search = ReservationSearch {
             order,
             view: view.clone(),
@@ -146,88 +145,93 @@ impl Node {
             request,
             lacked_key: false,
         };
-        self.reservations.searches.insert(id, search);
+        self.searches.insert(id, search);
         Ok(view)
     }
 
     /// Continues or ends the searches that are meant for the internet.
-    pub(crate) fn retry_online_searches(&mut self, now: Instant) {
-        if self.reservations.online_retry_at.take_if(|retry_at| *retry_at <= now).is_none() {
+    pub fn retry_online_searches(&mut self, scope: &mut Scope, now: Instant) {
+        if self.online_retry_at.take_if(|retry_at| *retry_at <= now).is_none() {
             return;
         }
-        let is_online = self.is_online(now);
-        let has_failed =
-            std::mem::replace(&mut self.reservations.was_online, is_online) && !is_online;
-        let searches = self.reservations.searches.iter();
+        let is_online = scope.is_online(now);
+        let has_failed = std::mem::replace(&mut self.was_online, is_online) && !is_online;
+        let searches = self.searches.iter();
         let deadlines = searches.filter_map(|(id, search)| Some((*id, search.online_deadline?)));
         for (id, deadline) in Vec::from_iter(deadlines) {
             if !has_failed && now < deadline {
-                self.reservations.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
-                self.retry_dropped_routes(now, id);
+                self.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
+                self.retry_dropped_routes(scope, now, id);
             } else {
-                self.give_up_reservation(now, id, FailureReason::Timeout);
+                self.give_up_reservation(scope, now, id, FailureReason::Timeout);
             }
         }
-        self.pathfinder.router.handle_reachability_changed(now);
+        scope.pathfinder.router.handle_reachability_changed(now);
     }
 
     /// Starts the search of `id` anew if it lacked a key and has found no other route. Over the
     /// internet, keys follow the routing table within seconds.
-    fn retry_dropped_routes(&mut self, now: Instant, id: ReservationId) {
-        if let Some(search) = self.reservations.searches.get_mut(&id).filter(|it| it.lacked_key)
-            && self.engine.iter_reservations().all(|view| view.id != id)
+    fn retry_dropped_routes(&mut self, scope: &mut Scope, now: Instant, id: ReservationId) {
+        if let Some(search) = self.searches.get_mut(&id).filter(|it| it.lacked_key)
+            && scope.engine.iter_reservations().all(|view| view.id != id)
         {
             search.lacked_key = false;
             let (radio, subject) =
-                (MeshRadio { mesh: &self.mesh, now }, SearchSubject::Reservation(id));
-            self.pathfinder.finish_search(now, subject, None);
-            self.pathfinder.start_search(&radio, subject, &search.request);
+                (MeshRadio { mesh: scope.mesh, now }, SearchSubject::Reservation(id));
+            scope.pathfinder.finish_search(now, subject, None);
+            scope.pathfinder.start_search(&radio, subject, &search.request);
         }
     }
 
     /// Closes the reservation `id` at either end. Returns its view, or `None` if there is none.
-    pub(crate) fn close_reservation(
+    pub fn close_reservation(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         id: ReservationId,
     ) -> Option<ReservationView> {
-        let find = |node: &Self| node.list_reservations().into_iter().find(|view| view.id == id);
-        let before = find(self)?;
-        self.finish_reservation_search(now.monotonic, id, None);
-        self.call_engine(now, store, |engine, context| engine.close_reservation(context, id));
+        let find = |reservations: &Self, engine: &Engine| {
+            reservations.list_all(engine).into_iter().find(|view| view.id == id)
+        };
+        let before = find(self, scope.engine)?;
+        self.finish_reservation_search(scope, now.monotonic, id, None);
+        scope.call_engine(now, store, |engine, context| engine.close_reservation(context, id));
         let phase = ReservationPhase::Closed;
-        find(self).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
+        find(self, scope.engine).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
     }
 
     /// The reservations of both roles, and the latest that failed.
-    pub(crate) fn list_reservations(&self) -> Vec<ReservationView> {
-        let mut views = self.reservations.list_outgoing(&self.engine);
-        views.extend(self.engine.iter_incoming_reservations());
-        views.extend(self.reservations.failed.iter().cloned());
+    pub fn list_all(&self, engine: &Engine) -> Vec<ReservationView> {
+        let mut views = self.list_outgoing(engine);
+        views.extend(engine.iter_incoming_reservations());
+        views.extend(self.failed.iter().cloned());
         views
     }
 
-    /// Offers a funding lock along the `route` that the router has found.
-    pub(crate) fn start_funding_lock(
+    /// Offers a funding lock along the `route` that the router has found, or gives up unless
+    /// `is_affordable`.
+    pub fn start_funding_lock(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         id: ReservationId,
         route: &[RouteHop],
+        is_affordable: bool,
     ) {
-        let Some(order) = self.reservations.searches.get(&id).map(|it| it.order.clone()) else {
+        let Some(order) = self.searches.get(&id).map(|it| it.order.clone()) else {
             return;
         };
-        if !self.is_reservation_affordable(now, id) {
-            return self.give_up_reservation(now.monotonic, id, FailureReason::Cancelled);
+        if !is_affordable {
+            return self.give_up_reservation(scope, now.monotonic, id, FailureReason::Cancelled);
         }
-        let result = self.call_engine(now, store, |engine, context| {
+        let result = scope.call_engine(now, store, |engine, context| {
             engine.start_reservation(context, &order, route)
         });
         if let Err(cause) = result {
             let nodes = Vec::from_iter(route.iter().map(|hop| hop.key.to_address()));
-            self.report_failed_route(
+            scope.report_failed_route(
                 now.monotonic,
                 SearchSubject::Reservation(id),
                 (&nodes, 0),
@@ -237,33 +241,35 @@ impl Node {
     }
 
     /// Ends the search of the reservation `id`, which has failed unless a funding lock is under way.
-    pub(crate) fn give_up_reservation(
+    pub fn give_up_reservation(
         &mut self,
+        scope: &mut Scope,
         now: Instant,
         id: ReservationId,
         reason: FailureReason,
     ) {
-        let view = self.finish_reservation_search(now, id, None);
-        if let Some(view) = view.filter(|_| self.engine.iter_reservations().all(|it| it.id != id)) {
-            self.fail_reservation(view, reason);
+        let view = self.finish_reservation_search(scope, now, id, None);
+        if let Some(view) = view.filter(|_| scope.engine.iter_reservations().all(|it| it.id != id))
+        {
+            self.fail_reservation(scope, view, reason);
         }
     }
 
     /// Acts on the release of the funding lock of `view`, before the beneficiary accepted it.
-    pub(crate) fn handle_failed_funding(
+    pub fn handle_failed_funding(
         &mut self,
+        scope: &mut Scope,
         now: Instant,
         view: ReservationView,
         hop_index: usize,
         cause: ReleaseCause,
     ) {
-        let (Some(path), Some(search)) = (&view.path, self.reservations.searches.get_mut(&view.id))
-        else {
-            return self.fail_reservation(view, FailureReason::Timeout);
+        let (Some(path), Some(search)) = (&view.path, self.searches.get_mut(&view.id)) else {
+            return self.fail_reservation(scope, view, FailureReason::Timeout);
         };
         search.failed_lock_count += 1;
         let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT;
-        self.report_failed_route(
+        scope.report_failed_route(
             now,
             SearchSubject::Reservation(view.id),
             (&path.nodes, hop_index),
@@ -276,70 +282,83 @@ impl Node {
                 _ => Party::Relay(path.nodes[position - 1]),
             });
             let reason = FailureReason::HopFailed { sender, receiver, cause };
-            self.give_up_reservation(now, view.id, reason);
+            self.give_up_reservation(scope, now, view.id, reason);
         }
     }
 
     /// Tells the clients of the new phase in `view`.
-    pub(crate) fn announce_reservation(&mut self, now: Now, view: Box<ReservationView>) {
-        self.observe_reservation(now, &view);
+    pub fn announce_reservation(
+        &mut self,
+        scope: &mut Scope,
+        now: Now,
+        view: Box<ReservationView>,
+    ) {
         if let Some(path) = &view.path {
             let route = (view.phase == ReservationPhase::Open).then_some(&path.nodes[..]);
-            self.finish_reservation_search(now.monotonic, view.id, route);
+            self.finish_reservation_search(scope, now.monotonic, view.id, route);
         }
-        self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(view)));
+        scope.outputs.push(Output::Wallet(WalletEvent::Reservation(view)));
     }
 
     fn finish_reservation_search(
         &mut self,
+        scope: &mut Scope,
         now: Instant,
         id: ReservationId,
         route: Option<&[Address]>,
     ) -> Option<ReservationView> {
-        self.pathfinder.finish_search(now, SearchSubject::Reservation(id), route);
-        self.reservations.searches.remove(&id).map(|search| search.view)
+        scope.pathfinder.finish_search(now, SearchSubject::Reservation(id), route);
+        self.searches.remove(&id).map(|search| search.view)
     }
 
-    fn fail_reservation(&mut self, view: ReservationView, reason: FailureReason) {
-        let view = ReservationView { phase: ReservationPhase::Failed(reason), ..view };
-        self.reservations.failed.retain(|other| other.id != view.id);
-        self.reservations.failed.push_front(view.clone());
-        self.reservations.failed.truncate(MAX_FAILED_COUNT);
-        self.outputs.push_back(Output::Wallet(WalletEvent::Reservation(Box::new(view))));
-    }
-
-    /// Pays the new payment `id` with a voucher if a reservation covers it, and else along a route.
-    pub(crate) fn start_attempts(
+    fn fail_reservation(
         &mut self,
+        scope: &mut Scope,
+        view: ReservationView,
+        reason: FailureReason,
+    ) {
+        let view = ReservationView { phase: ReservationPhase::Failed(reason), ..view };
+        self.failed.retain(|other| other.id != view.id);
+        self.failed.push_front(view.clone());
+        self.failed.truncate(MAX_FAILED_COUNT);
+        scope.outputs.push(Output::Wallet(WalletEvent::Reservation(Box::new(view))));
+    }
+
+    /// Pays the new payment `id` with a voucher if a reservation covers it, and returns whether one
+    /// does. Keeps `request` for [`Self::handle_failed_voucher`].
+    pub fn request_voucher(
+        &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         id: PaymentId,
         request: RouteRequest,
-    ) {
+    ) -> bool {
         let max_fee = request.max_fee;
-        let has_voucher = self.call_engine(now, store, |engine, context| {
+        let has_voucher = scope.call_engine(now, store, |engine, context| {
             engine.request_voucher(context, id, max_fee)
         });
-        self.reservations.deferred_searches.insert(id, request);
-        if !has_voucher {
-            self.handle_failed_voucher(now, store, id, None);
-        }
+        self.deferred_searches.insert(id, request);
+        has_voucher
     }
 
-    /// Starts the search of the payment `id`, unless the payee's `cause` holds for any route.
-    pub(crate) fn handle_failed_voucher(
+    /// Returns the search of the payment `id`, unless the payee's `cause` holds for any route.
+    pub fn handle_failed_voucher(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         id: PaymentId,
         cause: Option<ReleaseCause>,
-    ) {
-        let Some(request) = self.reservations.deferred_searches.remove(&id) else { return };
+    ) -> Option<RouteRequest> {
+        let request = self.deferred_searches.remove(&id)?;
         match cause.and_then(FailureReason::from_payee_cause) {
             Some(reason) => {
-                self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason));
+                scope
+                    .call_engine(now, store, |engine, context| engine.give_up(context, id, reason));
+                None
             }
-            None => self.start_funded_search(now, store, id, request),
+            None => Some(request),
         }
     }
 }

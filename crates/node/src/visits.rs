@@ -5,11 +5,11 @@ use std::time::Duration;
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, VisitNonce};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{ChannelId, ProposalView, Store, StoreError, ViewError};
+use meshpay_protocol::{Engine, ProposalView, Store, StoreError, ViewError};
 
-use crate::api::{ApiError, Response};
+use crate::api::ApiError;
 use crate::io::{Output, RequestId};
-use crate::node::Node;
+use crate::scope::Scope;
 
 /// The least time between two visits that no client asked for.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,6 +29,9 @@ pub(crate) enum LedgerRequest {
     /// Withdraws an outgoing proposal, or declines an incoming one.
     Cancel(Box<ProposalView>),
 }
+
+/// A request that the ledger has carried out, or why it has not.
+type RequestOutcome = (RequestId, Result<LedgerRequest, ApiError>);
 
 /// A request in a running visit, with the index of its action.
 type RunningRequest = (RequestId, LedgerRequest, u32);
@@ -76,135 +79,111 @@ impl Visits {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.running.is_none().then_some(self.next_at)
     }
-}
 
-impl Node {
-    pub(crate) fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
-        self.engine.iter_proposals().find(|proposal| proposal.id == id)
-    }
-
-    pub(crate) fn start_due_visit(&mut self, now: Instant) {
-        if self.visits.get_next_deadline().is_none_or(|deadline| now < deadline) {
+    pub fn start_due_visit(&mut self, scope: &mut Scope, now: Instant) {
+        if self.get_next_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
         let (mut requests, mut actions) = (Vec::new(), Vec::new());
-        for (id, request) in std::mem::take(&mut self.visits.waiting) {
+        for (id, request) in std::mem::take(&mut self.waiting) {
             let action_index = actions.len() as u32;
-            actions.extend(self.make_action(&request));
+            actions.extend(make_action(scope.engine, &request));
             requests.push((id, request, action_index));
         }
-        actions.append(&mut self.visits.answers);
-        let visit = self.engine.prepare_visit(actions);
-        self.visits.running = Some((visit.body.nonce, requests));
-        self.visits.earliest_at = now + MIN_INTERVAL;
-        self.visits.next_at = now + MAX_RETRY_INTERVAL;
-        self.emit_when_durable(Output::Ledger(Box::new(visit)));
+        actions.append(&mut self.answers);
+        let visit = scope.engine.prepare_visit(actions);
+        self.running = Some((visit.body.nonce, requests));
+        self.earliest_at = now + MIN_INTERVAL;
+        self.next_at = now + MAX_RETRY_INTERVAL;
+        scope.outputs.push_when_durable(scope.engine, Output::Ledger(Box::new(visit)));
     }
 
-    fn make_action(&self, request: &LedgerRequest) -> Option<Action> {
-        Some(match request {
-            LedgerRequest::Synchronize => return None,
-            LedgerRequest::Open(opening) => self.engine.sign_opening(opening.clone()),
-            LedgerRequest::Cancel(it) if it.is_outgoing => Action::Withdraw { channel: it.id },
-            LedgerRequest::Cancel(it) => {
-                Action::Refuse { channel: it.id, refusal: ProposalRefusal::Declined }
-            }
-        })
-    }
-
-    pub(crate) fn finish_visit(
+    /// Applies the ledger's `answer`. Returns the outcome of each client request of the visit.
+    pub fn finish_visit(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         answer: Result<Box<Signed<AccountView>>, String>,
-    ) -> Result<(), StoreError> {
-        let Some((nonce, requests)) = self.visits.running.take() else { return Ok(()) };
+    ) -> Result<Vec<RequestOutcome>, StoreError> {
+        let Some((nonce, requests)) = self.running.take() else { return Ok(Vec::new()) };
         let view = match answer {
-            Ok(signed) => self.apply_view(now, store, nonce, *signed)?,
+            Ok(signed) => self.apply_view(scope, now, store, nonce, *signed)?,
             Err(cause) => Err(ApiError::LedgerUnreachable(cause)),
         };
         if view.is_err() {
-            self.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
+            scope.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
         }
-        self.schedule_visit(now.monotonic, view.as_ref().ok());
-        for (id, request, action_index) in requests {
-            let view = view.as_ref().map_err(ApiError::clone);
-            let result =
-                view.and_then(|view| self.answer_request(now, store, view, request, action_index));
-            self.emit_when_durable(Output::Reply { id, result });
-        }
-        Ok(())
+        self.schedule_visit(scope, now.monotonic, view.as_ref().ok());
+        let check_action = |action_index| {
+            let rejections = &view.as_ref().map_err(ApiError::clone)?.rejections;
+            let rejection = rejections.iter().find(|it| it.action_index == action_index);
+            rejection.map_or(Ok(()), |it| Err(ApiError::LedgerRejected(it.message.clone())))
+        };
+        let outcomes = requests
+            .into_iter()
+            .map(|(id, request, index)| (id, check_action(index).map(|()| request)));
+        Ok(outcomes.collect())
     }
 
     fn apply_view(
         &mut self,
+        scope: &mut Scope,
         now: Now,
         store: &dyn Store,
         nonce: VisitNonce,
         signed: Signed<AccountView>,
     ) -> Result<Result<AccountView, ApiError>, StoreError> {
-        let result = self.call_engine(now, store, |engine, context| {
+        let result = scope.call_engine(now, store, |engine, context| {
             engine.handle_account_view(context, nonce, &signed)
         });
         Ok(match result {
             Ok(()) => {
-                self.visits.mismatch = self.engine.is_restored().then(|| {
+                self.mismatch = scope.engine.is_restored().then(|| {
                     format!("ledger {} has no account for this restored wallet", signed.signer)
                 });
                 Ok(signed.body)
             }
             Err(ViewError::Store(error)) => return Err(error),
             Err(error @ ViewError::OtherLedger { .. }) => {
-                Err(ApiError::OtherLedger(self.visits.mismatch.insert(error.to_string()).clone()))
+                Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
             }
             Err(error) => Err(ApiError::LedgerUnreachable(error.to_string())),
         })
     }
 
-    fn schedule_visit(&mut self, now: Instant, view: Option<&AccountView>) {
-        let visits = &mut self.visits;
+    fn schedule_visit(&mut self, scope: &mut Scope, now: Instant, view: Option<&AccountView>) {
         let Some(view) = view else {
-            let interval = MIN_RETRY_INTERVAL.saturating_mul(1 << visits.failure_count.min(8));
-            visits.failure_count += 1;
-            visits.next_at = visits.next_at.min(now + interval);
+            let interval = MIN_RETRY_INTERVAL.saturating_mul(1 << self.failure_count.min(8));
+            self.failure_count += 1;
+            self.next_at = self.next_at.min(now + interval);
             return;
         };
-        visits.failure_count = 0;
-        let mut interval = Duration::from_secs(self.config.ledger_interval_s);
+        self.failure_count = 0;
+        let mut interval = Duration::from_secs(scope.config.ledger_interval_s);
         if !view.rejections.is_empty() {
             // Repeating a rejected action at once would only be rejected again.
-            visits.earliest_at = now + MIN_RETRY_INTERVAL;
+            self.earliest_at = now + MIN_RETRY_INTERVAL;
         } else {
-            visits.answers = self.engine.answer_proposals();
-            if !visits.answers.is_empty() {
+            self.answers = scope.engine.answer_proposals();
+            if !self.answers.is_empty() {
                 interval = Duration::ZERO;
-            } else if self.engine.is_awaiting_ledger() {
-                let poll_interval = (now - visits.requested_at) / POLL_DIVISOR;
+            } else if scope.engine.is_awaiting_ledger() {
+                let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
                 interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
             }
         }
-        visits.next_at = visits.next_at.min(now + interval);
+        self.next_at = self.next_at.min(now + interval);
     }
+}
 
-    fn answer_request(
-        &self,
-        now: Now,
-        store: &dyn Store,
-        view: &AccountView,
-        request: LedgerRequest,
-        action_index: u32,
-    ) -> Result<Response, ApiError> {
-        let rejection = view.rejections.iter().find(|it| it.action_index == action_index);
-        match (request, rejection) {
-            (LedgerRequest::Synchronize, _) => {
-                Ok(Response::Info(Box::new(self.get_info(now, store))))
-            }
-            (_, Some(rejection)) => Err(ApiError::LedgerRejected(rejection.message.clone())),
-            (LedgerRequest::Open(opening), None) => {
-                let id = opening.to_channel_id();
-                Ok(self.describe_channel(id).unwrap_or(Response::Proposed(id)))
-            }
-            (LedgerRequest::Cancel(proposal), None) => Ok(Response::Withdrawn(proposal)),
+fn make_action(engine: &Engine, request: &LedgerRequest) -> Option<Action> {
+    Some(match request {
+        LedgerRequest::Synchronize => return None,
+        LedgerRequest::Open(opening) => engine.sign_opening(opening.clone()),
+        LedgerRequest::Cancel(it) if it.is_outgoing => Action::Withdraw { channel: it.id },
+        LedgerRequest::Cancel(it) => {
+            Action::Refuse { channel: it.id, refusal: ProposalRefusal::Declined }
         }
-    }
+    })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
-use meshpay_protocol::text::{Contact, Invoice, Target, get_hint_capacity};
+use meshpay_protocol::text::{Contact, Invoice, Target};
 use meshpay_protocol::{
     Amount, ChannelId, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId, InvoiceRecord,
     InvoiceStatus, Order, Party, Payment, PaymentId, PaymentStatus, Refusal, ReleaseCause,
@@ -16,16 +16,17 @@ use crate::api::{
     ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
     MIN_TIMEOUT, NodeInfo, PayRequest, Quote, Request, Response, Wait,
 };
+use crate::fee_limit::get_fee_limit;
 use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::scope::borrow_scope;
 use crate::transport::encode_locator;
 use crate::visits::LedgerRequest;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
 const QUOTE_TIMEOUT: Duration = Duration::from_secs(8);
-const MIN_DEFAULT_FEE_LIMIT: Amount = Amount(50);
 
 /// Why a request ended without a response.
 enum Failure {
@@ -83,7 +84,13 @@ impl Node {
                         engine.create_invoice(context, amount, memo, lifetime)
                     })
                     .map_err(convert_request_error)?;
-                self.observe_sale(now, record.id, amount, lifetime);
+                self.policy_driver.observe_sale(
+                    &borrow_scope!(self),
+                    now,
+                    record.id,
+                    amount,
+                    lifetime,
+                );
                 return self.describe_invoice(now, store, record.id);
             }
             Request::ReplaceInvoice { id, amount, memo, lifetime } => {
@@ -116,7 +123,14 @@ impl Node {
             Request::ProbePeers { peers, max_age } => Response::Contacts(
                 peers
                     .into_iter()
-                    .map(|peer| self.probe_peer(now.monotonic, peer, max_age))
+                    .map(|peer| {
+                        self.contacts.probe_peer(
+                            &mut borrow_scope!(self),
+                            now.monotonic,
+                            peer,
+                            max_age,
+                        )
+                    })
                     .collect(),
             ),
             Request::CancelPayment { id } => {
@@ -197,20 +211,48 @@ impl Node {
                 check_timeout(timeout)?;
                 let amounts = (amount, get_fee_limit(amount, max_fee));
                 let id = self.engine.draw_reservation_id();
-                let view = self.open_reservation(now, id, &payee, amounts, timeout)?;
-                self.set_payee_declined(now, store, payee.key, false);
+                let view = self.reservations.open_reservation(
+                    &mut borrow_scope!(self),
+                    now,
+                    id,
+                    &payee,
+                    amounts,
+                    timeout,
+                )?;
+                self.policy_driver.set_payee_declined(
+                    &mut borrow_scope!(self),
+                    &mut self.reservations,
+                    now,
+                    store,
+                    payee.key,
+                    false,
+                );
                 Response::Reservation(Box::new(view))
             }
             Request::CloseReservation { id } => {
-                let view = self.close_reservation(now, store, id);
+                let view =
+                    self.reservations.close_reservation(&mut borrow_scope!(self), now, store, id);
                 let view = view.ok_or(ApiError::UnknownReservation(id))?;
                 if view.is_outgoing {
-                    self.set_payee_declined(now, store, view.peer, true);
+                    self.policy_driver.set_payee_declined(
+                        &mut borrow_scope!(self),
+                        &mut self.reservations,
+                        now,
+                        store,
+                        view.peer,
+                        true,
+                    );
                 }
                 Response::Reservation(Box::new(view))
             }
             Request::SetAutomaticReservations { is_enabled } => {
-                self.set_automatic_reservations(now, store, is_enabled);
+                self.policy_driver.set_automatic_reservations(
+                    &mut borrow_scope!(self),
+                    &mut self.reservations,
+                    now,
+                    store,
+                    is_enabled,
+                );
                 Response::Info(Box::new(self.get_info(now, store)))
             }
             Request::Prepare { purchases, is_dry_run } => {
@@ -221,13 +263,22 @@ impl Node {
                 let purchases = (purchases.iter())
                     .map(|it| Ok((self.parse_payee(&it.payee, it.amount)?, it.amount)))
                     .collect::<Result<Vec<_>, ApiError>>()?;
-                let preparation = self.prepare_for_outage(now, store, &purchases, is_dry_run);
+                let preparation = self.policy_driver.prepare_for_outage(
+                    &mut borrow_scope!(self),
+                    &mut self.reservations,
+                    now,
+                    store,
+                    &purchases,
+                    is_dry_run,
+                );
                 Response::Preparation(Box::new(preparation.map_err(Failure::Store)?))
             }
-            Request::ListReservations => Response::Reservations(self.list_reservations()),
+            Request::ListReservations => {
+                Response::Reservations(self.reservations.list_all(&self.engine))
+            }
             Request::SetReservationOptions(options) => {
                 self.policy_driver.policy.options = options;
-                Response::Reservations(self.list_reservations())
+                Response::Reservations(self.reservations.list_all(&self.engine))
             }
             Request::VisitLedger => {
                 self.visits.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
@@ -279,7 +330,13 @@ impl Node {
             let quoted_fee = self.pathfinder.router.find_quoted_fee(now.monotonic, address, amount);
             let max_fee = request.max_fee.or(quoted_fee).map_or(limit, |fee| fee.min(limit));
             self.transport.remember_key(address, payee.key);
-            self.observe_payment(now, id, &payee, is_invoice.then_some(amount));
+            self.policy_driver.observe_payment(
+                &borrow_scope!(self),
+                now,
+                id,
+                &payee,
+                is_invoice.then_some(amount),
+            );
             let search = RouteRequest {
                 payee: payee.key,
                 hints: payee.hints,
@@ -289,7 +346,7 @@ impl Node {
                 is_invoice,
             };
             if request.skips_reservations {
-                self.start_payment_search(now.monotonic, id, &search);
+                borrow_scope!(self).start_payment_search(now.monotonic, id, &search);
             } else {
                 self.start_attempts(now, store, id, search);
             }
@@ -344,8 +401,11 @@ impl Node {
             is_invoice: true,
         };
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-        let released_cents =
-            if is_max { BTreeMap::new() } else { self.predict_release(now, amount) };
+        let released_cents = if is_max {
+            BTreeMap::new()
+        } else {
+            self.get_release_estimator().predict_release(now, amount)
+        };
         // The router also prices routes that are carried, which is not what can be paid now.
         let own_hops = released_cents.iter().filter(|(hop, _)| hop[0] == self.key.to_address());
         let released = Amount(own_hops.map(|(_, cents)| cents).sum());
@@ -453,34 +513,20 @@ impl Node {
         let links = self.engine.get_invoice_links(store, record.id).map_err(Failure::Store)?;
         let text = (status == InvoiceStatus::Open).then(|| {
             let InvoiceRecord { id, amount, expires_at, memo, .. } = record.clone();
-            let (payee, original) = (self.make_contact(), links.original);
+            let (payee, original) = (self.get_address_builder().make_contact(), links.original);
             let mut invoice = Invoice { payee, id, amount, expires_at, memo, original };
-            invoice.payee.hints =
-                self.get_hints(now.monotonic, invoice.get_hint_capacity(), Some(amount));
+            invoice.payee.hints = self.get_address_builder().get_hints(
+                now.monotonic,
+                invoice.get_hint_capacity(),
+                Some(amount),
+            );
             invoice.to_string()
         });
         Ok(InvoiceView { record, status, links, text })
     }
 
-    /// This node's address, without hints.
-    fn make_contact(&self) -> Contact {
-        let locator = encode_locator(self.mesh.get_locator());
-        Contact { key: self.key, kind: self.config.kind, locator, hints: Vec::new() }
-    }
-
-    fn get_hints(&self, now: Instant, max_byte_count: usize, amount: Option<Amount>) -> Vec<u8> {
-        let radio = MeshRadio { mesh: &self.mesh, now };
-        self.pathfinder.router.get_hints(now, max_byte_count, amount.map(|amount| amount.0), &radio)
-    }
-
-    /// This node's static address.
-    pub(crate) fn make_address(&self, now: Instant) -> Contact {
-        let contact = self.make_contact();
-        Contact { hints: self.get_hints(now, get_hint_capacity(&contact), None), ..contact }
-    }
-
     pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {
-        let contact = self.make_address(now.monotonic);
+        let contact = self.get_address_builder().make_address(now.monotonic);
         NodeInfo {
             key: self.key,
             address: self.key.to_address(),
@@ -529,11 +575,6 @@ fn make_order(request: &PayRequest) -> Result<(Order, Contact), ApiError> {
     check_memo(&memo)?;
     let payee_locator = payee.locator.clone();
     Ok((Order { id: request.id, payee: payee.key, payee_locator, invoice_id, amount, memo }, payee))
-}
-
-/// `max_fee`, or else the default for `amount`.
-pub fn get_fee_limit(amount: Amount, max_fee: Option<Amount>) -> Amount {
-    max_fee.unwrap_or(Amount(amount.0 / 20).max(MIN_DEFAULT_FEE_LIMIT))
 }
 
 fn check_amount(amount: Amount) -> Result<(), ApiError> {

@@ -6,25 +6,18 @@ use meshpay_protocol::{NodeKey, Store, StoreError};
 
 use super::Node;
 use crate::advice::{Advice, Disclosure, OutgoingAdvice};
-use crate::pathfinding::{MeshRadio, Step};
+use crate::layers::borrow_layers;
+use crate::pathfinding::MeshRadio;
 use crate::probes::{ProbeMessage, ProbeStep};
 
 impl Node {
     /// Sends `outgoing` once its receiver's key is known.
     pub(crate) fn send_advice(&mut self, now: Instant, outgoing: OutgoingAdvice) {
-        let packed = match (outgoing.disclosure, self.find_key(outgoing.receiver)) {
-            (Disclosure::Reply, _) => self.transport.pack_reply(&outgoing),
-            (_, Some(key)) => {
-                let is_peer = self.engine.get_peer_key(outgoing.receiver).is_some();
-                self.transport.pack_advice(now, &outgoing, (&key, is_peer), self.mesh.get_locator())
-            }
-            (_, None) => {
-                return self.wait_for_keys(now, vec![outgoing.receiver], Step::Send(outgoing));
-            }
-        };
-        if let Some(packed) = packed {
-            packed.send(now, &mut self.mesh);
-        }
+        self.advice_sender.send_advice(&mut borrow_layers!(self), now, outgoing);
+    }
+
+    fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
+        self.advice_sender.learn_keys(&self.pathfinder.router, keys);
     }
 
     /// Handles `advice` from the authenticated `sender`. Returns whether it is valid.
@@ -47,9 +40,13 @@ impl Node {
                     self.handle_tunneled_payload(now, store, source, &payload)?;
                 }
             }
-            Advice::KeyRequest(key_use, addresses) => {
-                self.answer_key_request(instant, source, key_use, &addresses)
-            }
+            Advice::KeyRequest(key_use, addresses) => self.advice_sender.answer_key_request(
+                &mut borrow_layers!(self),
+                instant,
+                source,
+                key_use,
+                &addresses,
+            ),
             Advice::Keys(keys) => self.learn_keys(keys),
         }
         Ok(true)

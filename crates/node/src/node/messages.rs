@@ -1,17 +1,20 @@
 //! Passes messages between the mesh and the engine or the router.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
-use meshpay_base::{Address, Instant, NodeKind, Now};
-use meshpay_mesh::{CONGESTED_QUEUE_DELAY, PathEstimate};
+use meshpay_base::{Address, Instant, Now};
+use meshpay_mesh::PathEstimate;
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
-use meshpay_protocol::{LockOffer, Message, NodeKey, Outgoing, Store, StoreError, Topic};
+use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError};
 
 use super::Node;
+use crate::layers::borrow_layers;
 use crate::pseudonyms::HiddenSource;
+use crate::reservation_policy::EchoTarget;
+use crate::reservations::{ReservationMessage, tunnel};
 use crate::retransmit::Path;
-use crate::transport::{Packed, Received, Revealed, decode_locator, is_channel_message};
+use crate::scope::borrow_scope;
+use crate::transport::{Packed, Received, Revealed, is_channel_message};
 
 /// Who has authenticated a payload.
 #[derive(Clone, Copy)]
@@ -20,10 +23,6 @@ enum Sender {
     OfAdvice(NodeKey),
     Unproven,
 }
-
-/// For this long after a boot, a resume is not replicated. When a whole town starts at once, it has no
-/// routes yet, and the replicas of all its resumes would fill the radio for minutes.
-const STARTUP_TIME: Duration = Duration::from_secs(45);
 
 impl Node {
     pub(super) fn handle_mesh_event(
@@ -53,7 +52,7 @@ impl Node {
                 }
                 let sender = self.handle_payload(now, store, source, &envelope, is_detoured)?;
                 if !is_replicated && matches!(sender, Sender::OfMessage(_)) {
-                    self.retransmitter.handle_live_message(instant, source);
+                    self.message_sender.retransmitter.handle_live_message(instant, source);
                 }
                 let derive_token = |key| self.transport.derive_purge_token(&key, &payload);
                 match sender {
@@ -83,14 +82,18 @@ impl Node {
                 {
                     let is_neighbor = hop_count <= 1;
                     if is_neighbor {
-                        self.send_advert(now, address);
+                        self.policy_driver.send_advert(&mut borrow_scope!(self), now, address);
                     }
-                    self.retransmitter.handle_reachable(instant, address, is_neighbor);
+                    self.message_sender.retransmitter.handle_reachable(
+                        instant,
+                        address,
+                        is_neighbor,
+                    );
                 }
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
                 let path = Path::estimate(&self.mesh, instant, destination, None);
-                self.retransmitter.handle_undeliverable(destination, path)
+                self.message_sender.retransmitter.handle_undeliverable(destination, path)
             }
         }
         Ok(())
@@ -148,17 +151,19 @@ impl Node {
         let is_valid = match received {
             Some(Received::Protocol { message, .. })
                 if is_detoured
-                    && !self.challenge_limit.admit_detoured(instant, &message, session) =>
+                    && !self
+                        .message_sender
+                        .challenge_limit
+                        .admit_detoured(instant, &message, session) =>
             {
                 false
             }
             Some(Received::Protocol { sender, boot_nonce, message }) => {
                 if peer_key == Some(sender) {
                     self.transport.record_urgency(instant, source, &message);
-                    self.delayed_acks.handle_received(instant, source, &message);
-                    self.urgency.handle_received(source, &message);
+                    self.message_sender.handle_received(instant, source, &message);
                 }
-                self.record_contact(now.monotonic, sender.to_address());
+                self.contacts.record_contact(&self.engine, now.monotonic, sender.to_address());
                 self.call_engine(now, store, |engine, context| {
                     engine.handle_message(context, sender, boot_nonce, message)
                 })?;
@@ -178,68 +183,17 @@ impl Node {
         Ok(sender)
     }
 
-    /// Hastens the resume or the deferred list for which the lock of `offer` must wait.
-    pub(super) fn expedite_exchange(&mut self, now: Instant, offer: LockOffer) {
-        if !offer.is_resumed {
-            self.retransmitter.expedite_resume(now, offer.peer);
-        }
-        if self.urgency.handle_offer(offer.hash)
-            && !offer.pending_duration.is_zero()
-            && (3 * self.mesh.get_queue_delay(now, offer.peer) >= CONGESTED_QUEUE_DELAY
-                || self.mesh.is_congested(now))
-            && let Some(topic) = self.urgency.promote_exchange(offer.peer)
-        {
-            self.engine.retransmit(topic);
-        }
-    }
-
-    /// Whether `peer` is a phone whose channel has no lock and no pending list.
-    fn is_idle_phone(&self, peer: Address) -> bool {
-        self.engine.get_channel_with(peer).is_some_and(|channel| {
-            channel.peer_kind == NodeKind::Phone
-                && channel.locks.is_empty()
-                && channel.funding.lock_count == 0
-                && !channel.is_pending
-        })
-    }
-
-    pub(super) fn send(&mut self, now: Instant, outgoing: &Outgoing) {
-        if !self.challenge_limit.admit(now, outgoing) {
-            return;
-        }
-        let receiver = outgoing.receiver;
-        let is_live_only = matches!(outgoing.message, Message::Handshake(_))
-            && now - self.booted_at < STARTUP_TIME;
-        if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
-            && handshake.token.is_none()
-            && self.is_idle_phone(receiver)
-            && self.retransmitter.defer_resume(now, topic, receiver)
-        {
-            return;
-        }
-        let (retry_count, spread) = outgoing.topic.map_or_else(Default::default, |topic| {
-            let path = if is_live_only {
-                Path::LiveOnly
-            } else {
-                Path::estimate(&self.mesh, now, receiver, decode_locator(&outgoing.locator))
-            };
-            self.retransmitter.handle_send(now, topic, receiver, path)
-        });
-        if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
-            (outgoing.topic, outgoing.receiver_key)
-        {
-            self.transport.remember_key(receiver, key);
-        }
-        self.transport.record_urgency(now, receiver, &outgoing.message);
-        let (priority, marked) = self.urgency.classify_message(outgoing);
-        let Some(mut message) = self.transport.pack(now, &marked, priority, retry_count, spread)
-        else {
-            return;
-        };
-        message.carry.take_if(|_| is_live_only);
+    pub(super) fn send_message(&mut self, now: Instant, outgoing: &Outgoing) {
+        let packed = self.message_sender.pack_message(&mut borrow_layers!(self), now, outgoing);
+        let Some((message, retry_count)) = packed else { return };
         let (is_tunneled, packed) = match outgoing.receiver_key {
             Some(key) if !is_channel_message(&outgoing.message) => (
-                self.tunnel_message(now, (&outgoing.message, &key), &message),
+                tunnel::send_message(
+                    &mut borrow_scope!(self),
+                    now,
+                    (&outgoing.message, &key),
+                    &message,
+                ),
                 self.transport.hide_sender(now, message, &key, self.mesh.get_locator()),
             ),
             _ => (false, Some(Packed(message, None))),
@@ -250,5 +204,49 @@ impl Node {
         if !is_tunneled || retry_count > 0 {
             packed.send(now, &mut self.mesh);
         }
+    }
+
+    /// Handles `message` from `source`. Returns the protocol message that it has brought.
+    pub(super) fn handle_reservation_message(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        source: Address,
+        message: ReservationMessage,
+    ) -> Option<Vec<u8>> {
+        let instant = now.monotonic;
+        let scope = &mut borrow_scope!(self);
+        match message {
+            ReservationMessage::Advert(advert) => self.policy_driver.handle_advert(
+                scope,
+                &mut self.reservations,
+                now,
+                store,
+                source,
+                advert,
+            ),
+            ReservationMessage::Vendors(listings) => {
+                self.policy_driver.handle_listings(scope, now, source, listings)
+            }
+            ReservationMessage::Tunnel(packet) => {
+                let packet = tunnel::forward_packet(scope, instant, source, packet)?;
+                if !packet.payload.is_empty() {
+                    return Some(packet.payload);
+                } else if packet.is_for_beneficiary {
+                    tunnel::start_packet(scope, instant, packet.id, false, Vec::new());
+                } else {
+                    self.releaser.handle_echo_reply(EchoTarget::Path(packet.id));
+                }
+            }
+            ReservationMessage::EchoRequest => {
+                self.contacts.answer_echo_request(scope, instant, source)
+            }
+            ReservationMessage::EchoReply(voucher_waits) => {
+                self.contacts.record_contact(scope.engine, instant, source);
+                self.contacts.record_answer(instant, source, voucher_waits);
+                self.releaser.handle_echo_reply(EchoTarget::Payee(source));
+            }
+        }
+        None
     }
 }

@@ -7,18 +7,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
+use meshpay_mesh::Mesh;
 use meshpay_protocol::{
-    Amount, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
+    Amount, Engine, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
     ReservationView, Store,
 };
 
-use super::driver::is_usable;
+use super::driver::{PolicyDriver, is_usable, measure_funds};
 use super::funds::get_unspent;
-use super::{Action, Funds, Origin};
-use crate::node::Node;
+use super::{Action, Funds, Origin, ReservationPolicy};
+use crate::contacts::Contacts;
+use crate::fee_limit::get_fee_limit;
+use crate::layers::has_internet_link;
 use crate::pathfinding::RouteRequest;
-use crate::reservations::ReservationMessage;
-use crate::wallet::get_fee_limit;
+use crate::reservations::{ReservationMessage, Reservations, tunnel};
+use crate::scope::Scope;
 
 /// How long a payment waits for the echoes, and how long other payments use them too.
 const ECHO_TIMEOUT: Duration = Duration::from_secs(4);
@@ -27,7 +30,7 @@ const ECHO_TIMEOUT: Duration = Duration::from_secs(4);
 const RELEASE_WAIT_MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum EchoTarget {
+pub(crate) enum EchoTarget {
     Payee(Address),
     Path(ReservationId),
 }
@@ -51,8 +54,16 @@ impl WaitingPayment {
     }
 }
 
+/// All that the [`Releaser`] can reach during one call, besides its own state.
+pub(crate) struct ReleaseContext<'a, 'scope> {
+    pub scope: &'a mut Scope<'scope>,
+    pub driver: &'a mut PolicyDriver,
+    pub reservations: &'a mut Reservations,
+    pub contacts: &'a Contacts,
+}
+
 #[derive(Debug, Default)]
-pub(super) struct Releaser {
+pub(crate) struct Releaser {
     waiting_payments: BTreeMap<PaymentId, WaitingPayment>,
     echoes: BTreeMap<EchoTarget, Echo>,
     /// What restores the reservations that were closed for each unfinished payment.
@@ -65,14 +76,17 @@ impl Releaser {
         payments.flat_map(|it| it.echo_deadline.into_iter().chain([it.get_wait_end()])).min()
     }
 
-    /// If `payment` has failed, returns what restores the reservations that were closed for it.
-    pub fn handle_payment_status(&mut self, payment: &Payment) -> Vec<Action> {
+    /// If `payment` has failed, has `driver` restore the reservations that were closed for it.
+    pub fn handle_payment_status(&mut self, driver: &mut PolicyDriver, payment: &Payment) {
         if payment.status == PaymentStatus::Pending {
-            return Vec::new();
+            return;
         }
         self.waiting_payments.remove(&payment.order.id);
-        let actions = self.restorations.remove(&payment.order.id);
-        actions.filter(|_| matches!(payment.status, PaymentStatus::Failed(..))).unwrap_or_default()
+        if let Some(actions) = self.restorations.remove(&payment.order.id)
+            && matches!(payment.status, PaymentStatus::Failed(..))
+        {
+            driver.defer_actions(actions);
+        }
     }
 
     pub fn handle_echo_reply(&mut self, target: EchoTarget) {
@@ -93,46 +107,56 @@ impl Releaser {
     fn is_answered(&self, target: EchoTarget) -> bool {
         self.echoes.get(&target).is_some_and(|echo| echo.is_answered)
     }
-}
 
-impl Node {
     /// Starts the search of the payment `id`, after taking back reserved money if it needs that.
-    pub(crate) fn start_funded_search(
+    pub fn start_funded_search(
         &mut self,
+        context: &mut ReleaseContext,
         now: Now,
         store: &dyn Store,
         id: PaymentId,
         request: RouteRequest,
     ) {
-        if self.engine.iter_reservations().next().is_none() {
-            return self.start_payment_search(now.monotonic, id, &request);
+        if context.scope.engine.iter_reservations().next().is_none() {
+            return context.scope.start_payment_search(now.monotonic, id, &request);
         }
         let echo_deadline = Some(now.monotonic + ECHO_TIMEOUT);
-        let releaser = &mut self.policy_driver.releaser;
-        if releaser.waiting_payments.is_empty() {
-            releaser.echoes.clear();
+        if self.waiting_payments.is_empty() {
+            self.echoes.clear();
         }
-        releaser.waiting_payments.insert(id, WaitingPayment { request, echo_deadline });
-        self.resume_waiting_payments(now, store);
+        self.waiting_payments.insert(id, WaitingPayment { request, echo_deadline });
+        self.resume_waiting_payments(context, now, store);
     }
 
     /// Starts the search of each waiting payment that has its money, or cannot get it in time.
-    pub(crate) fn resume_waiting_payments(&mut self, now: Now, store: &dyn Store) {
-        if self.policy_driver.releaser.waiting_payments.is_empty() {
+    pub fn resume_waiting_payments(
+        &mut self,
+        context: &mut ReleaseContext,
+        now: Now,
+        store: &dyn Store,
+    ) {
+        if self.waiting_payments.is_empty() {
             return;
         }
-        let (mut funds, mut earlier_amount) = (self.measure_funds(now), Amount::ZERO);
-        for (id, mut payment) in std::mem::take(&mut self.policy_driver.releaser.waiting_payments) {
+        let (mut funds, mut earlier_amount) =
+            (measure_funds(context.scope.engine, context.reservations, now), Amount::ZERO);
+        for (id, mut payment) in std::mem::take(&mut self.waiting_payments) {
             let amount = [earlier_amount, payment.request.amount].into_iter().sum();
             let has_time = now.monotonic < payment.get_wait_end();
             if let Some(deadline) = payment.echo_deadline.filter(|_| has_time)
-                && let Some(ids) =
-                    self.select_release(now.monotonic, &funds, &payment.request, amount, deadline)
+                && let Some(ids) = self.select_release(
+                    context,
+                    now.monotonic,
+                    &funds,
+                    &payment.request,
+                    amount,
+                    deadline,
+                )
             {
                 payment.echo_deadline = None;
                 if !ids.is_empty() {
-                    self.release_reservations(now, store, id, &funds, ids);
-                    funds = self.measure_funds(now);
+                    self.release_reservations(context, now, store, id, &funds, ids);
+                    funds = measure_funds(context.scope.engine, context.reservations, now);
                 }
             }
             let is_covered = amount <= funds.sum_expected_balance();
@@ -141,32 +165,116 @@ impl Node {
             }
             if has_time && (payment.echo_deadline.is_some() || is_covered && funds.balance < amount)
             {
-                self.policy_driver.releaser.waiting_payments.insert(id, payment);
+                self.waiting_payments.insert(id, payment);
                 continue;
             }
             // The router hears of a new balance only after its commit.
-            for channel in self.engine.iter_channels().filter(is_usable) {
-                self.pathfinder.update_channel(now.monotonic, channel.peer.to_address(), &channel);
+            for channel in context.scope.engine.iter_channels().filter(is_usable) {
+                context.scope.pathfinder.update_channel(
+                    now.monotonic,
+                    channel.peer.to_address(),
+                    &channel,
+                );
             }
-            self.start_payment_search(now.monotonic, id, &payment.request);
+            context.scope.start_payment_search(now.monotonic, id, &payment.request);
         }
     }
 
+    /// The reservations to close for `request`, which needs `amount` with the payments before it.
+    /// `None` while echoes are awaited, which is at most until `echo_deadline`.
+    fn select_release(
+        &mut self,
+        context: &mut ReleaseContext,
+        now: Instant,
+        funds: &Funds,
+        request: &RouteRequest,
+        amount: Amount,
+        echo_deadline: Instant,
+    ) -> Option<Vec<ReservationId>> {
+        let needed = (amount, [amount, request.max_fee].into_iter().sum());
+        let ReleaseContext { scope, driver, contacts, .. } = context;
+        let policy = &driver.policy;
+        let best_ids = policy
+            .plan_release(funds, needed, |view| may_return_money(scope.mesh, contacts, now, view));
+        let ids = policy.plan_release(funds, needed, |view| {
+            [EchoTarget::Payee(request.payee.to_address()), EchoTarget::Path(view.id)]
+                .into_iter()
+                .all(|target| self.is_answered(target))
+        });
+        if best_ids.is_empty() || ids == best_ids || echo_deadline <= now {
+            return Some(ids);
+        }
+        if self.start_echo(now, EchoTarget::Payee(request.payee.to_address())) {
+            scope.send_reservation_message(
+                now,
+                request.payee.to_address(),
+                &ReservationMessage::EchoRequest,
+            );
+        }
+        for view in funds.iter_automatic() {
+            if may_return_money(scope.mesh, contacts, now, view)
+                && self.start_echo(now, EchoTarget::Path(view.id))
+            {
+                tunnel::start_packet(scope, now, view.id, true, Vec::new());
+            }
+        }
+        None
+    }
+
+    /// Closes the reservations `ids` for the payment `payment_id`.
+    fn release_reservations(
+        &mut self,
+        context: &mut ReleaseContext,
+        now: Now,
+        store: &dyn Store,
+        payment_id: PaymentId,
+        funds: &Funds,
+        ids: Vec<ReservationId>,
+    ) {
+        let record = &context.driver.policy.record;
+        let find_payee = |key: NodeKey| record.find_contact(key.to_address()).cloned();
+        let views = funds.reservations.iter().filter(|view| ids.contains(&view.id));
+        let restorations = views.filter_map(|view| {
+            let (payee, origin) = (find_payee(view.peer)?, Origin::from_id(view.id)?);
+            Some(Action::Open { payee, capacity: get_unspent(view), origin })
+        });
+        self.restorations.insert(payment_id, restorations.collect());
+        context.driver.apply_actions(
+            context.scope,
+            context.reservations,
+            now,
+            store,
+            ids.into_iter().map(Action::Close),
+        );
+    }
+}
+
+/// Computes what the [`Releaser`] would take back, without changing anything.
+pub(crate) struct ReleaseEstimator<'a> {
+    pub own_address: Address,
+    pub engine: &'a Engine,
+    pub mesh: &'a Mesh,
+    pub policy: &'a ReservationPolicy,
+    pub reservations: &'a Reservations,
+    pub contacts: &'a Contacts,
+}
+
+impl ReleaseEstimator<'_> {
     /// What a payment of `amount` would first take back from reservations, by hop.
-    pub(crate) fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
-        let funds = self.measure_funds(now);
+    pub fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
+        let funds = measure_funds(self.engine, self.reservations, now);
         let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
-        let ids = self.policy_driver.policy.plan_release(&funds, (amount, with_fee), |view| {
-            self.may_return_money(now.monotonic, view)
+        let ids = self.policy.plan_release(&funds, (amount, with_fee), |view| {
+            may_return_money(self.mesh, self.contacts, now.monotonic, view)
         });
         let mut released_cents = BTreeMap::new();
         for view in &funds.reservations {
             let is_returning = view.phase == ReservationPhase::Closing
-                && self.may_return_money(now.monotonic, view);
+                && may_return_money(self.mesh, self.contacts, now.monotonic, view);
             if let Some(path) =
                 view.path.as_ref().filter(|_| is_returning || ids.contains(&view.id))
             {
-                let senders = std::iter::once(self.key.to_address()).chain(path.nodes.clone());
+                let senders = std::iter::once(self.own_address).chain(path.nodes.clone());
                 for (sender, receiver) in senders.zip(&path.nodes) {
                     *released_cents.entry([sender, *receiver]).or_default() += get_unspent(view).0;
                 }
@@ -176,80 +284,25 @@ impl Node {
     }
 
     /// What a payment can take back from the policy's reservations now.
-    pub(crate) fn sum_releasable_funds(&self, now: Now) -> Amount {
-        let funds = self.measure_funds(now);
-        let views = funds.iter_automatic().filter(|it| self.may_return_money(now.monotonic, it));
+    pub fn sum_releasable_funds(&self, now: Now) -> Amount {
+        let funds = measure_funds(self.engine, self.reservations, now);
+        let views = funds
+            .iter_automatic()
+            .filter(|it| may_return_money(self.mesh, self.contacts, now.monotonic, it));
         views.map(get_unspent).sum()
     }
+}
 
-    /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
-    fn may_return_money(&self, now: Instant, view: &ReservationView) -> bool {
-        view.path.as_ref().is_some_and(|path| {
-            let may_be_live = |node| self.is_in_reach(now, node);
-            self.has_internet_link(now, path.nodes[0])
-                || may_be_live(path.nodes[0]) && may_be_live(view.peer.to_address())
-        })
-    }
-
-    /// The reservations to close for `request`, which needs `amount` with the payments before it.
-    /// `None` while echoes are awaited, which is at most until `echo_deadline`.
-    fn select_release(
-        &mut self,
-        now: Instant,
-        funds: &Funds,
-        request: &RouteRequest,
-        amount: Amount,
-        echo_deadline: Instant,
-    ) -> Option<Vec<ReservationId>> {
-        let needed = (amount, [amount, request.max_fee].into_iter().sum());
-        let (policy, releaser) = (&self.policy_driver.policy, &self.policy_driver.releaser);
-        let best_ids = policy.plan_release(funds, needed, |view| self.may_return_money(now, view));
-        let ids = policy.plan_release(funds, needed, |view| {
-            [EchoTarget::Payee(request.payee.to_address()), EchoTarget::Path(view.id)]
-                .into_iter()
-                .all(|target| releaser.is_answered(target))
-        });
-        if best_ids.is_empty() || ids == best_ids || echo_deadline <= now {
-            return Some(ids);
-        }
-        if self
-            .policy_driver
-            .releaser
-            .start_echo(now, EchoTarget::Payee(request.payee.to_address()))
-        {
-            self.send_reservation_message(
-                now,
-                request.payee.to_address(),
-                &ReservationMessage::EchoRequest,
-            );
-        }
-        for view in funds.iter_automatic() {
-            if self.may_return_money(now, view)
-                && self.policy_driver.releaser.start_echo(now, EchoTarget::Path(view.id))
-            {
-                self.start_tunnel_packet(now, view.id, true, Vec::new());
-            }
-        }
-        None
-    }
-
-    /// Closes the reservations `ids` for the payment `payment_id`.
-    fn release_reservations(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        payment_id: PaymentId,
-        funds: &Funds,
-        ids: Vec<ReservationId>,
-    ) {
-        let record = &self.policy_driver.policy.record;
-        let find_payee = |key: NodeKey| record.find_contact(key.to_address()).cloned();
-        let views = funds.reservations.iter().filter(|view| ids.contains(&view.id));
-        let restorations = views.filter_map(|view| {
-            let (payee, origin) = (find_payee(view.peer)?, Origin::from_id(view.id)?);
-            Some(Action::Open { payee, capacity: get_unspent(view), origin })
-        });
-        self.policy_driver.releaser.restorations.insert(payment_id, restorations.collect());
-        self.apply_actions(now, store, ids.into_iter().map(Action::Close));
-    }
+/// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
+fn may_return_money(
+    mesh: &Mesh,
+    contacts: &Contacts,
+    now: Instant,
+    view: &ReservationView,
+) -> bool {
+    view.path.as_ref().is_some_and(|path| {
+        let may_be_live = |node| contacts.is_in_reach(mesh, now, node);
+        has_internet_link(mesh, now, path.nodes[0])
+            || may_be_live(path.nodes[0]) && may_be_live(view.peer.to_address())
+    })
 }

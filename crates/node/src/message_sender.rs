@@ -1,0 +1,125 @@
+//! Decides when the engine's messages are sent and sent again, and at which priority.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_mesh::CONGESTED_QUEUE_DELAY;
+use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
+
+use crate::challenge_limit::ChallengeLimit;
+use crate::delayed_ack::DelayedAcks;
+use crate::layers::Layers;
+use crate::retransmit::{Path, Retransmitter};
+use crate::transport::decode_locator;
+use crate::urgency::Urgency;
+
+/// For this long after a boot, a resume is not replicated. When a whole town starts at once, it has no
+/// routes yet, and the replicas of all its resumes would fill the radio for minutes.
+const STARTUP_TIME: Duration = Duration::from_secs(45);
+
+pub(crate) struct MessageSender {
+    pub retransmitter: Retransmitter,
+    pub urgency: Urgency,
+    pub delayed_acks: DelayedAcks,
+    pub challenge_limit: ChallengeLimit,
+    booted_at: Instant,
+}
+
+impl MessageSender {
+    pub fn new(now: Instant, ack_delay: Duration) -> Self {
+        Self {
+            retransmitter: Retransmitter::default(),
+            urgency: Urgency::default(),
+            delayed_acks: DelayedAcks::new(ack_delay),
+            challenge_limit: ChallengeLimit::default(),
+            booted_at: now,
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let deadlines =
+            [self.retransmitter.get_next_deadline(), self.delayed_acks.get_next_deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Records `message` from the channel peer `peer`.
+    pub fn handle_received(&mut self, now: Instant, peer: Address, message: &Message) {
+        self.delayed_acks.handle_received(now, peer, message);
+        self.urgency.handle_received(peer, message);
+    }
+
+    /// Has `engine` repeat each message whose answer is overdue.
+    pub fn retransmit_expired(&mut self, engine: &mut Engine, now: Instant) {
+        while let Some(topic) = self.retransmitter.poll_expired(now) {
+            if !engine.retransmit(topic) {
+                self.retransmitter.cancel(topic);
+            }
+        }
+    }
+
+    /// Hastens the resume or the deferred list for which the lock of `offer` must wait.
+    pub fn expedite_exchange(&mut self, layers: &mut Layers, now: Instant, offer: LockOffer) {
+        if !offer.is_resumed {
+            self.retransmitter.expedite_resume(now, offer.peer);
+        }
+        if self.urgency.handle_offer(offer.hash)
+            && !offer.pending_duration.is_zero()
+            && (3 * layers.mesh.get_queue_delay(now, offer.peer) >= CONGESTED_QUEUE_DELAY
+                || layers.mesh.is_congested(now))
+            && let Some(topic) = self.urgency.promote_exchange(offer.peer)
+        {
+            layers.engine.retransmit(topic);
+        }
+    }
+
+    /// Encrypts `outgoing` and schedules its retransmission. Returns it with its retry count, or
+    /// `None` if it is not to be sent now.
+    pub fn pack_message(
+        &mut self,
+        layers: &mut Layers,
+        now: Instant,
+        outgoing: &Outgoing,
+    ) -> Option<(meshpay_mesh::Message, u32)> {
+        if !self.challenge_limit.admit(now, outgoing) {
+            return None;
+        }
+        let receiver = outgoing.receiver;
+        let is_live_only = matches!(outgoing.message, Message::Handshake(_))
+            && now - self.booted_at < STARTUP_TIME;
+        if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
+            && handshake.token.is_none()
+            && is_idle_phone(layers.engine, receiver)
+            && self.retransmitter.defer_resume(now, topic, receiver)
+        {
+            return None;
+        }
+        let (retry_count, spread) = outgoing.topic.map_or_else(Default::default, |topic| {
+            let path = if is_live_only {
+                Path::LiveOnly
+            } else {
+                Path::estimate(layers.mesh, now, receiver, decode_locator(&outgoing.locator))
+            };
+            self.retransmitter.handle_send(now, topic, receiver, path)
+        });
+        if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
+            (outgoing.topic, outgoing.receiver_key)
+        {
+            layers.transport.remember_key(receiver, key);
+        }
+        layers.transport.record_urgency(now, receiver, &outgoing.message);
+        let (priority, marked) = self.urgency.classify_message(outgoing);
+        let mut message = layers.transport.pack(now, &marked, priority, retry_count, spread)?;
+        message.carry.take_if(|_| is_live_only);
+        Some((message, retry_count))
+    }
+}
+
+/// Whether `peer` is a phone whose channel has no lock and no pending list.
+fn is_idle_phone(engine: &Engine, peer: Address) -> bool {
+    engine.get_channel_with(peer).is_some_and(|channel| {
+        channel.peer_kind == NodeKind::Phone
+            && channel.locks.is_empty()
+            && channel.funding.lock_count == 0
+            && !channel.is_pending
+    })
+}
