@@ -250,3 +250,13 @@ pub struct MeshStatistics {
     /// Why the latest invalid frame or message did not decode.
     pub last_error: Option<WireError>,
 }
+
+impl MeshStatistics {
+    pub(crate) fn record_error(&mut self, error: WireError) {
+        self.invalid_count += 1;
+        if let WireError::UnsupportedVersion(version) = error {
+            self.incompatible_version = Some(version);
+        }
+        self.last_error = Some(error);
+    }
+}

@@ -13,7 +13,7 @@ use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
-use crate::wire::packet::Packet;
+use crate::wire::packet::{Endpoint, Packet};
 use crate::{Frame, Priority};
 
 /// The registrations, queries and replies that one neighbor may send: 100 a second.
@@ -295,6 +295,21 @@ impl LinkTable {
 
     pub fn find_radio_link(&self, address: Address) -> Option<LinkId> {
         self.iter_radio_neighbors().find(|neighbor| neighbor.address == address).map(|n| n.link)
+    }
+
+    /// An Internet link carries only the packets of its two ends.
+    pub fn find_direct_link(&self, destination: Endpoint, is_source: bool) -> Option<LinkId> {
+        let neighbors = self.iter_neighbors().filter(|neighbor| match destination.address {
+            Some(address) => neighbor.address == address && (neighbor.is_radio || is_source),
+            None => neighbor.kiosk == destination.kiosk && neighbor.is_radio,
+        });
+        let proven = neighbors.filter(|neighbor| neighbor.authentication.is_proven());
+        proven.min_by_key(|neighbor| neighbor.is_radio).map(|neighbor| neighbor.link)
+    }
+
+    /// Whether recent packets met congestion. The mean includes the packets of idle paths.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY / 2
     }
 
     /// Whether the neighbor on link `id` is within [`REQUEST_RATE`].

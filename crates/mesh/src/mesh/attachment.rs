@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Rate};
 
-use super::{Mesh, Role};
+use super::{Mesh, Role, dispatch};
 use crate::Event;
 use crate::backbone::Outgoing;
 use crate::id::{Edge, KioskId};
@@ -14,6 +14,7 @@ use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecor
 /// Rounds of advertisements: 10 a second. A neighbor that flaps cannot cause more.
 const ADVERTISEMENT_RATE: Rate =
     Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
+
 impl Mesh {
     pub(super) fn update_routes(&mut self, now: Instant) {
         match &mut self.role {
@@ -26,10 +27,7 @@ impl Mesh {
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 let routes = phone.gradient.get_routes();
                 if routes != old_routes {
-                    routes
-                        .iter()
-                        .flatten()
-                        .for_each(|route| self.challenge_neighbor(now, route.link));
+                    routes.iter().flatten().for_each(|it| self.challenge_neighbor(now, it.link));
                     self.update_attachment(now);
                 }
                 self.send_advertisements(now);
@@ -41,7 +39,7 @@ impl Mesh {
                     self.links.notify_children();
                 }
                 if old.is_none() && new.is_some() {
-                    self.handle_attached(now);
+                    dispatch!(self.presence.handle_attached(now));
                     self.handle_routes_gained(now);
                 }
             }
@@ -51,7 +49,7 @@ impl Mesh {
                     for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
                         self.challenge_neighbor(now, link);
                     }
-                    self.handle_attached(now);
+                    dispatch!(self.presence.handle_attached(now));
                     self.update_attachment(now);
                     self.handle_routes_gained(now);
                 }
@@ -106,15 +104,10 @@ impl Mesh {
     }
 
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
-        if self.get_uplink() == Some(link) {
+        if self.role.get_uplink() == Some(link) {
             self.register_after_change(now);
             self.links.notify_children();
         }
-    }
-
-    /// A phone's first link toward its home kiosk.
-    pub(super) fn get_uplink(&self) -> Option<LinkId> {
-        self.role.get_uplink()
     }
 
     /// Starts testing the uplink. An idle phone would notice its loss only when the driver does, and

@@ -8,18 +8,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::hash;
-use meshpay_protocol::{Credential, NodeKey};
 
-use super::{Mesh, Role};
+use super::context::{Context, Effect};
+use crate::Frame;
 use crate::handshake::{Authentication, FRAME_TAG_BYTES, LinkKeys, Nonce};
-use crate::link::Received;
+use crate::link::{LinkTable, Received};
 use crate::signature::PublicIdentity;
 use crate::wire::WireError;
 use crate::wire::control::LinkMessage;
 use crate::wire::frame::{FrameHeader, clear_acknowledgement};
 use crate::wire::packet::Packet;
-use crate::{Event, Frame};
 
 /// How long a claim is believed without its proof, and a proof without tagged frames.
 const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(450);
@@ -71,217 +71,190 @@ impl Authenticator {
     fn get_proven_keys(&self, link: LinkId) -> Option<&LinkKeys> {
         self.handshakes.get(&link).filter(|it| it.proven_at.is_some())?.keys.as_deref()
     }
-}
 
-impl Mesh {
-    /// Takes over what the node has learned from its ledger since the boot.
-    pub fn set_certification(
-        &mut self,
-        now: Instant,
-        (ledger_key, credential): (Option<NodeKey>, Option<Credential>),
-    ) {
-        if (ledger_key, credential) == (self.config.ledger_key, self.config.credential) {
-            return;
+    /// Repeats this node's identity, and classifies each neighbor again, after `config` has changed.
+    pub fn renew_identity(&mut self, context: &mut Context) {
+        for link in Vec::from_iter(self.handshakes.keys().copied()) {
+            self.send_identity(context, link);
+            self.update_authentication(context, link);
         }
-        (self.config.ledger_key, self.config.credential) = (ledger_key, credential);
-        if let Role::Kiosk(kiosk) = &mut self.role {
-            kiosk.backbone.set_certification(now, &self.config);
-        }
-        for link in Vec::from_iter(self.authenticator.handshakes.keys().copied()) {
-            self.send_identity(link);
-            self.update_authentication(now, link);
-        }
-        self.propagate_changes(now);
     }
 
     /// The key of the neighbor `address`, if it has proven it.
-    pub fn get_neighbor_key(&self, address: Address) -> Option<NodeKey> {
-        let mut neighbors = self.links.iter_neighbors().filter(|it| it.address == address);
-        neighbors.find_map(|it| Some(self.authenticator.get_proven_keys(it.link)?.neighbor.key))
+    pub fn get_neighbor_key(&self, links: &LinkTable, address: Address) -> Option<NodeKey> {
+        let mut neighbors = links.iter_neighbors().filter(|it| it.address == address);
+        neighbors.find_map(|it| Some(self.get_proven_keys(it.link)?.neighbor.key))
     }
 
     /// Challenges the new neighbor on `link` at once if it is certain to matter.
-    pub(super) fn handle_new_neighbor(&mut self, now: Instant, link: LinkId) {
-        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
-        let is_strict = now < self.authenticator.strict_until;
+    pub fn handle_new_neighbor(&mut self, context: &mut Context, link: LinkId) {
+        let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
+        let is_strict = context.now < self.strict_until;
         if is_strict {
             neighbor.authentication = Authentication::Distrusted;
         }
-        if is_strict || !neighbor.is_radio || self.peers.get_key(neighbor.address).is_some() {
-            self.challenge_neighbor(now, link);
+        if is_strict || !neighbor.is_radio || context.peers.get_key(neighbor.address).is_some() {
+            self.challenge_neighbor(context, link);
         }
     }
 
     /// Starts the handshake on `link`, unless it has begun.
-    pub(super) fn challenge_neighbor(&mut self, now: Instant, link: LinkId) {
-        let timeout = self.get_proof_timeout();
-        let authenticator = &mut self.authenticator;
-        if authenticator.handshakes.contains_key(&link) {
+    pub fn challenge_neighbor(&mut self, context: &mut Context, link: LinkId) {
+        let timeout = get_proof_timeout(context.links);
+        if self.handshakes.contains_key(&link) {
             return;
         }
-        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+        let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
         if neighbor.authentication == Authentication::Claimed {
             neighbor.authentication = Authentication::Challenged;
-            authenticator.deadlines.push_back((now + timeout, link));
+            self.deadlines.push_back((context.now + timeout, link));
         }
-        authenticator.nonce_count += 1;
-        let nonce =
-            hash("link-nonce", &(authenticator.nonce_seed, authenticator.nonce_count)).truncate();
+        self.nonce_count += 1;
+        let nonce = hash("link-nonce", &(self.nonce_seed, self.nonce_count)).truncate();
         let handshake = Handshake { nonce, keys: None, proven_at: None, has_tags: false };
-        authenticator.handshakes.insert(link, handshake);
-        self.send_identity(link);
+        self.handshakes.insert(link, handshake);
+        self.send_identity(context, link);
     }
 
     /// Challenges each neighbor that claims to be the destination of `packet`. Returns whether the
     /// packet is to wait for a proof.
-    pub(super) fn challenge_destination(&mut self, now: Instant, packet: &Packet) -> bool {
-        let claimants = self.links.iter_neighbors().filter(|neighbor| {
+    pub fn challenge_destination(&mut self, context: &mut Context, packet: &Packet) -> bool {
+        let claimants = context.links.iter_neighbors().filter(|neighbor| {
             Some(neighbor.address) == packet.destination.address
                 && !neighbor.authentication.is_proven()
         });
         let links = Vec::from_iter(claimants.map(|neighbor| neighbor.link));
-        links.iter().for_each(|link| self.challenge_neighbor(now, *link));
-        !links.is_empty() && packet.held_since.is_none_or(|since| now - since < MIN_PROOF_TIMEOUT)
+        links.iter().for_each(|link| self.challenge_neighbor(context, *link));
+        !links.is_empty()
+            && packet.held_since.is_none_or(|since| context.now - since < MIN_PROOF_TIMEOUT)
     }
 
-    fn get_proof_timeout(&self) -> Duration {
-        MIN_PROOF_TIMEOUT
-            .max(self.links.get_radio_rtt().unwrap_or_default() * ROUND_TRIPS_PER_PROOF_TIMEOUT)
-    }
-
-    fn send_identity(&mut self, link: LinkId) {
-        let nonce = self.authenticator.handshakes[&link].nonce;
-        let identity = self.config.get_public_identity();
-        self.links.send_message(link, &LinkMessage::Identity { identity, nonce });
+    fn send_identity(&self, context: &mut Context, link: LinkId) {
+        let nonce = self.handshakes[&link].nonce;
+        let identity = context.config.get_public_identity();
+        context.links.send_message(link, &LinkMessage::Identity { identity, nonce });
     }
 
     /// Answers the neighbor's key with a proof. A repeat can only replace the credential.
-    pub(super) fn handle_identity(
+    pub fn handle_identity(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         link: LinkId,
         identity: PublicIdentity,
         nonce: Nonce,
     ) {
-        let neighbor = self.links.get_neighbor_mut(link);
+        let neighbor = context.links.get_neighbor_mut(link);
         if neighbor.is_none_or(|neighbor| neighbor.address != identity.key.to_address()) {
-            return self.distrust_neighbor(now, link);
+            return self.distrust_neighbor(context, link);
         }
-        self.challenge_neighbor(now, link);
-        let Some(handshake) = self.authenticator.handshakes.get_mut(&link) else { return };
+        self.challenge_neighbor(context, link);
+        let Some(handshake) = self.handshakes.get_mut(&link) else { return };
         if let Some(keys) = &mut handshake.keys {
             keys.neighbor.credential = identity.credential;
-            return self.update_authentication(now, link);
+            return self.update_authentication(context, link);
         }
         let Some(keys) =
-            LinkKeys::derive((&self.config.identity, handshake.nonce), (identity, nonce))
+            LinkKeys::derive((&context.config.identity, handshake.nonce), (identity, nonce))
         else {
-            return self.distrust_neighbor(now, link);
+            return self.distrust_neighbor(context, link);
         };
-        self.links.send_message(link, &LinkMessage::Proof(keys.compute_proof()));
+        context.links.send_message(link, &LinkMessage::Proof(keys.compute_proof()));
         handshake.keys = Some(Box::new(keys));
     }
 
-    pub(super) fn handle_proof(&mut self, now: Instant, link: LinkId, proof: [u8; 8]) {
-        match self.authenticator.handshakes.get_mut(&link) {
+    pub fn handle_proof(&mut self, context: &mut Context, link: LinkId, proof: [u8; 8]) {
+        match self.handshakes.get_mut(&link) {
             Some(Handshake { keys: Some(keys), proven_at: proven_at @ None, .. })
                 if keys.is_valid_proof(proof) =>
             {
-                *proven_at = Some(now);
-                self.authenticator.deadlines.retain(|entry| entry.1 != link);
-                self.update_authentication(now, link);
+                *proven_at = Some(context.now);
+                self.deadlines.retain(|entry| entry.1 != link);
+                self.update_authentication(context, link);
             }
-            _ => self.distrust_neighbor(now, link),
+            _ => self.distrust_neighbor(context, link),
         }
     }
 
     /// Classifies the neighbor on `link` by its credential, if it has proven its key.
-    fn update_authentication(&mut self, now: Instant, link: LinkId) {
-        let Some(keys) = self.authenticator.get_proven_keys(link) else { return };
-        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+    fn update_authentication(&mut self, context: &mut Context, link: LinkId) {
+        let Some(keys) = self.get_proven_keys(link) else { return };
+        let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
         let kind = if neighbor.kiosk.is_some() { NodeKind::Kiosk } else { NodeKind::Phone };
         let (address, old) = (neighbor.address, neighbor.authentication);
-        neighbor.authentication = if keys.neighbor.is_certified(self.config.ledger_key, kind) {
+        neighbor.authentication = if keys.neighbor.is_certified(context.config.ledger_key, kind) {
             Authentication::Certified
         } else {
             // Each new key would otherwise attract routes until its proof.
-            self.authenticator.strict_until = now + STRICT_TIME;
+            self.strict_until = context.now + STRICT_TIME;
             Authentication::Uncertified
         };
-        self.links.has_changed |= neighbor.authentication != old;
+        context.links.has_changed |= neighbor.authentication != old;
         if !old.is_proven() {
-            self.handle_neighbor_reachable(now, address);
+            context.effects.push(Effect::NeighborProven(address));
         }
     }
 
-    /// Handles a usable link to `address`, which has proven its key.
-    pub(super) fn handle_neighbor_reachable(&mut self, now: Instant, address: Address) {
-        self.peers.clear_failure(now, address);
-        self.presence.mark_present(address);
-        self.events.push_back(Event::Reachable(address));
-        self.retry_held(address);
-    }
-
-    fn distrust_neighbor(&mut self, now: Instant, link: LinkId) {
-        let Some(neighbor) = self.links.get_neighbor_mut(link) else { return };
+    fn distrust_neighbor(&mut self, context: &mut Context, link: LinkId) {
+        let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
         neighbor.authentication = Authentication::Distrusted;
         let address = neighbor.address;
-        (self.links.has_changed, self.authenticator.strict_until) = (true, now + STRICT_TIME);
-        self.statistics.unproven_neighbor_count += 1;
-        self.retry_held(address);
+        (context.links.has_changed, self.strict_until) = (true, context.now + STRICT_TIME);
+        context.statistics.unproven_neighbor_count += 1;
+        context.effects.push(Effect::NeighborDistrusted(address));
     }
 
-    pub(super) fn run_authentication_timers(&mut self, now: Instant) {
-        while let Some((_, link)) = self.authenticator.deadlines.pop_front_if(|it| it.0 <= now) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        while let Some((_, link)) = self.deadlines.pop_front_if(|it| it.0 <= context.now) {
             // A link that has stalled shows only that the neighbor is out of range.
-            let strict_until = self.authenticator.strict_until;
-            let is_usable = self.links.iter_neighbors().any(|neighbor| neighbor.link == link);
-            self.distrust_neighbor(now, link);
+            let strict_until = self.strict_until;
+            let is_usable = context.links.iter_neighbors().any(|neighbor| neighbor.link == link);
+            self.distrust_neighbor(context, link);
             if !is_usable {
-                self.authenticator.strict_until = strict_until;
+                self.strict_until = strict_until;
             }
         }
     }
 
     /// Passes the frame `bytes` to its link without the tag, unless it needs one and has none.
-    pub(super) fn receive_frame(
+    pub fn receive_frame(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         link: LinkId,
         bytes: &[u8],
         output: &mut Vec<Received>,
     ) {
-        let Some(handshake) = self.authenticator.handshakes.get_mut(&link) else {
-            return self.links.handle_frame(now, link, bytes, output);
+        let Some(handshake) = self.handshakes.get_mut(&link) else {
+            return context.links.handle_frame(context.now, link, bytes, output);
         };
         if let Some(body) = handshake.keys.as_ref().and_then(|keys| keys.strip_tag(bytes)) {
             if !std::mem::replace(&mut handshake.has_tags, true) {
-                self.update_authentication(now, link);
+                self.update_authentication(context, link);
             }
-            self.links.handle_frame(now, link, body, output);
+            context.links.handle_frame(context.now, link, body, output);
         } else if !handshake.has_tags {
-            if handshake.proven_at.is_some_and(|at| now - at > self.get_proof_timeout()) {
-                self.distrust_neighbor(now, link);
+            let timeout = get_proof_timeout(context.links);
+            if handshake.proven_at.is_some_and(|at| context.now - at > timeout) {
+                self.distrust_neighbor(context, link);
                 // The frame may only be late, and a tagged acknowledgement shows that.
-                self.links.send_probe(link);
+                context.links.send_probe(link);
             }
-            self.links.handle_frame(now, link, bytes, output);
+            context.links.handle_frame(context.now, link, bytes, output);
         } else if let Ok((FrameHeader { session: Some(_), sequence: Some(0), .. }, _)) =
             FrameHeader::decode(bytes)
             && let Ok(hello) = clear_acknowledgement(bytes)
         {
             // A neighbor that has restarted has no keys.
-            self.links.handle_frame(now, link, &hello, output);
+            context.links.handle_frame(context.now, link, &hello, output);
         } else {
-            self.record_error(WireError::Unauthenticated);
+            context.statistics.record_error(WireError::Unauthenticated);
         }
-        if self.links.get_neighbor_mut(link).is_none() {
-            self.authenticator.remove_link(link);
+        if context.links.get_neighbor_mut(link).is_none() {
+            self.remove_link(link);
         }
     }
 
-    pub(super) fn tag_frame(&self, mut frame: Frame) -> Frame {
-        if let Some(keys) = self.authenticator.get_proven_keys(frame.link) {
+    pub fn tag_frame(&self, mut frame: Frame) -> Frame {
+        if let Some(keys) = self.get_proven_keys(frame.link) {
             keys.append_tag(&mut frame.bytes);
             if frame.payment_byte_count > 0 {
                 frame.payment_byte_count += FRAME_TAG_BYTES;
@@ -289,4 +262,8 @@ impl Mesh {
         }
         frame
     }
+}
+
+fn get_proof_timeout(links: &LinkTable) -> Duration {
+    MIN_PROOF_TIMEOUT.max(links.get_radio_rtt().unwrap_or_default() * ROUND_TRIPS_PER_PROOF_TIMEOUT)
 }

@@ -2,6 +2,7 @@
 
 use meshpay_base::{Address, Instant, LinkId};
 
+use super::bypass::is_for_resolver;
 use super::{Mesh, Role};
 use crate::PathEstimate;
 use crate::replication::{Attachment, Selection};
@@ -29,7 +30,7 @@ impl Mesh {
         }
         // A resolver says nothing about where the destination is.
         let kiosk = packet.destination.kiosk;
-        if packet.progress.lookup_count > 0 && packet.progress.redirect_count == 0 {
+        if is_for_resolver(packet) {
             if packet.replica.is_some() {
                 return;
             }

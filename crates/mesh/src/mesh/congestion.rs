@@ -5,7 +5,6 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 
 use super::Mesh;
-use crate::CONGESTED_QUEUE_DELAY;
 
 impl Mesh {
     /// How long the least urgent payment traffic waits at the busiest link between this node and
@@ -17,7 +16,6 @@ impl Mesh {
     /// Whether the packets that this node has lately received or relayed met congestion. The node
     /// should then start no optional work.
     pub fn is_congested(&self, now: Instant) -> bool {
-        // The mean includes the packets of idle paths.
-        self.links.queue_delay.get(now) >= CONGESTED_QUEUE_DELAY / 2
+        self.links.is_congested(now)
     }
 }

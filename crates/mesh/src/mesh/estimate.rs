@@ -72,7 +72,8 @@ impl Mesh {
         let location = self.peers.get(now, destination);
         if !self.config.options.relay
             || location.is_unreachable(now)
-            || self.is_departing(now, destination)
+            || self.presence.is_departing(destination)
+                && self.find_host_link(now, destination).is_none()
             || self.links.iter_radio_neighbors().next().is_none()
         {
             return PathEstimate::Unreachable;
@@ -81,7 +82,7 @@ impl Mesh {
         let by_age = contact_age
             .filter(|age| *age <= MAX_LIVE_AGE)
             .map(|age| age.div_duration_f32(AGE_PER_LINK) as u32 + 1);
-        if self.is_absent(destination) && by_age.is_none() {
+        if self.presence.is_absent(&self.role, destination) && by_age.is_none() {
             return PathEstimate::Unreachable;
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
@@ -199,10 +200,7 @@ impl Mesh {
 
     /// The number of radio links to the nearest kiosk: zero at a kiosk, `None` if there is no route.
     pub fn get_kiosk_hop_count(&self) -> Option<u32> {
-        match &self.role {
-            Role::Phone(phone) => phone.gradient.get_home().map(|home| home.offer.hop_count.into()),
-            Role::Kiosk(_) => Some(0),
-        }
+        self.role.get_kiosk_hop_count()
     }
 
     /// Whether the report shows that no flood of this node's component would find `destination`.

@@ -6,7 +6,7 @@
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::lookup::Step;
-use super::{Mesh, Role};
+use super::{Mesh, Role, dispatch};
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
@@ -22,8 +22,9 @@ impl Mesh {
     pub(super) fn handle_packet(&mut self, now: Instant, link: LinkId, mut packet: Packet) {
         let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else { return };
         let may_relay = neighbor.is_radio && self.config.options.relay;
-        if (self.is_destination(&packet) || may_relay)
-            && self.admit_packet(now, neighbor, &mut packet)
+        let is_destination = self.is_destination(&packet);
+        if (is_destination || may_relay)
+            && dispatch!(self.policer.admit_packet(now, neighbor, &mut packet, is_destination))
         {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
@@ -31,10 +32,9 @@ impl Mesh {
             if !packet.is_for_store() {
                 self.return_paths.record_packet(now, link, &packet);
             }
-            if packet.is_for_store() && !self.is_destination(&packet) {
+            if packet.is_for_store() && !is_destination {
                 self.accept_replica(now, link, packet);
-            } else if self.is_destination(&packet)
-                && packet.source.address == Some(neighbor.address)
+            } else if is_destination && packet.source.address == Some(neighbor.address)
                 || packet.is_for_store()
                 || self.deliveries.record_arrival(now, link, &packet)
             {
@@ -43,7 +43,7 @@ impl Mesh {
         }
     }
 
-    pub(super) fn is_destination(&self, packet: &Packet) -> bool {
+    fn is_destination(&self, packet: &Packet) -> bool {
         match packet.destination.address {
             Some(address) => address == self.config.address,
             None => {
@@ -78,9 +78,11 @@ impl Mesh {
         {
             packet.source = self.get_endpoint();
         }
-        let direct_link = self.find_direct_link(packet.destination, self.is_source(&packet));
-        let is_awaited = direct_link.is_none() && self.challenge_destination(now, &packet);
-        let link = direct_link.or_else(|| self.follow_bypass_route(now, ingress, &packet));
+        let direct_link = self.links.find_direct_link(packet.destination, self.is_source(&packet));
+        let is_awaited = direct_link.is_none()
+            && dispatch!(self.authenticator.challenge_destination(now, &packet));
+        let link =
+            direct_link.or_else(|| self.bypass.follow_route(now, &self.links, ingress, &packet));
         let link = link.or_else(|| match self.role {
             _ if is_awaited || !self.config.options.relay => None,
             Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
@@ -90,7 +92,7 @@ impl Mesh {
         if packet.is_urgent
             && !is_awaited
             && (link.is_none()
-                || packet.is_local && link != self.find_direct_link(packet.destination, true))
+                || packet.is_local && link != self.links.find_direct_link(packet.destination, true))
             && self.replicator.is_hedging_useful(now)
         {
             self.replicate(now, &mut packet);
@@ -118,7 +120,7 @@ impl Mesh {
         let flow = match ingress {
             Some(ingress) => Flow::Link(ingress),
             None if !packet.is_local => Flow::Stored,
-            None if self.find_direct_link(packet.destination, self.is_source(&packet))
+            None if self.links.find_direct_link(packet.destination, self.is_source(&packet))
                 == Some(link) =>
             {
                 Flow::Direct { has_topic: packet.topic.is_some() }
@@ -212,18 +214,39 @@ impl Mesh {
         }
     }
 
-    /// An Internet link carries only the packets of its two ends.
-    pub(super) fn find_direct_link(
-        &self,
-        destination: Endpoint,
-        is_source: bool,
-    ) -> Option<LinkId> {
-        let neighbors = self.links.iter_neighbors().filter(|neighbor| match destination.address {
-            Some(address) => neighbor.address == address && (neighbor.is_radio || is_source),
-            None => neighbor.kiosk == destination.kiosk && neighbor.is_radio,
-        });
-        let proven = neighbors.filter(|neighbor| neighbor.authentication.is_proven());
-        proven.min_by_key(|neighbor| neighbor.is_radio).map(|neighbor| neighbor.link)
+    /// Delivers or forwards `packet`, whose destination is `alias`. It never waits for a route.
+    fn route_to_alias(
+        &mut self,
+        now: Instant,
+        ingress: Option<LinkId>,
+        alias: Address,
+        packet: Packet,
+    ) {
+        if let Some(peer) = self.return_paths.get_peer(now, alias) {
+            return self.deliver_to_alias(now, peer, packet);
+        }
+        let link = self.return_paths.find_link(now, &self.links, alias);
+        match link.filter(|link| Some(*link) != ingress && packet.progress.hop_count < u8::MAX) {
+            Some(link) => self.enqueue_packet(now, link, ingress, packet),
+            None => self.statistics.no_route_drop_count += 1,
+        }
+    }
+
+    /// Takes a packet for the alias under which this node has written to `peer`. Any other packet than
+    /// a reply from `peer` or a report of it could draw an answer that names this node.
+    fn deliver_to_alias(&mut self, now: Instant, peer: Address, packet: Packet) {
+        match packet.get_control() {
+            Some(Control::Unreachable { destination, .. }) if destination == peer => {
+                self.handle_control(now, &packet)
+            }
+            Some(Control::Located(binding)) if binding.get_phone() == peer => {
+                self.handle_control(now, &packet)
+            }
+            _ if !packet.is_control && packet.source.address == Some(peer) => {
+                self.events.push_back(Event::Replied { source: peer, payload: packet.payload })
+            }
+            _ => {}
+        }
     }
 
     fn route_at_phone(
@@ -242,7 +265,7 @@ impl Mesh {
             packet.detour.route.clear();
             packet.detour.add_failure(bridge);
         }
-        let uplink = self.get_uplink();
+        let uplink = self.role.get_uplink();
         let Some(destination) = packet.destination.address else { return uplink };
         let progress = &mut packet.progress;
         if progress.is_descending || uplink.is_none() {
@@ -269,7 +292,7 @@ impl Mesh {
             && !packet.is_control
             && (packet.priority < Priority::Upkeep || self.search.admit_upkeep_search(now))
         {
-            self.start_search(now, destination);
+            dispatch!(self.search.start_search(now, destination, None));
         }
         uplink
     }
@@ -385,7 +408,7 @@ impl Mesh {
 
     pub(super) fn report_unreachable(&mut self, now: Instant, destination: Address) {
         self.peers.record_failure(now, destination);
-        self.suspect_peer(now, destination);
+        dispatch!(self.presence.suspect_peer(now, destination));
         self.events.push_back(Event::Undeliverable { destination });
     }
 }

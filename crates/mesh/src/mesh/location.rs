@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
-use super::{Mesh, Role};
+use super::{Mesh, Role, dispatch};
 use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
 use crate::id::KioskId;
 use crate::wire::WireError;
@@ -28,7 +28,7 @@ impl Mesh {
             return;
         }
         if !registration.binding.is_authentic() {
-            return self.record_error(WireError::Unauthenticated);
+            return self.statistics.record_error(WireError::Unauthenticated);
         }
         let Role::Phone(own) = &self.role else {
             return self.accept_registration(now, (link, sender), registration, &peers);
@@ -44,7 +44,11 @@ impl Mesh {
             return;
         };
         self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
-        self.add_host_route(now, phone, sender, BINDING_LIFETIME);
+        self.add_registered_route(now, phone, sender);
+    }
+
+    fn add_registered_route(&mut self, now: Instant, phone: Address, next_hop: Address) {
+        dispatch!(self.search.add_host_route(now, phone, next_hop, BINDING_LIFETIME));
     }
 
     fn accept_registration(
@@ -63,12 +67,8 @@ impl Mesh {
         let known = kiosk.directory.get_binding(now, phone);
         if let Some(later) = known.filter(|it| *it != binding && it.sequence >= binding.sequence) {
             // An old binding may be a replay, so it leaves no host route here.
-            self.send_control(
-                now,
-                Endpoint::new(phone, Some(self.id)),
-                Priority::Discovery,
-                &Control::Located(later),
-            );
+            let destination = Endpoint::new(phone, Some(self.id));
+            self.send_control(now, destination, Priority::Discovery, &Control::Located(later));
             if let Some(mut packet) = self.unrouted.pop_back() {
                 packet.progress.is_descending = true;
                 self.enqueue_packet(now, link, Some(link), packet);
@@ -85,19 +85,14 @@ impl Mesh {
         };
         kiosk.directory.insert_visitor(now, binding, resolvers, peers);
         if is_new {
-            for former in former_kiosks.into_iter().flatten() {
-                self.send_control(
-                    now,
-                    former.into(),
-                    Priority::Discovery,
-                    &Control::Moved(binding),
-                );
+            for former in former_kiosks.into_iter().flatten().map(Endpoint::from) {
+                self.send_control(now, former, Priority::Discovery, &Control::Moved(binding));
             }
             if should_publish {
                 self.publish_visitors(now);
             }
         }
-        self.add_host_route(now, phone, sender, BINDING_LIFETIME);
+        self.add_registered_route(now, phone, sender);
         self.notify_waiters(now, binding);
     }
 
@@ -144,7 +139,7 @@ impl Mesh {
     /// Handles a control packet that is addressed to this node.
     pub(super) fn handle_control(&mut self, now: Instant, packet: &Packet) {
         let Some(control) = packet.get_control() else {
-            return self.record_error(WireError::Malformed);
+            return self.statistics.record_error(WireError::Malformed);
         };
         match (control, &mut self.role, packet.source.kiosk) {
             (
@@ -153,7 +148,9 @@ impl Mesh {
                 | Control::Located(binding)
                 | Control::Departed(binding),
                 ..,
-            ) if !binding.is_authentic() => self.record_error(WireError::Unauthenticated),
+            ) if !binding.is_authentic() => {
+                self.statistics.record_error(WireError::Unauthenticated)
+            }
             (Control::Unreachable { destination, payload_hash }, ..) => {
                 if self.presence.take_sent_payload(now, destination, payload_hash) {
                     self.report_unreachable(now, destination);
@@ -172,7 +169,9 @@ impl Mesh {
                     self.record_location(now, phone, Some(binding.kiosk), None);
                 }
             }
-            (Control::Departed(binding), ..) => self.handle_departure(now, binding),
+            (Control::Departed(binding), ..) => {
+                dispatch!(self.presence.handle_departure(now, binding))
+            }
             (Control::Announce(announcement, commitment), ..) => {
                 self.handle_announcement(now, packet, announcement, commitment)
             }
@@ -199,12 +198,8 @@ impl Mesh {
                     self.send_control(now, destination, Priority::Upkeep, &Control::Located(later));
                 }
                 self.store_binding(now, binding, BINDING_LIFETIME);
-                self.send_control(
-                    now,
-                    binding.kiosk.into(),
-                    Priority::Upkeep,
-                    &Control::Published { phone },
-                );
+                let home = binding.kiosk.into();
+                self.send_control(now, home, Priority::Upkeep, &Control::Published { phone });
             }
             (Control::Published { phone }, Role::Kiosk(kiosk), Some(resolver)) => {
                 kiosk.confirm_publication(now, phone, resolver)
@@ -217,7 +212,7 @@ impl Mesh {
                 }
                 self.store_binding(now, binding, POINTER_LIFETIME);
             }
-            _ => self.record_error(WireError::Malformed),
+            _ => self.statistics.record_error(WireError::Malformed),
         }
     }
 

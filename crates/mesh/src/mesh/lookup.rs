@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
-use super::{Mesh, Role};
+use super::{Mesh, Role, dispatch};
 use crate::Priority;
 use crate::wire::packet::{MAX_REDIRECT_COUNT, Packet};
 
@@ -44,7 +44,7 @@ impl Mesh {
                 && !packet.is_control
                 && packet.priority < Priority::Upkeep
             {
-                self.start_search(now, phone);
+                dispatch!(self.search.start_search(now, phone, None));
             }
             if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {
                 packet.destination.kiosk = Some(self.id);
@@ -97,5 +97,10 @@ impl Mesh {
         packet.progress.redirect_count = 0;
         packet.set_target(resolver);
         Step::Retarget
+    }
+
+    /// The usable link on which the host route to `destination` starts.
+    pub(super) fn find_host_link(&self, now: Instant, destination: Address) -> Option<LinkId> {
+        self.search.find_link(now, &self.links, destination)
     }
 }

@@ -1,10 +1,12 @@
-//! The mesh of one node: its inputs and outputs. The submodules hold the behaviour.
+//! The mesh of one node: its inputs and outputs. `context` describes its components.
 
+mod announcement;
 mod attachment;
 mod authentication;
 mod bypass;
 mod carrying;
 mod congestion;
+mod context;
 mod estimate;
 mod forwarding;
 #[cfg(feature = "interception")]
@@ -15,18 +17,21 @@ mod policing;
 mod presence;
 mod return_paths;
 mod search;
+mod transmission;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, TokenBucket};
-use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::hash;
+use meshpay_protocol::{Credential, NodeKey};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::authentication::Authenticator;
-use self::bypass::BypassState;
+use self::bypass::BypassRouter;
+use self::context::dispatch;
+use self::policing::Policer;
 use self::presence::Presence;
 use self::return_paths::ReturnPaths;
 use self::search::Search;
@@ -40,8 +45,8 @@ use crate::replication::{Replicator, Selection};
 use crate::role::Role;
 use crate::timer::find_earliest;
 use crate::wire::control::{Control, LinkMessage};
+use crate::wire::encode;
 use crate::wire::packet::{Endpoint, Packet};
-use crate::wire::{WireError, encode};
 use crate::{
     Alias, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
     PurgeToken,
@@ -63,16 +68,16 @@ pub struct Mesh {
     rng: Xoshiro256PlusPlus,
     links: LinkTable,
     authenticator: Authenticator,
-    deliveries: DeliveryTracker,
-    bypass: BypassState,
-    role: Role,
+    policer: Policer,
     search: Search,
+    bypass: BypassRouter,
+    presence: Presence,
+    deliveries: DeliveryTracker,
+    role: Role,
     return_paths: ReturnPaths,
     held: HoldBuffer,
     replicator: Replicator,
     peers: Peers,
-    presence: Presence,
-    uncertified_bucket: TokenBucket,
     advertisement_bucket: TokenBucket,
     /// When advertisements that the rate limit held back are sent.
     advertise_at: Option<Instant>,
@@ -99,15 +104,15 @@ impl Mesh {
             id,
             rng,
             authenticator: Authenticator::new(hash("link-nonces", &seed).0),
-            deliveries: DeliveryTracker::default(),
-            bypass: BypassState::default(),
-            role,
+            policer: Policer::default(),
             search: Search::default(),
+            bypass: BypassRouter::default(),
+            presence: Presence::default(),
+            deliveries: DeliveryTracker::default(),
+            role,
             return_paths: ReturnPaths::default(),
             held: HoldBuffer::default(),
             peers: Peers::default(),
-            presence: Presence::default(),
-            uncertified_bucket: TokenBucket::default(),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
             unrouted: VecDeque::new(),
@@ -142,7 +147,7 @@ impl Mesh {
     /// Processes a frame from `link`. An invalid frame is counted in the statistics and dropped.
     pub fn handle_frame(&mut self, now: Instant, link: LinkId, bytes: &[u8]) {
         let mut received = std::mem::take(&mut self.received);
-        self.receive_frame(now, link, bytes, &mut received);
+        dispatch!(self.authenticator.receive_frame(now, link, bytes, &mut received));
         #[cfg(feature = "interception")]
         if let Some(intercepted) = &mut self.intercepted {
             intercepted.extend(received.drain(..).map(|message| (link, message)));
@@ -163,13 +168,13 @@ impl Mesh {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.links.handle_timeout(now);
-        self.run_authentication_timers(now);
-        self.run_bypass_timers(now);
+        dispatch!(self.authenticator.handle_timeout(now));
+        self.run_delivery_timers(now);
         self.run_role_timers(now);
-        self.run_search_timers(now);
+        dispatch!(self.search.handle_timeout(now));
         self.unrouted.extend(self.held.take_due(now));
         self.propagate_changes(now);
-        self.run_presence_timers(now);
+        dispatch!(self.presence.handle_timeout(now));
         self.replicator.handle_timeout(now, &mut self.links);
         self.propagate_changes(now);
     }
@@ -192,7 +197,7 @@ impl Mesh {
 
     /// The next frame to transmit. It never exceeds the link's queue.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.links.poll_frame(now).map(|frame| self.tag_frame(frame))
+        self.links.poll_frame(now).map(|frame| self.authenticator.tag_frame(frame))
     }
 
     /// The next event for the node.
@@ -249,7 +254,7 @@ impl Mesh {
     /// Tells the channel peers where this phone is, and tests its uplink for a few seconds. Call it
     /// when a payment to this node is about to start: the last relay then needs no resolver.
     pub fn announce_location(&mut self, now: Instant) {
-        if self.get_uplink().is_some() {
+        if self.role.get_uplink().is_some() {
             self.mark_active(now);
             self.register_if_deferred(now);
             self.send_announcements(now);
@@ -271,6 +276,28 @@ impl Mesh {
     /// Stops tracking `address`.
     pub fn remove_peer(&mut self, address: Address) {
         self.peers.remove(address);
+    }
+
+    /// Takes over what the node has learned from its ledger since the boot.
+    pub fn set_certification(
+        &mut self,
+        now: Instant,
+        (ledger_key, credential): (Option<NodeKey>, Option<Credential>),
+    ) {
+        if (ledger_key, credential) == (self.config.ledger_key, self.config.credential) {
+            return;
+        }
+        (self.config.ledger_key, self.config.credential) = (ledger_key, credential);
+        if let Role::Kiosk(kiosk) = &mut self.role {
+            kiosk.backbone.set_certification(now, &self.config);
+        }
+        dispatch!(self.authenticator.renew_identity(now));
+        self.propagate_changes(now);
+    }
+
+    /// The key of the neighbor `address`, if it has proven it.
+    pub fn get_neighbor_key(&self, address: Address) -> Option<NodeKey> {
+        self.authenticator.get_neighbor_key(&self.links, address)
     }
 
     /// The counters since the boot.
@@ -301,19 +328,21 @@ impl Mesh {
             Received::Link(LinkMessage::Hello { address, kind }) => {
                 if address != self.config.address && self.links.get_neighbor_mut(link).is_none() {
                     self.links.handle_hello(link, address, kind);
-                    self.handle_new_neighbor(now, link);
+                    dispatch!(self.authenticator.handle_new_neighbor(now, link));
                 }
             }
             Received::Link(LinkMessage::Identity { identity, nonce }) => {
-                self.handle_identity(now, link, identity, nonce)
+                dispatch!(self.authenticator.handle_identity(now, link, identity, nonce))
             }
-            Received::Link(LinkMessage::Proof(proof)) => self.handle_proof(now, link, proof),
+            Received::Link(LinkMessage::Proof(proof)) => {
+                dispatch!(self.authenticator.handle_proof(now, link, proof))
+            }
             Received::Link(message) => self.handle_link_message(now, link, message),
             Received::Packet(packet) => {
                 self.propagate_changes(now);
                 self.handle_packet(now, link, packet);
             }
-            Received::Invalid(error) => self.record_error(error),
+            Received::Invalid(error) => self.statistics.record_error(error),
         }
     }
 
@@ -345,8 +374,12 @@ impl Mesh {
             LinkMessage::Lost(phones) => self.handle_phones_lost(now, sender, phones),
             LinkMessage::Held(commitment) => self.report_hold(now, commitment, Some(sender)),
             LinkMessage::PathChanged => self.handle_path_changed(now, link),
-            LinkMessage::Query(query) => self.handle_query(now, link, sender, query),
-            LinkMessage::Reply { id, proof } => self.handle_reply(now, sender, id, proof),
+            LinkMessage::Query(query) => {
+                dispatch!(self.search.handle_query(now, link, sender, query))
+            }
+            LinkMessage::Reply { id, proof } => {
+                dispatch!(self.search.handle_reply(now, sender, id, proof))
+            }
             LinkMessage::Replication(message) => {
                 self.replicator.handle_message(now, &mut self.links, link, message)
             }
@@ -361,7 +394,7 @@ impl Mesh {
 
     /// Brings routes up to date with the links, then routes every packet that may have a new route.
     fn propagate_changes(&mut self, now: Instant) {
-        let old_uplink = self.get_uplink();
+        let old_uplink = self.role.get_uplink();
         if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
             self.update_routes(now);
         }
@@ -395,6 +428,18 @@ impl Mesh {
             self.route_packet(now, None, packet);
         }
         self.unrouted.shrink_to(1);
+    }
+
+    fn challenge_neighbor(&mut self, now: Instant, link: LinkId) {
+        dispatch!(self.authenticator.challenge_neighbor(now, link));
+    }
+
+    /// Handles a usable link to `address`, which has proven its key.
+    fn handle_neighbor_reachable(&mut self, now: Instant, address: Address) {
+        self.peers.clear_failure(now, address);
+        self.presence.mark_present(address);
+        self.events.push_back(Event::Reachable(address));
+        self.retry_held(address);
     }
 
     fn retry_destination(&mut self, now: Instant, address: Address) {
@@ -454,7 +499,7 @@ impl Mesh {
     ) {
         if matches!(self.role, Role::Phone(_))
             && self.replicator.is_known_remote(now, destination.kiosk)
-            && self.find_direct_link(destination, true).is_none()
+            && self.links.find_direct_link(destination, true).is_none()
         {
             return;
         }
@@ -464,13 +509,5 @@ impl Mesh {
         let packet =
             Packet::new(priority, source, destination, now + CONTROL_LIFETIME, encode(control));
         self.unrouted.push_back(Packet { is_control: true, ..packet });
-    }
-
-    fn record_error(&mut self, error: WireError) {
-        self.statistics.invalid_count += 1;
-        if let WireError::UnsupportedVersion(version) = error {
-            self.statistics.incompatible_version = Some(version);
-        }
-        self.statistics.last_error = Some(error);
     }
 }

@@ -3,9 +3,9 @@
 //! Keys and links cost nothing, so all such neighbors share one rate. Beyond it each link has a rate
 //! in the lowest class, so that a restored node can still pay beside a device that floods.
 
-use meshpay_base::{Instant, Rate};
+use meshpay_base::{Rate, TokenBucket};
 
-use super::Mesh;
+use super::context::{Context, Effect};
 use crate::Priority;
 use crate::handshake::Authentication;
 use crate::link::Neighbor;
@@ -17,43 +17,46 @@ const UNCERTIFIED_RATE: Rate = Rate::per_second(500, 32 * 1024);
 /// In bytes.
 const DEMOTED_RATE: Rate = Rate::per_second(2000, 64 * 1024);
 
-impl Mesh {
+#[derive(Debug, Default)]
+pub(super) struct Policer {
+    uncertified_bucket: TokenBucket,
+}
+
+impl Policer {
     /// Unless `neighbor` is certified, clears the queueing delay that `packet` claims. Beyond
     /// [`UNCERTIFIED_RATE`], a packet for another node gets the lowest class and causes no copy,
     /// replica or report. Returns false if it also exceeds [`DEMOTED_RATE`].
-    pub(super) fn admit_packet(
+    pub fn admit_packet(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         neighbor: Neighbor,
         packet: &mut Packet,
+        is_destination: bool,
     ) -> bool {
         // Honest carriers exchange replicas without a handshake.
         let is_exempt = neighbor.authentication == Authentication::Certified
             || packet.is_for_store() && !neighbor.authentication.is_proven();
-        if is_exempt || !neighbor.is_radio || self.config.credential.is_none() {
+        if is_exempt || !neighbor.is_radio || context.config.credential.is_none() {
             return true;
         }
         packet.progress.queue_delay = 0;
-        if self.is_destination(packet)
-            || self.uncertified_bucket.try_consume(
-                now,
-                UNCERTIFIED_RATE,
-                compute_cost_bytes(packet),
-            )
+        let cost_bytes = compute_cost_bytes(packet);
+        if is_destination
+            || self.uncertified_bucket.try_consume(context.now, UNCERTIFIED_RATE, cost_bytes)
         {
             return true;
         }
-        self.challenge_neighbor(now, neighbor.link);
+        context.effects.push(Effect::Challenge(neighbor.link));
         if let Some(tag) = packet.replica.as_mut().filter(|tag| !tag.is_routed) {
             tag.is_excess = true;
             return true;
         }
         (packet.priority, packet.progress.is_reported) = (Priority::Upkeep, true);
         (packet.commitment, packet.replica, packet.is_urgent) = (None, None, false);
-        let is_admitted = self.links.get_neighbor_mut(neighbor.link).is_some_and(|it| {
-            it.demoted_bucket.try_consume(now, DEMOTED_RATE, packet.get_size_bytes())
+        let is_admitted = context.links.get_neighbor_mut(neighbor.link).is_some_and(|it| {
+            it.demoted_bucket.try_consume(context.now, DEMOTED_RATE, packet.get_size_bytes())
         });
-        self.statistics.rate_limited_count += u64::from(!is_admitted);
+        context.statistics.rate_limited_count += u64::from(!is_admitted);
         is_admitted
     }
 }

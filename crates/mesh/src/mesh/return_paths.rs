@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
-use super::Mesh;
-use crate::Event;
 use crate::expiring_map::ExpiringMap;
-use crate::wire::control::Control;
+use crate::link::LinkTable;
 use crate::wire::packet::Packet;
 
 /// Exceeds the time for which a packet, and then its source, wait for a lost phone.
@@ -48,45 +46,15 @@ impl ReturnPaths {
             self.paths.insert(now, alias, (link, hop_count, now), now + PATH_LIFETIME);
         }
     }
-}
 
-impl Mesh {
-    /// Delivers or forwards `packet`, whose destination is `alias`. It never waits for a route.
-    pub(super) fn route_to_alias(
-        &mut self,
-        now: Instant,
-        ingress: Option<LinkId>,
-        alias: Address,
-        packet: Packet,
-    ) {
-        if let Some(&peer) = self.return_paths.own_aliases.get(now, &alias) {
-            return self.deliver_to_alias(now, peer, packet);
-        }
-        let link = self.return_paths.paths.get(now, &alias).map(|path| path.0).filter(|link| {
-            Some(*link) != ingress
-                && packet.progress.hop_count < u8::MAX
-                && self.links.iter_neighbors().any(|neighbor| neighbor.link == *link)
-        });
-        match link {
-            Some(link) => self.enqueue_packet(now, link, ingress, packet),
-            None => self.statistics.no_route_drop_count += 1,
-        }
+    /// The peer to which this node has written under `alias`.
+    pub fn get_peer(&self, now: Instant, alias: Address) -> Option<Address> {
+        self.own_aliases.get(now, &alias).copied()
     }
 
-    /// Takes a packet for the alias under which this node has written to `peer`. Any other packet than
-    /// a reply from `peer` or a report of it could draw an answer that names this node.
-    fn deliver_to_alias(&mut self, now: Instant, peer: Address, packet: Packet) {
-        match packet.get_control() {
-            Some(Control::Unreachable { destination, .. }) if destination == peer => {
-                self.handle_control(now, &packet)
-            }
-            Some(Control::Located(binding)) if binding.get_phone() == peer => {
-                self.handle_control(now, &packet)
-            }
-            _ if !packet.is_control && packet.source.address == Some(peer) => {
-                self.events.push_back(Event::Replied { source: peer, payload: packet.payload })
-            }
-            _ => {}
-        }
+    /// The usable link from which `alias` came.
+    pub fn find_link(&self, now: Instant, links: &LinkTable, alias: Address) -> Option<LinkId> {
+        let link = self.paths.get(now, &alias)?.0;
+        links.iter_neighbors().any(|neighbor| neighbor.link == link).then_some(link)
     }
 }

@@ -9,9 +9,10 @@ use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
 use meshpay_protocol::{NodeKey, Signature};
 use rand::RngExt;
 
-use super::{Mesh, Role};
+use super::context::{Context, Effect};
 use crate::expiring_map::ExpiringMap;
 use crate::link::LinkTable;
+use crate::role::Role;
 use crate::signature::verify_signature;
 use crate::wire::WireError;
 use crate::wire::control::{Bypass, LinkMessage, Query, QueryId};
@@ -112,152 +113,131 @@ impl Search {
     pub fn get_size_bytes(&self) -> usize {
         self.host_routes.get_size_bytes()
     }
-}
 
-impl Mesh {
-    pub(super) fn add_host_route(
+    pub fn add_host_route(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         destination: Address,
         next_hop: Address,
         lifetime: Duration,
     ) {
-        self.search.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
-        self.search.unanswered.retain(|search| search.0 != destination || search.2.is_some());
-        self.retry_destination(now, destination);
+        let now = context.now;
+        self.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
+        self.unanswered.retain(|search| search.0 != destination || search.2.is_some());
+        context.effects.push(Effect::HostRouteAdded(destination));
     }
 
-    /// The usable link on which the host route to `destination` starts.
-    pub(super) fn find_host_link(&self, now: Instant, destination: Address) -> Option<LinkId> {
-        self.search.find_link(now, &self.links, destination)
-    }
-
-    /// Starts a search for `target`, unless one ran recently.
-    pub(super) fn start_search(&mut self, now: Instant, target: Address) {
-        self.try_start_search(now, target, None);
-    }
-
-    /// The same for a way around a node. Returns whether a reply may come.
-    pub(super) fn start_bypass_search(
+    /// Starts a search for `target`, around a node if `bypass` is set, unless one ran recently.
+    /// Returns whether a reply may come.
+    pub fn start_search(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         target: Address,
-        bypass: Bypass,
+        bypass: Option<Bypass>,
     ) -> bool {
-        self.try_start_search(now, target, Some(bypass));
-        self.search.recent_targets.get(now, &(target, Some(bypass))).is_some()
-    }
-
-    fn try_start_search(&mut self, now: Instant, target: Address, bypass: Option<Bypass>) {
-        if self.links.iter_radio_neighbors().next().is_some()
-            && self.search.recent_targets.get(now, &(target, bypass)).is_none()
-            && self.search.search_bucket.try_consume(now, SEARCH_RATE, 1)
+        let now = context.now;
+        if context.links.iter_radio_neighbors().next().is_some()
+            && self.recent_targets.get(now, &(target, bypass)).is_none()
+            && self.search_bucket.try_consume(now, SEARCH_RATE, 1)
         {
-            self.search.recent_targets.insert(now, (target, bypass), (), now + SEARCH_INTERVAL);
-            self.search.unanswered.push((target, now + QUERY_INTERVAL, bypass));
-            self.send_query(now, target, bypass, 0);
+            self.recent_targets.insert(now, (target, bypass), (), now + SEARCH_INTERVAL);
+            self.unanswered.push((target, now + QUERY_INTERVAL, bypass));
+            self.send_query(context, target, bypass, 0);
+        }
+        self.recent_targets.get(now, &(target, bypass)).is_some()
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= context.now) {
+            let (target, _, bypass) = self.unanswered.remove(0);
+            self.send_query(context, target, bypass, 1);
         }
     }
 
-    pub(super) fn run_search_timers(&mut self, now: Instant) {
-        while self.search.get_next_deadline().is_some_and(|deadline| deadline <= now) {
-            let (target, _, bypass) = self.search.unanswered.remove(0);
-            self.send_query(now, target, bypass, 1);
-        }
-    }
-
-    fn send_query(&mut self, now: Instant, target: Address, bypass: Option<Bypass>, round: usize) {
-        let hop_limits = match self.role {
-            _ if bypass.is_some_and(|it| self.deliveries.is_avoided(now, it.avoided)) => {
+    fn send_query(
+        &mut self,
+        context: &mut Context,
+        target: Address,
+        bypass: Option<Bypass>,
+        round: usize,
+    ) {
+        let (now, address) = (context.now, context.config.address);
+        let hop_limits = match context.role {
+            _ if bypass.is_some_and(|it| context.deliveries.is_avoided(now, it.avoided)) => {
                 BYPASS_HOP_LIMITS
             }
             _ if bypass.is_some() => TRIAL_HOP_LIMITS,
             Role::Kiosk(_) => KIOSK_HOP_LIMITS,
             Role::Phone(_) => PHONE_HOP_LIMITS,
         };
-        let id = QueryId(self.rng.random());
-        let origin = self.return_paths.find_own_alias(now, target).unwrap_or(self.config.address);
+        let id = QueryId(context.rng.random());
+        let origin = context.return_paths.find_own_alias(now, target).unwrap_or(address);
         let query = Query { bypass, ..Query::new(id, origin, target, hop_limits[round] - 1) };
-        self.search.seen_queries.insert(
-            now,
-            id,
-            (query, Some(self.config.address)),
-            now + QUERY_MEMORY,
-        );
-        self.flood_query(None, query);
+        self.seen_queries.insert(now, id, (query, Some(address)), now + QUERY_MEMORY);
+        flood_query(context.links, None, query);
     }
 
-    fn flood_query(&mut self, ingress: Option<LinkId>, query: Query) {
-        let neighbors = self
-            .links
-            .iter_radio_neighbors()
-            .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
-        for link in Vec::from_iter(neighbors.map(|neighbor| neighbor.link)) {
-            self.links.send_message(link, &LinkMessage::Query(query));
-        }
-    }
-
-    pub(super) fn handle_query(
+    pub fn handle_query(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         link: LinkId,
         sender: Address,
         query: Query,
     ) {
         let Query { id, origin, target, hop_limit, bypass } = query;
-        let hop_cost = if matches!(self.role, Role::Kiosk(_)) { KIOSK_HOP_COST } else { 1 };
+        let hop_cost = if matches!(context.role, Role::Kiosk(_)) { KIOSK_HOP_COST } else { 1 };
         // Only a phone that reaches no kiosk has a reason to search far.
-        let max_hop_limit = match (bypass, self.get_kiosk_hop_count()) {
+        let max_hop_limit = match (bypass, context.role.get_kiosk_hop_count()) {
             (Some(_), _) => BYPASS_HOP_LIMITS[1],
             (None, Some(_)) => KIOSK_HOP_LIMITS[1],
             (None, None) => MAX_HOP_LIMIT,
         };
         let remaining_limit = hop_limit.min(max_hop_limit).checked_sub(hop_cost);
-        let target_link = self.links.find_radio_link(target);
-        let is_target = target == self.config.address;
+        let target_link = context.links.find_radio_link(target);
+        let is_target = target == context.config.address;
         if (remaining_limit.is_none() && target_link.is_none() && !is_target && bypass.is_none())
             || is_avoided(bypass, sender)
-            || self.search.seen_queries.get(now, &id).is_some()
-            || !self.search.flood_bucket.try_consume(now, FLOOD_RATE, 1)
+            || self.seen_queries.get(context.now, &id).is_some()
+            || !self.flood_bucket.try_consume(context.now, FLOOD_RATE, 1)
         {
             return;
         }
-        self.search.seen_queries.insert(now, id, (query, Some(sender)), now + QUERY_MEMORY);
-        let uplink = self.get_uplink();
-        if uplink.is_none() && matches!(self.role, Role::Phone(_)) {
-            self.add_host_route(now, origin, sender, SEARCHED_ROUTE_LIFETIME);
+        let expires_at = context.now + QUERY_MEMORY;
+        self.seen_queries.insert(context.now, id, (query, Some(sender)), expires_at);
+        let uplink = context.role.get_uplink();
+        if uplink.is_none() && matches!(context.role, Role::Phone(_)) {
+            self.add_host_route(context, origin, sender, SEARCHED_ROUTE_LIFETIME);
         }
         if is_target {
-            let proof =
-                Some((self.config.identity.key(), self.config.identity.sign(&id.to_digest())));
-            self.links.send_message(link, &LinkMessage::Reply { id, proof });
+            let identity = &context.config.identity;
+            let proof = Some((identity.key(), identity.sign(&id.to_digest())));
+            context.links.send_message(link, &LinkMessage::Reply { id, proof });
             // Being searched for suggests that the path from the home kiosk is broken.
             if let Some(uplink) = uplink.filter(|_| bypass.is_none()) {
-                self.handle_path_changed(now, uplink);
-                self.register_if_deferred(now);
+                context.effects.push(Effect::UplinkSuspected(uplink));
             }
-        } else if let Role::Kiosk(kiosk) = &self.role
+        } else if let Role::Kiosk(kiosk) = &context.role
             && let Some(Bypass { avoided, exit_target: Some(exit_target) }) = bypass
             && exit_target.is_none_or(|it| kiosk.backbone.has_route_without(it, avoided))
         {
-            self.links.send_message(link, &LinkMessage::Reply { id, proof: None });
+            context.links.send_message(link, &LinkMessage::Reply { id, proof: None });
         } else if let Some(hop_limit) = remaining_limit {
-            self.flood_query(Some(link), Query { hop_limit, ..query });
+            flood_query(context.links, Some(link), Query { hop_limit, ..query });
         } else if let Some(target_link) = target_link {
-            self.links
-                .send_message(target_link, &LinkMessage::Query(Query { hop_limit: 0, ..query }));
+            let query = Query { hop_limit: 0, ..query };
+            context.links.send_message(target_link, &LinkMessage::Query(query));
         }
     }
 
-    pub(super) fn handle_reply(
+    pub fn handle_reply(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         sender: Address,
         id: QueryId,
         proof: Option<(NodeKey, Signature)>,
     ) {
         let Some(&mut (Query { target, bypass, .. }, ref mut previous)) =
-            self.search.seen_queries.get_mut(now, &id)
+            self.seen_queries.get_mut(context.now, &id)
         else {
             return;
         };
@@ -268,22 +248,31 @@ impl Mesh {
             None => bypass.is_some_and(|bypass| bypass.exit_target.is_some()),
         };
         if !is_valid || is_avoided(bypass, sender) {
-            return self.record_error(WireError::Unauthenticated);
+            return context.statistics.record_error(WireError::Unauthenticated);
         }
         // Only the first reply to a query counts, so replies cannot loop.
         let Some(previous) = previous.take() else { return };
-        match self.links.find_radio_link(previous) {
-            Some(link) => self.links.send_message(link, &LinkMessage::Reply { id, proof }),
-            None => drop(self.search.recent_targets.remove(now, &(target, bypass))),
+        match context.links.find_radio_link(previous) {
+            Some(link) => context.links.send_message(link, &LinkMessage::Reply { id, proof }),
+            None => drop(self.recent_targets.remove(context.now, &(target, bypass))),
         }
         let Some(Bypass { avoided, .. }) = bypass else {
-            return self.add_host_route(now, target, sender, SEARCHED_ROUTE_LIFETIME);
+            return self.add_host_route(context, target, sender, SEARCHED_ROUTE_LIFETIME);
         };
-        self.search.unanswered.retain(|search| (search.0, search.2) != (target, bypass));
-        self.add_bypass_route(now, target, avoided.into(), sender);
+        self.unanswered.retain(|search| (search.0, search.2) != (target, bypass));
+        context.effects.push(Effect::BypassFound { target, avoided, next_hop: sender });
     }
 }
 
 fn is_avoided(bypass: Option<Bypass>, neighbor: Address) -> bool {
     bypass.is_some_and(|bypass| bypass.avoided == neighbor.into())
+}
+
+fn flood_query(links: &mut LinkTable, ingress: Option<LinkId>, query: Query) {
+    let neighbors = links
+        .iter_radio_neighbors()
+        .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
+    for link in Vec::from_iter(neighbors.map(|neighbor| neighbor.link)) {
+        links.send_message(link, &LinkMessage::Query(query));
+    }
 }

@@ -38,6 +38,12 @@ impl Role {
         phone.gradient.get_home().map(|home| home.link)
     }
 
+    /// The number of radio links to the nearest kiosk: zero at a kiosk, `None` if there is no route.
+    pub fn get_kiosk_hop_count(&self) -> Option<u32> {
+        let Self::Phone(phone) = self else { return Some(0) };
+        phone.gradient.get_home().map(|home| home.offer.hop_count.into())
+    }
+
     /// What the neighbor on `link` is offered.
     pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
         match self {
