@@ -42,9 +42,36 @@ id again, and paid twice.
 | A new channel waits until an older peer has countersigned | A resident whose kiosk is dead cannot use another. Rejected. |
 | A retry's id names its series, and the payee closes the series when it is paid (S11) | One more read per lookup. Chosen. |
 
-S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own. Such a store still answers
-`not_found` for a payment on the later channel until the ledger or that peer answers, and `failed` for its repeat while the payee is off. That is not solved.
+S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own.
 The first version closed the series only for a paid retry, and the same check paid twice with a paid first id.
+
+## A witness for the channel list
+
+After S11 such a home still answered `not_found` for a payment on the later channel, `failed` for its repeat, and `expired` for an invoice paid over it.
+
+No protocol can prevent that at an acceptable price. Compare a reboot with a run in which the node is backed up, uses a new channel while no older peer hears it,
+and is restored. The bytes at the node and at everyone in reach are equal, so both runs get the same answer. Either the reboot waits, or the new channel
+does: the rejected rows above. Only the host can see a difference, in what a copy does not reproduce.
+
+| option | result |
+| --- | --- |
+| Record the change time of `channels.bin` in the store | The rename sets that time, so it is recorded afterwards. A crash between the two looks like a copy, at every ledger visit. |
+| Record a witness file in the store | A lost store also loses the record, and an old store with a current list needs no doubt: the list names every peer to ask. |
+| Record a witness file in `channels.bin` | Chosen. The record travels with every copy of the list, and changes atomically with it. |
+
+The witness is an empty file named after the set of channels. A write creates it, replaces the list, and removes the previous witness, each synced, before the
+commit's effects are released. So a crash leaves a matching pair, and a list from before a used channel names a file that was deleted: whatever tool
+brings it back gives it a new birth time. The inode number alone would not do, since ext4 reuses it. The device number is left out, since it can change at a
+reboot. The change time serves only where there is no birth time; there a `chmod` or `chown` of the home also costs one ledger visit.
+
+A list that fails is marked as restored, like one from `meshpay restore`. So the node also asks its neighbors for channels, and finds the hidden one without the
+ledger. `Completeness` keeps the boots before the restore unverified until the ledger answers. Doubting every earlier boot instead would leave each invoice of a restored
+vendor `checking` after each later reboot in the storm. So the store records the boot of the restore, under a nonce that each detected copy draws anew.
+
+The price: a home that was moved to another disk, and lost nothing, also needs the ledger before it denies an earlier payment or runs a batch.
+
+Two cases stay equal to a run that must answer. A rolled-back disk image, or the original of a copied home, has the same inodes as after a reboot. A list
+without a witness is one of an earlier release, or a home that `ledger setup` made to be copied to its device. The fence on an older channel remains for both.
 
 ## Unmarked repeats when both ends of a channel are wiped
 

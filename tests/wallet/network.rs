@@ -155,20 +155,22 @@ impl Network {
         for index in 0..node_count {
             network.add_node(ip, index, node_count);
         }
-        let addresses: Vec<String> = network.nodes.iter().map(Node::get_address).collect();
-        let deposit = format!("{DEPOSIT_CENTS}c");
-        for &[first, second] in channels {
-            for (own, peer) in [(first, second), (second, first)] {
-                network.run_ledger_command(&["fund", &addresses[own], &deposit]);
-                let arguments = ["channel", "open", &addresses[peer], &deposit];
-                network.nodes[own]
-                    .run_json(&[&arguments[..], &["--peer-deposit", &deposit]].concat());
-            }
-            network.nodes[first].run_json(&["channel", "sync"]);
-        }
+        channels.iter().for_each(|ends| network.open_channel(*ends));
         network.ledger = None;
         network.wait_until_idle();
         network
+    }
+
+    /// Funds both ends and opens their channel. The ledger must be running.
+    pub fn open_channel(&self, [first, second]: [usize; 2]) {
+        let deposit = format!("{DEPOSIT_CENTS}c");
+        for ends in [[first, second], [second, first]] {
+            let [own, peer] = ends.map(|index| self.nodes[index].get_address());
+            self.run_ledger_command(&["fund", &own, &deposit]);
+            let arguments = ["channel", "open", &peer, &deposit, "--peer-deposit", &deposit];
+            self.nodes[ends[0]].run_json(&arguments);
+        }
+        self.nodes[first].run_json(&["channel", "sync"]);
     }
 
     /// Takes over a ledger and the homes `0` to `node_count - 1` in `directory`, and starts none.

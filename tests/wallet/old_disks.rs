@@ -4,6 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::api::send_request;
 use crate::closes::{close_channel, find_channel, wait_for_payout};
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
@@ -20,10 +22,15 @@ impl Backup {
     fn create(network: &mut Network, node_index: usize, directory: PathBuf) -> Self {
         network.wait_until_idle();
         network.nodes[node_index].kill();
-        let paths = [&directory, &directory.with_extension("backup")];
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        let backup = Self::copy_directory(node_index, directory);
         network.nodes[node_index].start();
         network.wait_until_idle();
+        backup
+    }
+
+    fn copy_directory(node_index: usize, directory: PathBuf) -> Self {
+        let paths = [&directory, &directory.with_extension("backup")];
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
         Self { directory, node_index }
     }
 
@@ -82,6 +89,115 @@ fn repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved() {
         network.nodes[0].wait_for_payment_status(id, "saved");
     }
     assert_eq!(network.get_idle_balances(), balances);
+}
+
+#[test]
+fn home_from_before_a_channel_denies_no_payment_on_it() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let address = network.nodes[2].get_address();
+    let (invoice_id, invoice) = network.nodes[1].create_invoice("3.00", "");
+    network.nodes[0].kill();
+    network.nodes[1].get_process().send_signal(Signal::STOP);
+    let backup = Backup::copy_directory(1, network.nodes[1].home.get_directory().to_owned());
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    network.kill_ledger();
+    let payment = ["pay", &address, "4.00", "--id", PAYMENT_ID];
+    network.nodes[1].run_json(&payment);
+    network.nodes[2].run_json(&["pay", &invoice]);
+    network.nodes[2].kill();
+    backup.restore(&mut network);
+    network.nodes[0].start();
+    let node = &network.nodes[1];
+    wait_until("the first channel has resumed", || node.is_idle());
+
+    let status = node.run(&["status", PAYMENT_ID]);
+    let repeat = node.run(&[&payment[..], &["--timeout=1", "--json"]].concat());
+    let sale = node.run(&["status", &invoice_id, "--json"]);
+    let statuses = [repeat, sale].map(|exit| get_text(&exit.parse_json()["status"]));
+    assert_eq!(statuses, ["recovering", "checking"]);
+    status.expect_error(4, "cannot know");
+    assert_contains(&node.run(&["status"]).stdout, "restored or copied");
+
+    network.nodes[2].start();
+    network.nodes[1].wait_for_payment_status(PAYMENT_ID, "saved");
+    wait_for_history(&network.nodes[1], "lost");
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 100);
+}
+
+#[test]
+fn copied_home_pays_and_sells_and_is_complete_after_one_ledger_visit() {
+    let mut network = Network::start_line(2);
+    network.nodes[0].kill();
+    let directory = network.nodes[0].home.get_directory().to_owned();
+    Backup::copy_directory(0, directory).restore(&mut network);
+    network.pay_invoice(0, 1, "1.00");
+    network.pay_invoice(1, 0, "2.00");
+    wait_for_history(&network.nodes[0], "unverified");
+    network.start_ledger();
+    network.nodes[0].run_json(&["channel", "sync"]);
+    wait_for_history(&network.nodes[0], "complete");
+    network.kill_ledger();
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    wait_for_history(&network.nodes[0], "complete");
+}
+
+#[test]
+fn only_a_copy_of_the_channel_list_waits_for_the_ledger() {
+    for (script, is_copy) in [
+        ("cp -a 1.backup/. 1", true),
+        ("tar -cf - -C 1.backup . | tar -xf - -C 1", true),
+        ("cat 1.backup/channels.bin > 1/channels.bin", true),
+        ("mv 1 original && cp -a original 1", true),
+        ("mv 1 renamed && mv renamed 1", false),
+        // What a crash leaves before and after the list is replaced.
+        ("touch 1/channels.witness-next 1/channels.bin.tmp", false),
+        ("cp -a 1.backup/channels.witness-* 1", false),
+    ] {
+        let mut network = Network::start(3, &[[0, 1]]);
+        let directory = network.nodes[1].home.get_directory().to_owned();
+        Backup::create(&mut network, 1, directory.clone());
+        network.start_ledger();
+        network.open_channel([1, 2]);
+        network.kill_ledger();
+        network.nodes.iter_mut().for_each(Node::kill);
+        Exit::run(Command::new("sh").args(["-c", script]).current_dir(&network.directory))
+            .expect_code(0);
+        for _ in 0..2 {
+            network.nodes[1].start();
+            let status = network.nodes[1].run(&["status"]).expect_code(0).stdout;
+            assert_eq!(status.contains("restored or copied"), is_copy, "{script}: {status}");
+            network.nodes[1].kill();
+        }
+        let names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+        assert_eq!(names.filter(|name| name.to_string_lossy().contains("witness")).count(), 1);
+    }
+}
+
+#[test]
+fn copied_homes_use_their_reservation_without_the_ledger() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
+    let reservation = network.nodes[0].run_json(&["reservation", "open", &address, "20.00"]);
+    for index in [2, 0] {
+        network.nodes[index].kill();
+        let directory = network.nodes[index].home.get_directory().to_owned();
+        Backup::copy_directory(index, directory).restore(&mut network);
+        wait_until("the channel has resumed", || {
+            let channel = find_channel(&network, index, 1);
+            channel["phase"] == "open" && channel["is_pending"] == false
+        });
+        let (invoice_id, invoice) = network.nodes[2].create_invoice("1.00", "");
+        for (digit, target) in [(index, &invoice), (index + 1, &address)] {
+            let id = digit.to_string().repeat(32);
+            let payment = network.nodes[0].run_json(&["pay", target, "1.00", "--id", &id]);
+            assert_eq!(payment["reservation_id"], reservation["id"], "payment {id}");
+        }
+        network.nodes[2].wait_for_payment_status(&invoice_id, "paid");
+    }
 }
 
 #[test]

@@ -248,6 +248,8 @@ pub struct NodeInfo {
     pub clock_error: Option<ClockError>,
     /// Whether the node has a record of all its payments and invoices.
     pub history: HistoryState,
+    /// Whether the channel list is a copy that the ledger has not confirmed.
+    pub is_restored: bool,
     pub statistics: Statistics,
 }
 

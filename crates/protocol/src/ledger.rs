@@ -18,7 +18,7 @@ use crate::migration::{self, Upgrade};
 use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
-const CHANNEL_LIST_VERSION: u8 = 3;
+const CHANNEL_LIST_VERSION: u8 = 4;
 
 define_bytes! {
     /// The random value that ties an [`AccountView`] to its [`Visit`].
@@ -352,45 +352,52 @@ pub struct ChannelList {
     /// Whether the list was rebuilt or copied, and the ledger has not confirmed it since (S9).
     pub is_restored: bool,
     pub credential: Option<Credential>,
+    /// Drawn by the host at the first boot of each copy, so that a store notices a second restore.
+    pub copy_nonce: u64,
 }
 
 impl ChannelList {
     /// The stored form: a format version, the list and a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        encode_versioned(CHANNEL_LIST_VERSION, &(self, hash("channel-list", self)))
+        self.encode_with_witness(None)
     }
 
-    /// The inverse of [`encode`](Self::encode). It also reads format versions 1 and 2.
+    /// The stored form with a `witness`, by which the host tells its own file from a copy (S9).
+    pub fn encode_with_witness(&self, witness: Option<Digest>) -> Vec<u8> {
+        let content = (self, witness);
+        encode_versioned(CHANNEL_LIST_VERSION, &(content, hash("channel-list", &content)))
+    }
+
+    /// The inverse of [`encode`](Self::encode). It also reads format versions 1 to 3.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.first() == Some(&migration::v1::VERSION) {
-            return Self::decode_with_checksum::<migration::v1::ChannelList>(
-                migration::v1::VERSION,
-                bytes,
-            )
-            .map(Upgrade::upgrade);
-        }
-        if bytes.first() == Some(&2) {
-            let (
-                ledger_key,
-                ledger_time,
-                account_balance,
-                channels,
-                proposals,
-                consents,
-                is_restored,
-            ) = Self::decode_with_checksum(2, bytes)?;
-            return Ok(Self {
-                ledger_key,
-                ledger_time,
-                account_balance,
-                channels,
-                proposals,
-                consents,
-                is_restored,
-                credential: None,
-            });
-        }
-        Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes)
+        Ok(Self::decode_with_witness(bytes)?.0)
+    }
+
+    /// The inverse of [`encode_with_witness`](Self::encode_with_witness).
+    pub fn decode_with_witness(bytes: &[u8]) -> Result<(Self, Option<Digest>), DecodeError> {
+        let (fields, credential) = match bytes.first().copied() {
+            Some(version @ migration::v1::VERSION) => {
+                let list: migration::v1::ChannelList = Self::decode_with_checksum(version, bytes)?;
+                return Ok((list.upgrade(), None));
+            }
+            Some(2) => (Self::decode_with_checksum(2, bytes)?, None),
+            Some(3) => Self::decode_with_checksum(3, bytes)?,
+            _ => return Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes),
+        };
+        let (ledger_key, ledger_time, account_balance, channels, proposals, consents, is_restored) =
+            fields;
+        let list = Self {
+            ledger_key,
+            ledger_time,
+            account_balance,
+            channels,
+            proposals,
+            consents,
+            is_restored,
+            credential,
+            copy_nonce: 0,
+        };
+        Ok((list, None))
     }
 
     fn decode_with_checksum<T: Serialize + DeserializeOwned>(

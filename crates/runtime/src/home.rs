@@ -162,7 +162,7 @@ impl Home {
         Ok(())
     }
 
-    /// Replaces the channel list, durably.
+    /// Replaces the channel list, durably. The home may be copied to its device until it boots.
     pub fn write_channel_list(&self, channel_list: &ChannelList) -> Result<(), HomeError> {
         write_durably(&self.get_channel_list_path(), &channel_list.encode())
     }

@@ -20,6 +20,7 @@ mod phrase;
 mod runtime;
 mod store;
 mod wallet;
+mod witness;
 
 pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
 pub use embedded::EmbeddedNode;

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshpay_node::{Node, NodeConfig};
-use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::RADIO_SLOT_COUNT;
 use meshpay_protocol::{Identity, StoreError};
 use tokio::sync::mpsc;
@@ -25,9 +24,8 @@ use crate::files::{DirectoryLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
-use crate::{
-    AddressBook, Config, DatabaseError, Home, HomeError, RedbStore, Wallet, read_channel_list,
-};
+use crate::witness::load_channel_list;
+use crate::{AddressBook, Config, DatabaseError, Home, HomeError, RedbStore, Wallet};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -250,16 +248,9 @@ impl NodeRuntime {
         open_store: &impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
     ) -> Result<(Node, RedbStore), Fault> {
         let Self { home, config, .. } = self;
-        let channel_list = match read_channel_list(&home.get_channel_list_path()) {
-            Err(HomeError::Io { path, cause }) if cause.kind() == io::ErrorKind::NotFound => {
-                let path = path.display();
-                tracing::warn!(%path, "no channel list; the ledger or the peers must supply it");
-                ChannelList { is_restored: true, ..ChannelList::default() }
-            }
-            result => result?,
-        };
         let store = open_store(&home.get_store_path())
             .map_err(|error| Fault::from_database_error(home, error))?;
+        let channel_list = load_channel_list(home)?;
         let config = NodeConfig {
             kind: config.kind,
             fees: config.fees,

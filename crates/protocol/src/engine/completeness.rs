@@ -97,6 +97,9 @@ pub(super) struct Completeness {
     has_answer: bool,
     /// Whether the store held no channel at the boot although the channel list did: it is new or lost.
     was_empty: bool,
+    /// The first boot with a restored channel list, until the ledger has listed the channels. The
+    /// boots before it may have used a channel that the list lacks.
+    restored_boot: Option<BootIndex>,
     /// The order in which this boot learned of its channels.
     positions: BTreeMap<ChannelId, usize>,
 }
@@ -118,6 +121,12 @@ impl Completeness {
         };
         record.boot.0 += 1;
         outbox.put(Key::Completeness, &record);
+        let mut restored_boot = None;
+        if list.is_restored {
+            let key = Key::RestoredBoot(list.copy_nonce);
+            let boot = restored_boot.insert(outbox.get(store, key)?.unwrap_or(record.boot));
+            outbox.put(key, boot);
+        }
         // The channel list may be older than the store, and lack some of these.
         let start = encode(&Key::Channel(ChannelId([0; 8])));
         let stored = store.scan_backward(&start, &[start[0] + 1], usize::MAX)?;
@@ -127,6 +136,7 @@ impl Completeness {
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             has_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
+            restored_boot,
             positions: BTreeMap::new(),
         })
     }
@@ -159,7 +169,10 @@ impl Completeness {
             HistoryState::Complete
         } else if losses.any(|(lost, boot)| since < *boot && lost.overlaps(scope)) {
             HistoryState::Lost
-        } else if !self.has_answer || self.has_unverified_source(scope) {
+        } else if !self.has_answer
+            || self.restored_boot.is_some_and(|boot| since < boot)
+            || self.has_unverified_source(scope)
+        {
             HistoryState::Unverified
         } else {
             HistoryState::Complete

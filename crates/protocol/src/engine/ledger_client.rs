@@ -47,6 +47,7 @@ pub(super) struct LedgerClient {
     proposals: Vec<Proposal>,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
+    copy_nonce: u64,
     visits: VisitProgress,
     pub proxy: proxy::CloseProxy,
 }
@@ -63,6 +64,7 @@ impl LedgerClient {
             account_balance,
             proposals,
             is_restored,
+            copy_nonce,
             ..
         } = list;
         let mut ids = Vec::new();
@@ -75,7 +77,19 @@ impl LedgerClient {
             ids.push(id);
         }
         let (visits, proxy) = Default::default();
-        Ok((Self { key, credential, account_balance, proposals, is_restored, visits, proxy }, ids))
+        Ok((
+            Self {
+                key,
+                credential,
+                account_balance,
+                proposals,
+                is_restored,
+                copy_nonce,
+                visits,
+                proxy,
+            },
+            ids,
+        ))
     }
 
     pub fn is_restored(&self) -> bool {
@@ -157,6 +171,7 @@ impl LedgerClient {
                 .collect(),
             is_restored: self.is_restored,
             credential: self.credential,
+            copy_nonce: self.copy_nonce,
         });
     }
 

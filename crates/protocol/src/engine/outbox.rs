@@ -70,6 +70,8 @@ pub(crate) enum Key {
     SaleInvoices(InvoiceId),
     /// The invoices of a payee's sale that this node has started to pay, by sale key (V15).
     AttemptedInvoices(NodeKey, InvoiceId),
+    /// The first boot with the restored channel list that has this `copy_nonce` (S9).
+    RestoredBoot(u64),
 }
 
 impl Key {

@@ -138,7 +138,10 @@ freeze! {
         ledger_time: Timestamp,
         account_balance: Amount,
         channels: Vec<ListedChannel>,
-    } with |_| { proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false, credential: None }
+    } with |_| {
+        proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false, credential: None,
+        copy_nonce: 0
+    }
 }
 
 impl Upgrade for LedgerStatus {

@@ -87,6 +87,13 @@ impl Info {
                 format!("The wrong ledger may be answering: {cause}. Ask its operator.")
             }),
         );
+        if info.is_restored && info.history == api::HistoryState::Unverified {
+            warnings.push(
+                "This wallet was restored or copied, and waits for the ledger to list its channels. \
+                 New payments work, but earlier ones may be missing."
+                    .into(),
+            );
+        }
         if counters.link_count == 0 {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }

@@ -17,6 +17,7 @@ use crate::RedbStore;
 use crate::clock::get_system_time;
 use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode};
+use crate::witness::save_channel_list;
 
 /// Requests that the node has not answered, including those whose client has disconnected.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
@@ -190,7 +191,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         self.tasks.spawn_blocking(move || {
             let start = Instant::now();
             if let Some(channel_list) = &batch.channel_list {
-                home.write_channel_list(channel_list)?;
+                save_channel_list(&home, channel_list)?;
             }
             if !batch.records.is_empty() {
                 store.commit(&batch).map_err(|error| Fault::from_database_error(&home, error))?;

@@ -1,7 +1,7 @@
 //! The models of repeated requests, and of what a node concludes from its store (S6, S8, S10).
 
 use super::Model;
-use super::steps::Fault::{DiskLoss, KeyRestore, Reboot};
+use super::steps::Fault::{DiskLoss, FileRestore, KeyRestore, Reboot};
 use super::steps::Request::{
     Attempt, BackUp, Close, Part, PassDeadline, PassGracePeriod, Pay, Resend, Visit, Voucher,
 };
@@ -63,6 +63,14 @@ pub(super) fn list_history_models() -> Vec<Model> {
                 world.back_up(0);
                 world.open_channel([0, 2]);
                 world.deliver_all();
+            })
+            .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
+        // The same, but node 1 never gets the fence that would expose the backup.
+        Model::new("payment-on-a-hidden-channel", 3, 1, &[FileRestore(0)])
+            .with_preparation(|world| {
+                world.back_up(0);
+                world.open_channel([0, 2]);
+                world.run_until_stable(|packet| !packet.involves(1)).expect("no fault happened");
             })
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         // The list with the lock is lost, so node 1 gets the lock from the ledger's outcome (L7).

@@ -66,6 +66,8 @@ pub(super) enum Fault {
     DiskLoss(&'static [NodeIndex]),
     /// One of these nodes is restored from its key alone.
     KeyRestore(&'static [NodeIndex]),
+    /// This node is restored from a backup that its host detects as a copy.
+    FileRestore(NodeIndex),
     /// A dishonest node signs a list that its engine did not, or lies to the ledger.
     Forgery,
     /// The dishonest first node of the path offers, commits or aborts its own locks along it.
@@ -85,6 +87,7 @@ pub(super) enum BootDisk {
     Backup,
     /// The store of the backup, with the current channel list.
     BackupStore,
+    BackupFiles,
     /// No store and no channel list.
     Key,
 }
@@ -196,6 +199,7 @@ impl Search {
                     nodes.iter().filter(|node| state.damaged_node.is_none_or(|it| it == **node));
                 nodes.for_each(|node| list_boots(world, *node, BootDisk::Key, steps));
             }
+            Fault::FileRestore(node) => list_boots(world, *node, BootDisk::BackupFiles, steps),
             Fault::Forgery => {
                 for node in world.iter_nodes().filter(|node| !world.is_honest(*node)) {
                     list_forgeries(world, node, steps);
@@ -272,6 +276,7 @@ impl Step {
                     BootDisk::Empty => world.wipe(node),
                     BootDisk::Backup => world.restore(node),
                     BootDisk::BackupStore => world.restore_store(node),
+                    BootDisk::BackupFiles => world.restore_files(node),
                     BootDisk::Key => world.restore_key(node),
                 }
                 state.damaged_node = Some(node);

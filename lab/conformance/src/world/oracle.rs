@@ -154,7 +154,7 @@ impl World {
     /// A node with an old channel list learns of an idle channel only from the ledger. No lock may
     /// wait for that (S9).
     fn complete_channel_lists(&mut self) -> Result<(), Violation> {
-        let mut is_complete = true;
+        let mut is_complete = !self.iter_nodes().any(|node| self.get_engine(node).is_restored());
         for (ends, channel) in self.iter_honest_ends() {
             require(channel.locks.is_empty(), Violation::Wedged(ends))?;
             is_complete &= self.get_engine(ends[1]).get_channel_state(channel.id).is_some();

@@ -139,6 +139,48 @@ fn payment_uses_no_channel_that_opened_after_its_start() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
+#[test]
+fn copied_channel_list_denies_no_payment_on_a_channel_that_it_lacks() {
+    let mut world = create_line();
+    world.back_up(PAYER);
+    world.open_channel([PAYER, PAYEE]);
+    world.exchange(PAYER, PAYEE);
+    let payment = world.pay(&[PAYER, PAYEE], AMOUNT);
+    world.run_until_stable(|packet| !packet.involves(RELAY_1)).unwrap();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.drop_packets();
+    for boot in [World::restore_files, World::reboot] {
+        boot(&mut world, PAYER);
+        world.exchange(PAYER, RELAY_1);
+        assert_eq!(world.get_engine(PAYER).get_history_state(), Unverified);
+    }
+    world.request_payment_as(payment, IdUse::Unspecified);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.get_status(payment), Some(Status::Recovering));
+    assert_eq!(world.assert_heals(), [-10, 0, 0, 10]);
+}
+
+#[test]
+fn copied_channel_list_leaves_only_the_boots_before_each_restore_unverified() {
+    let mut world = create_line();
+    world.back_up(PAYER);
+    world.restore_files(PAYER);
+    world.deliver_all();
+    for (boot, expected) in [
+        (World::reboot as fn(&mut World, _), Status::Failed),
+        (World::restore_files, Status::Recovering),
+    ] {
+        let mut world = world.clone();
+        let payment = world.start_payment([PAYER, PAYEE], AMOUNT, None);
+        world.back_up(PAYER);
+        boot(&mut world, PAYER);
+        world.exchange(PAYER, RELAY_1);
+        assert_eq!(world.get_status(payment), Some(expected));
+        world.visit_ledger(PAYER);
+        assert_eq!(world.get_status(payment), Some(Status::Failed));
+    }
+}
+
 /// The payee never holds the list with the lock, and learns of it from the ledger's outcome.
 #[test]
 fn lock_that_only_the_ledger_delivered_is_no_loss_of_history() {

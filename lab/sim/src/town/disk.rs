@@ -122,7 +122,12 @@ impl Disk {
             FaultKind::EmptyDisk => {
                 self.image = create_empty_image(self.options);
                 if let Some(channel_list) = self.pre_storm_channel_list.take() {
-                    self.channel_list = channel_list;
+                    // The runtime detects a copied list by its witness file.
+                    self.channel_list = ChannelList {
+                        is_restored: true,
+                        copy_nonce: fault.time_us,
+                        ..channel_list
+                    };
                 }
             }
             _ => {}

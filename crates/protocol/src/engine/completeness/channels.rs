@@ -37,6 +37,7 @@ impl Scope<'_> {
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
         self.services.completeness.has_answer = true;
+        self.services.completeness.restored_boot = None;
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }

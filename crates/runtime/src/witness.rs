@@ -1,0 +1,96 @@
+//! Tells the channel list that a node wrote last from a copy, which may lack a later channel (S9).
+//!
+//! The witness is an empty file that is named after the list's channels. The list records its inode
+//! number and birth time, which no copy of the file has. A new channel replaces the witness before it
+//! is used, so no older list matches again (`journal/hidden-old-disks.md`).
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use meshpay_protocol::codec::{Digest, hash};
+use meshpay_protocol::ledger::ChannelList;
+
+use crate::files::{create_private_file, read_bytes, sync_parent_directory, write_durably};
+use crate::{Home, HomeError};
+
+const FILE_PREFIX: &str = "channels.witness-";
+
+/// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a witness.
+pub(crate) fn load_channel_list(home: &Home) -> Result<ChannelList, HomeError> {
+    let path = home.get_channel_list_path();
+    let (mut list, expected) = match read_bytes(&path) {
+        Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+            let path = path.display();
+            tracing::warn!(%path, "no channel list; the ledger or the peers must supply it");
+            (ChannelList { is_restored: true, ..ChannelList::default() }, None)
+        }
+        bytes => {
+            ChannelList::decode_with_witness(&bytes?).map_err(HomeError::wrap_invalid(&path))?
+        }
+    };
+    let path = get_witness_path(home, &list);
+    if expected.is_some() && expected == read_witness(&path).map_err(HomeError::wrap_io(&path))? {
+        // A crash can have interrupted `save_channel_list`.
+        remove_other_witnesses(home, &path)?;
+    } else {
+        // A list without a witness is new, or of an earlier release.
+        list.is_restored |= expected.is_some();
+        list.copy_nonce = rand::random();
+        save_channel_list(home, &list)?;
+    }
+    Ok(list)
+}
+
+/// Replaces the channel list, durably. After a crash at any step, the list matches its witness.
+pub(crate) fn save_channel_list(home: &Home, list: &ChannelList) -> Result<(), HomeError> {
+    let path = get_witness_path(home, list);
+    let witness = read_or_create_witness(&path).map_err(HomeError::wrap_io(&path))?;
+    write_durably(&home.get_channel_list_path(), &list.encode_with_witness(Some(witness)))?;
+    remove_other_witnesses(home, &path)
+}
+
+fn get_witness_path(home: &Home, list: &ChannelList) -> PathBuf {
+    let ids = list.channels.iter().map(|listing| listing.certificate.body.opening.to_channel_id());
+    let digest = hash("witness-name", &BTreeSet::from_iter(ids));
+    home.get_directory().join(format!("{FILE_PREFIX}{}", hex::encode(&digest.0[..8])))
+}
+
+fn read_witness(path: &Path) -> io::Result<Option<Digest>> {
+    match fs::metadata(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        metadata => Ok(Some(hash_metadata(&metadata?))),
+    }
+}
+
+fn read_or_create_witness(path: &Path) -> io::Result<Digest> {
+    let file = if path.try_exists()? { fs::File::open(path)? } else { create_private_file(path)? };
+    // A killed process can have left the file without syncing it.
+    file.sync_all()?;
+    sync_parent_directory(path)?;
+    Ok(hash_metadata(&file.metadata()?))
+}
+
+/// Uses the change time only where there is no birth time, since `chmod` and `chown` also set it.
+fn hash_metadata(metadata: &fs::Metadata) -> Digest {
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let time = birth_time.ok_or((metadata.ctime(), metadata.ctime_nsec()));
+    hash("witness", &(metadata.ino(), time))
+}
+
+fn remove_other_witnesses(home: &Home, current_path: &Path) -> Result<(), HomeError> {
+    let remove_files = || {
+        for entry in fs::read_dir(home.get_directory())? {
+            let entry = entry?;
+            let is_witness = entry.file_name().to_string_lossy().starts_with(FILE_PREFIX);
+            if is_witness && entry.path() != current_path {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        sync_parent_directory(current_path)
+    };
+    remove_files().map_err(HomeError::wrap_io(home.get_directory()))
+}
