@@ -68,6 +68,8 @@ A list that fails is marked as restored, like one from `meshpay restore`. So the
 ledger. `Completeness` keeps the boots before the restore unverified until the ledger answers. Doubting every earlier boot instead would leave each invoice of a restored
 vendor `checking` after each later reboot in the storm. So the store records the boot of the restore, under a nonce that each detected copy draws anew.
 
+The model `payment-on-a-hidden-channel` passes in 47,961 states. Without the mark, it shows a paid payment as `failed` after 530.
+
 The price: a home that was moved to another disk, and lost nothing, also needs the ledger before it denies an earlier payment or runs a batch.
 
 Two cases stay equal to a run that must answer. A rolled-back disk image, or the original of a copied home, has the same inodes as after a reboot. A list
