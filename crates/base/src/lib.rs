@@ -1,9 +1,11 @@
 //! Addresses, clocks, rate limits and link identifiers shared by the meshpay crates.
 
 mod bytes;
+mod deadlines;
 mod time;
 mod token_bucket;
 
+pub use deadlines::Deadlines;
 pub use time::{Instant, Now, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 

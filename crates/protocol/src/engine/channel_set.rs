@@ -19,13 +19,12 @@ pub(super) use exchange::ChannelChange;
 pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
 pub(super) use locks::Absence;
-use meshpay_base::Address;
+use meshpay_base::{Address, Deadlines};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
 pub(super) use timing::{LockDeadlines, MessageTimes, find_deadline};
 
-use super::deadlines::Deadlines;
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
 use crate::ledger::ListedChannel;

@@ -8,7 +8,6 @@ mod beneficiary;
 mod channel_set;
 mod completeness;
 mod config;
-mod deadlines;
 mod funder;
 mod io;
 mod ledger_actions;

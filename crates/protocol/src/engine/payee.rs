@@ -12,11 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use invoices::Hold;
-use meshpay_base::{Address, Instant, TokenBucket};
+use meshpay_base::{Address, Deadlines, Instant, TokenBucket};
 use serde::{Deserialize, Serialize};
 pub(super) use vouchers::Payability;
 
-use super::deadlines::Deadlines;
 use super::outbox::{Key, scan_records};
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;

@@ -20,11 +20,10 @@ mod vouchers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Instant, Timestamp};
+use meshpay_base::{Deadlines, Instant, Timestamp};
 
 use self::parts::CommittedLock;
 use self::recovery::Provenance;
-use super::deadlines::Deadlines;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;

@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Deadlines, Instant};
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
 use crate::engine::completeness::{BootIndex, HistoryScope, UnpaidWitness};
-use crate::engine::deadlines::Deadlines;
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};

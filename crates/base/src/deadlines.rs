@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::Instant;
+use crate::Instant;
 
 /// Holds at most one deadline per key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Deadlines<K> {
+pub struct Deadlines<K> {
     by_key: BTreeMap<K, Instant>,
     by_time: BTreeSet<(Instant, K)>,
 }
@@ -29,10 +29,17 @@ impl<K: Ord + Copy> Deadlines<K> {
         }
     }
 
+    /// The number of keys that have a deadline.
     pub fn len(&self) -> usize {
         self.by_key.len()
     }
 
+    /// Whether no key has a deadline.
+    pub fn is_empty(&self) -> bool {
+        self.by_key.is_empty()
+    }
+
+    /// The deadline of `key`.
     pub fn get(&self, key: K) -> Option<Instant> {
         self.by_key.get(&key).copied()
     }
