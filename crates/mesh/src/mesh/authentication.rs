@@ -4,10 +4,10 @@
 //! delivery depends on its address. While the proof is under way the claim is believed. After a
 //! claim has turned out false, no claim is believed for a while, and every neighbor is challenged.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, NodeKind};
+use meshpay_base::{Address, Deadlines, Instant, LinkId, NodeKind};
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::hash;
 
@@ -42,8 +42,8 @@ struct Handshake {
 #[derive(Debug)]
 pub(super) struct Authenticator {
     handshakes: BTreeMap<LinkId, Handshake>,
-    /// When each requested proof is overdue, the earliest first.
-    deadlines: VecDeque<(Instant, LinkId)>,
+    /// When each requested proof is overdue.
+    deadlines: Deadlines<LinkId>,
     strict_until: Instant,
     nonce_seed: [u8; 32],
     nonce_count: u64,
@@ -56,7 +56,7 @@ impl Authenticator {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.front().map(|entry| entry.0)
+        self.deadlines.get_next()
     }
 
     pub fn has_handshake(&self, link: LinkId) -> bool {
@@ -65,7 +65,7 @@ impl Authenticator {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.handshakes.remove(&link);
-        self.deadlines.retain(|entry| entry.1 != link);
+        self.deadlines.set(link, None);
     }
 
     fn get_proven_keys(&self, link: LinkId) -> Option<&LinkKeys> {
@@ -107,7 +107,7 @@ impl Authenticator {
         let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
         if neighbor.authentication == Authentication::Claimed {
             neighbor.authentication = Authentication::Challenged;
-            self.deadlines.push_back((context.now + timeout, link));
+            self.deadlines.set(link, Some(context.now + timeout));
         }
         self.nonce_count += 1;
         let nonce = hash("link-nonce", &(self.nonce_seed, self.nonce_count)).truncate();
@@ -168,7 +168,7 @@ impl Authenticator {
                 if keys.is_valid_proof(proof) =>
             {
                 *proven_at = Some(context.now);
-                self.deadlines.retain(|entry| entry.1 != link);
+                self.deadlines.set(link, None);
                 self.update_authentication(context, link);
             }
             _ => self.distrust_neighbor(context, link),
@@ -204,7 +204,7 @@ impl Authenticator {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some((_, link)) = self.deadlines.pop_front_if(|it| it.0 <= context.now) {
+        while let Some(link) = self.deadlines.pop_due(context.now) {
             // A link that has stalled shows only that the neighbor is out of range.
             let strict_until = self.strict_until;
             let is_usable = context.links.iter_neighbors().any(|neighbor| neighbor.link == link);
