@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_emulator::process::{Outage, Performance};
-use meshpay_history::{Entry, FaultKind, PublicKey, Record, Time};
+use meshpay_history::{Entry, FaultKind, Record, Time};
 use meshpay_report::{Recorder, Report, RunMeasurements, RunOptions};
+use meshpay_runner::build_identity_entry;
 use meshpay_scenario::NodeId;
 
 use crate::Cluster;
@@ -83,12 +84,9 @@ impl Cluster {
         ]);
         let history = self.read_history().await?;
         let time = history.first().map_or(Time(0), |record| record.time.min(Time(0)));
-        let identities = (0..).zip(&self.ledger.town.nodes).map(|(node, (identity, _))| {
-            let (address, public_key) = (identity.address(), PublicKey(identity.key().0));
-            Record {
-                time,
-                entry: Entry::Identity { node, address, public_key, is_dishonest: false },
-            }
+        let identities = (0..).zip(&self.ledger.town.nodes).map(|(node, (identity, _))| Record {
+            time,
+            entry: build_identity_entry(node, identity.key(), false),
         });
         let options = RunOptions {
             runner: "cluster",

@@ -9,10 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_emulator::process;
 use meshpay_history::Entry;
-use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities, derive_ledger_seed};
+use meshpay_ledger::provision::{ChannelPlan, Town, derive_ledger_seed};
 use meshpay_ledger::{Client, Server};
+use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Signed, Visit, VisitNonce};
-use meshpay_protocol::{Amount, Identity};
+use meshpay_runner::{build_payout_entry, build_town};
 use meshpay_scenario::{NodeId, Scenario};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -147,7 +148,7 @@ impl Ledger {
         reads.buffered(VISIT_CONCURRENCY).try_concat().await
     }
 
-    /// Visits the account of the first node of `plans`, which they worker.
+    /// Visits the account of the first node of `plans`, which they share.
     async fn read_payouts(&self, plans: &[ChannelPlan]) -> Result<Vec<Entry>> {
         let identity = &self.town.nodes[plans[0].nodes[0]].0;
         let visit = Visit::new(VisitNonce([0; 16]), Vec::new());
@@ -157,23 +158,8 @@ impl Ledger {
             let channel = channels.iter().find(|it| it.certificate.body.opening == opening)?;
             let LedgerStatus::Closed(outcome) = &channel.status else { return None };
             let side = opening.find_side(&identity.key())?;
-            Some(Entry::Payout {
-                node_a: plan.nodes[0] as NodeId,
-                node_b: plan.nodes[1] as NodeId,
-                payout_a: outcome.payouts[side].0,
-                payout_b: outcome.payouts[side.opposite()].0,
-            })
+            Some(build_payout_entry(plan.nodes.map(|index| index as NodeId), side, outcome))
         };
         Ok(plans.iter().filter_map(find_payout).collect())
     }
-}
-
-fn build_town(scenario: &Scenario, seed: u64) -> Town {
-    let identities = derive_identities(seed, scenario.nodes.len() as u32);
-    let channels = scenario.channels.iter().map(|channel| ChannelPlan {
-        nodes: [channel.node_a as usize, channel.node_b as usize],
-        deposits: [channel.balance_a_cents, channel.balance_b_cents].map(Amount),
-    });
-    let kinds = scenario.nodes.iter().map(|node| node.kind);
-    Town { nodes: identities.into_iter().zip(kinds).collect(), channels: channels.collect() }
 }

@@ -22,14 +22,14 @@ use std::collections::{HashMap, HashSet};
 
 use meshpay_emulator::model::FrameCounts;
 use meshpay_emulator::time_queue::TimeQueue;
-use meshpay_history::{Entry, PublicKey, Record, Time, Traffic};
-use meshpay_ledger::provision::{self, ChannelPlan};
+use meshpay_history::{Entry, Record, Time, Traffic};
+use meshpay_ledger::provision;
 use meshpay_ledger::{Ledger, RequestError};
 use meshpay_node::api::Statistics;
 use meshpay_node::{Input, NodeConfig};
 use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Amount, Identity, NodeKey, ReservationId};
+use meshpay_protocol::{Identity, NodeKey, ReservationId};
 use meshpay_runner::{self as runner, DrainPairs, SAMPLE_INTERVAL_US};
 use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use rand::SeedableRng;
@@ -217,18 +217,7 @@ impl<'a> Town<'a> {
         observer: &'a mut dyn Observer,
     ) -> Result<Self, TownError> {
         let seed = options.engine.seed;
-        let identities = provision::derive_identities(seed, scenario.nodes.len() as u32);
-        let plan_channel = |channel: &meshpay_scenario::Channel| ChannelPlan {
-            nodes: [channel.node_a as usize, channel.node_b as usize],
-            deposits: [Amount(channel.balance_a_cents), Amount(channel.balance_b_cents)],
-        };
-        let layout = provision::Town {
-            nodes: identities
-                .into_iter()
-                .zip(scenario.nodes.iter().map(|node| node.kind))
-                .collect(),
-            channels: scenario.channels.iter().map(plan_channel).collect(),
-        };
+        let layout = runner::build_town(scenario, seed);
         let mut ledger = Ledger::new(Identity::from_seed(&provision::derive_ledger_seed(seed)));
         let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
         let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
@@ -286,10 +275,9 @@ impl<'a> Town<'a> {
         let attackers = self.scenario.list_dishonest_nodes();
         for node in self.iter_nodes() {
             let key = self.keys[node as usize];
-            let (address, public_key) = (key.to_address(), PublicKey(key.0));
             let is_dishonest =
                 self.disruptions.dishonest_nodes.contains_key(&node) || attackers.contains(&node);
-            self.push_record(Entry::Identity { node, address, public_key, is_dishonest });
+            self.push_record(runner::build_identity_entry(node, key, is_dishonest));
         }
         self.schedule_preparation();
         self.schedule_payments();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, PaymentStatus, Time};
-use meshpay_runner as runner;
+use meshpay_runner::{self as runner, MIN_TIMEOUT};
 use meshpay_runtime::model::{self, ErrorBody, ErrorCode, PayRequest, Wait};
 use meshpay_scenario::{Method, Payment};
 use tokio::task::JoinSet;
@@ -20,8 +20,6 @@ use crate::control::{Request, call_worker, get_worker_index};
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest that one read waits for a change of status.
 const POLL_TIMEOUT: Duration = Duration::from_secs(120);
-/// The shortest timeout that the wallet API accepts.
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Run {
     /// Iterates over the payments whose payer is in this worker.

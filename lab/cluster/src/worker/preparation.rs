@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meshpay_history::Time;
+use meshpay_runner::list_past_purchases;
 use meshpay_runtime::model::{PastPurchase, PrepareRequest};
 use meshpay_scenario::NodeId;
 use tokio::task::JoinSet;
@@ -14,11 +15,11 @@ use super::payer::RETRY_INTERVAL;
 impl Run {
     pub(super) fn spawn_preparations(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
         let state = self.log.lock_state();
-        for (payer, rows) in self.scenario.group_past_purchases() {
-            let purchases = rows.into_iter().filter_map(|row| {
-                let payee = state.addresses.get(&row.payee)?.clone();
-                Some(PastPurchase { payee, amount_cents: row.amount_cents })
-            });
+        let find_address = |payee| state.addresses.get(&payee).cloned();
+        for (payer, purchases) in list_past_purchases(&self.scenario, find_address) {
+            let purchases = purchases
+                .into_iter()
+                .map(|it| PastPurchase { payee: it.payee, amount_cents: it.amount.0 });
             if self.nodes.contains_key(&payer) {
                 let request = PrepareRequest { purchases: purchases.collect(), is_dry_run: false };
                 tasks.spawn(self.clone().prepare_wallet(payer, request));

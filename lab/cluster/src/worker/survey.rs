@@ -1,6 +1,6 @@
 //! Calls that go to every node of a worker.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +8,9 @@ use futures_util::{StreamExt, stream};
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, Time};
 use meshpay_protocol::NodeKey;
-use meshpay_runner::SAMPLE_INTERVAL_US;
+use meshpay_runner::{SAMPLE_INTERVAL_US, list_address_payees, list_past_payees};
 use meshpay_runtime::model::{Channel, ChannelPhase, ReservationPhase};
-use meshpay_scenario::{Method, NodeId};
+use meshpay_scenario::NodeId;
 
 use super::log::Line;
 use super::node::{Node, Phase};
@@ -39,9 +39,9 @@ impl Site {
     }
 
     pub(super) async fn list_addresses(&self) -> BTreeMap<NodeId, String> {
-        let payments = self.scenario.payments.iter().filter(|it| it.method == Method::Address);
-        let past_payees = self.scenario.past_purchases.iter().map(|purchase| purchase.payee);
-        let payees = &BTreeSet::from_iter(payments.map(|payment| payment.payee).chain(past_payees));
+        let mut payees = list_address_payees(&self.scenario);
+        payees.extend(list_past_payees(&self.scenario));
+        let payees = &payees;
         let addresses = self.survey_nodes(CONCURRENCY, |node| async move {
             if !payees.contains(&node.id) {
                 return Ok(None);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use meshpay_history::{Entry, NodeEvent};
-use meshpay_node::api::{ApiError, PayRequest, Request, Response, Wait};
+use meshpay_node::api::{ApiError, MIN_TIMEOUT, PayRequest, Request, Response, Wait};
 use meshpay_node::{Input, RequestId};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{
@@ -14,15 +14,11 @@ use meshpay_runner::{self as runner, OpenAttempts, build_payment_id, parse_payme
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
-use super::preparation::build_requests;
 use super::tasks::{Purpose, Task};
 use super::{Cancellation, Town, TownError, TownOptions};
 
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
-
-/// The shortest timeout that the API takes.
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long one request waits for an open payment to become final.
 const POLL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -95,9 +91,9 @@ impl Clients {
 impl Town<'_> {
     pub(super) fn schedule_payments(&mut self) {
         let payments = &self.scenario.payments;
-        let remote_payments = payments.iter().filter(|payment| payment.method == Method::Address);
-        let payees = remote_payments.map(|payment| payment.payee);
-        for node in BTreeSet::from_iter(payees.chain(super::attack::list_targets(self.scenario))) {
+        let mut payees = runner::list_address_payees(self.scenario);
+        payees.extend(super::attack::list_targets(self.scenario));
+        for node in payees {
             self.tasks.push(ADDRESS_TIME_US, Task::FetchAddress { node });
         }
         for (index, payment) in (0..).zip(payments) {
@@ -126,7 +122,9 @@ impl Town<'_> {
                 self.send_request(node, Request::GetInfo, Purpose::Address)
             }
             Task::Prepare => {
-                for (payer, request) in build_requests(self.scenario, &self.clients.addresses) {
+                let find_address = |payee| self.clients.addresses.get(&payee).cloned();
+                for (payer, purchases) in runner::list_past_purchases(self.scenario, find_address) {
+                    let request = Request::Prepare { purchases, is_dry_run: false };
                     self.send_request(payer, request, Purpose::Ignored);
                 }
             }

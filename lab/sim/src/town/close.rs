@@ -7,6 +7,7 @@ use meshpay_history::Entry;
 use meshpay_node::api::{ChannelView, CloseMode, Request};
 use meshpay_protocol::ledger::{LedgerStatus, Outcome};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
+use meshpay_runner::build_payout_entry;
 use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
 
 use super::tasks::Purpose;
@@ -133,12 +134,8 @@ impl Town<'_> {
             let (Some(outcome), Some(side_a)) = (self.find_outcome(index), side_a) else {
                 continue;
             };
-            self.push_record(Entry::Payout {
-                node_a: channel.node_a,
-                node_b: channel.node_b,
-                payout_a: outcome.payouts[side_a].0,
-                payout_b: outcome.payouts[side_a.opposite()].0,
-            });
+            let nodes = [channel.node_a, channel.node_b];
+            self.push_record(build_payout_entry(nodes, side_a, &outcome));
         }
     }
 
