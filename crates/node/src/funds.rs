@@ -75,8 +75,9 @@ impl Funds {
     }
 }
 
-fn is_closing(channel: &ChannelView) -> bool {
-    !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+/// Whether `channel` takes new locks, now or after its resume.
+pub(crate) fn is_usable(channel: &ChannelView) -> bool {
+    matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
 }
 
 impl Node {
@@ -115,7 +116,7 @@ impl Node {
     pub(crate) fn find_missing_peer(&self, now: Instant, mut amount: Amount) -> Option<Address> {
         let mut missing = None;
         for channel in
-            self.engine.iter_channels().filter(|it| !is_closing(it) && it.own_balance.0 > 0)
+            self.engine.iter_channels().filter(|it| is_usable(it) && it.own_balance.0 > 0)
         {
             let peer = channel.peer.to_address();
             match self.contacts.is_in_reach(&self.mesh, now, peer) {
@@ -155,7 +156,7 @@ impl Node {
         let sum_balances = |filter: &dyn Fn(&ChannelView) -> bool| -> Amount {
             channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
         };
-        let usable = channels.iter().filter(|it| !is_closing(it) && peers[&it.peer].is_in_reach);
+        let usable = channels.iter().filter(|it| is_usable(it) && peers[&it.peer].is_in_reach);
 
         let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));
         inbound.sort_unstable();
@@ -163,7 +164,7 @@ impl Node {
             BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
         let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
         let releasable = self.get_release_estimator().sum_releasable_funds(now);
-        let total = [sum_balances(&|it| !is_closing(it)), releasable].into_iter().sum();
+        let total = [sum_balances(&|it| is_usable(it)), releasable].into_iter().sum();
         for ([sender, receiver], cents) in self.get_release_estimator().predict_release(now, total)
         {
             if sender == self.key.to_address() {
@@ -185,8 +186,8 @@ impl Node {
         });
         Funds {
             balance: sum_balances(&|_| true),
-            closing: sum_balances(&is_closing),
-            out_of_reach: sum_balances(&|it| !is_closing(it) && !peers[&it.peer].is_in_reach),
+            closing: sum_balances(&|it| !is_usable(it)),
+            out_of_reach: sum_balances(&|it| is_usable(it) && !peers[&it.peer].is_in_reach),
             unconfirmed: sum_balances(&|it| it.phase == ChannelPhase::Resuming),
             locked,
             unsettled: unsettled
@@ -199,7 +200,7 @@ impl Node {
             max_sendable,
             max_payable: self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound),
             max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
-            room: channels.iter().filter(|it| !is_closing(it)).map(|it| it.peer_balance).sum(),
+            room: channels.iter().filter(|it| is_usable(it)).map(|it| it.peer_balance).sum(),
             voucher_waits: self.engine.list_voucher_waits(),
             peers: peers.into_values().collect(),
         }

@@ -7,8 +7,8 @@ use meshpay_mesh::Mesh;
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Amount, ChannelPhase, ChannelView, Engine, InvoiceId, NodeKey, PaymentId, Receipt,
-    Refusal, ReservationId, ReservationPhase, ReservationView, Store, StoreError,
+    Activity, Amount, ChannelView, Engine, InvoiceId, NodeKey, PaymentId, Receipt, Refusal,
+    ReservationId, ReservationPhase, ReservationView, Store, StoreError,
 };
 
 use super::advert::{Advertiser, Inbound};
@@ -21,6 +21,7 @@ use super::{
 use crate::api::Preparation;
 use crate::fee_limit::get_fee_limit;
 use crate::fifo_map::FifoMap;
+use crate::funds::is_usable;
 use crate::layers::has_internet_link;
 use crate::own_address::AddressBuilder;
 use crate::reservations::{ReservationMessage, Reservations};
@@ -434,10 +435,6 @@ impl PolicyDriver {
         (policy.record.history.is_changed, *store_at) = (false, None);
         engine.put_wallet_record(&policy.record);
     }
-}
-
-pub(super) fn is_usable(channel: &ChannelView) -> bool {
-    matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
 }
 
 pub(super) fn measure_funds(engine: &Engine, reservations: &Reservations, now: Now) -> Funds {

@@ -13,11 +13,12 @@ use meshpay_protocol::{
     ReservationView, Store,
 };
 
-use super::driver::{PolicyDriver, is_usable, measure_funds};
+use super::driver::{PolicyDriver, measure_funds};
 use super::funds::get_unspent;
 use super::{Action, Funds, Origin, ReservationPolicy};
 use crate::contacts::Contacts;
 use crate::fee_limit::get_fee_limit;
+use crate::funds::is_usable;
 use crate::layers::has_internet_link;
 use crate::pathfinding::RouteRequest;
 use crate::reservations::{ReservationMessage, Reservations, tunnel};
