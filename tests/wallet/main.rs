@@ -26,6 +26,7 @@ mod page_faults;
 mod page_outage;
 mod privacy;
 mod process;
+mod quotes;
 mod recovery;
 mod reservations;
 mod routes;

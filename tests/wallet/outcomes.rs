@@ -240,9 +240,19 @@ async fn abandoned_code_is_refused_and_paid_one_is_recognized() {
     vendor.click_label("New request").await;
     let invoice = vendor.request_payment("3").await;
     resident.click_label("Pay").await;
-    for (text, expected) in [(&abandoned_invoice, "The payee has cancelled"), (&invoice, "Paid")] {
+    for (text, quote, label, expected) in [
+        (
+            &abandoned_invoice,
+            "This payment would fail. The payee has cancelled",
+            "Try anyway",
+            "The payee has cancelled",
+        ),
+        (&invoice, "Relay fee", "Pay now", "Paid"),
+    ] {
         resident.enter_target(text).await;
-        resident.click_label("Pay now").await;
+        resident.wait_for_text(quote).await;
+        resident.click_label(label).await;
+        resident.wait_for_text("New payment").await;
         resident.wait_for_text(expected).await;
         assert!(!resident.read_view().await.contains("Try again"));
         resident.click_label("New payment").await;

@@ -53,7 +53,8 @@ pub enum Request {
     Quote { target: String, amount: Option<Amount>, max_fee: Option<Amount> },
     /// [`Response::Contacts`], at once: whether each of `peers` has answered an echo request that is
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
-    ProbePeers { peers: Vec<Address>, max_age: Duration },
+    /// With `query`, only a reply to that query counts.
+    ProbePeers { peers: Vec<Address>, query: Option<InvoiceQuery>, max_age: Duration },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].

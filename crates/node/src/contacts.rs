@@ -4,9 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Instant, Now, Rate, TokenBucket};
 use meshpay_mesh::{Mesh, PathEstimate};
-use meshpay_protocol::{Engine, ReservationView};
+use meshpay_protocol::{
+    Amount, Engine, FailureReason, InvoiceId, ReleaseCause, ReservationView, Store, StoreError,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::layers::has_internet_link;
 use crate::reservations::ReservationMessage;
@@ -20,11 +23,22 @@ const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_OFFSETS_MS: [u64; 4] = [0, 800, 2000, 4000];
 const ECHO_REPLY_RATE: Rate = Rate::per_second(20, 100);
 
+/// Asks the receiver of an echo request whether its invoice takes a new payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InvoiceQuery {
+    pub id: InvoiceId,
+    pub amount: Amount,
+    /// Differs between quotes, so that none takes the reply to an earlier one.
+    pub nonce: u32,
+}
+
+type RoundKey = (Address, Option<InvoiceQuery>);
+
 /// What a round of echo requests has shown of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contact {
-    /// It has answered.
-    Confirmed,
+    /// It has answered, with its reason if it refuses the invoice of the [`InvoiceQuery`].
+    Confirmed(Option<FailureReason>),
     /// It counts as in reach, and its answer is awaited.
     Expected,
     /// It counts as out of reach, or its answer is overdue. One may still come.
@@ -42,12 +56,13 @@ struct Round {
     answered_at: Option<Instant>,
     /// The last hops through which the peer takes no voucher yet, by its last answer (V3).
     voucher_waits: Vec<Address>,
+    refusal: Option<FailureReason>,
 }
 
-/// The latest round of echo requests to each peer.
+/// The latest round of echo requests to each peer, and that of each query.
 #[derive(Debug, Default)]
 pub(crate) struct Contacts {
-    rounds: BTreeMap<Address, Round>,
+    rounds: BTreeMap<RoundKey, Round>,
     pruned_at: Instant,
     /// The last message of each peer with a channel or a reservation.
     heard_at: BTreeMap<Address, Instant>,
@@ -55,27 +70,47 @@ pub(crate) struct Contacts {
 }
 
 impl Contacts {
-    pub fn answer_echo_request(&mut self, scope: &mut Scope, now: Instant, source: Address) {
-        if self.echo_bucket.try_consume(now, ECHO_REPLY_RATE, 1) {
-            let mut waits = scope.engine.list_voucher_waits();
-            waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
-            scope.send_reservation_message(now, source, &ReservationMessage::EchoReply(waits));
+    pub fn answer_echo_request(
+        &mut self,
+        scope: &mut Scope,
+        now: Now,
+        store: &dyn Store,
+        (source, query): RoundKey,
+    ) -> Result<(), StoreError> {
+        if self.echo_bucket.try_consume(now.monotonic, ECHO_REPLY_RATE, 1) {
+            let refusal = scope.call_engine(now, store, |engine, context| {
+                query.map_or(Ok(None), |it| engine.check_invoice(context, it.id, it.amount))
+            })?;
+            let mut voucher_waits = scope.engine.list_voucher_waits();
+            voucher_waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
+            let reply = ReservationMessage::EchoReply { voucher_waits, query, refusal };
+            scope.send_reservation_message(now.monotonic, source, &reply);
+        }
+        Ok(())
+    }
+
+    /// Records the echo reply of `peer` to `query`. It also answers the round without a query.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        (peer, query): RoundKey,
+        voucher_waits: Vec<Address>,
+        refusal: Option<ReleaseCause>,
+    ) {
+        for (query, refusal) in [(query, refusal), (None, None)] {
+            if let Some(round) = self.rounds.get_mut(&(peer, query)) {
+                round.voucher_waits.clone_from(&voucher_waits);
+                round.refusal = refusal.and_then(FailureReason::from_payee_cause);
+                (round.unanswered_since, round.answered_at) = (None, Some(now));
+            }
         }
     }
 
-    /// Records the echo reply of `peer`.
-    pub fn record_answer(&mut self, now: Instant, peer: Address, voucher_waits: Vec<Address>) {
-        if let Some(round) = self.rounds.get_mut(&peer) {
-            round.voucher_waits = voucher_waits;
-            (round.unanswered_since, round.answered_at) = (None, Some(now));
-        }
-    }
-
-    /// Returns whether a request to `peer` is due. A round that is older than `max_age` starts again.
+    /// Returns whether a request of the round `key` is due. One that is older than `max_age` starts again.
     fn poll_request(
         &mut self,
         now: Instant,
-        (peer, is_direct): (Address, bool),
+        (key, is_direct): (RoundKey, bool),
         max_age: Duration,
     ) -> bool {
         if now - self.pruned_at > RESULT_LIFETIME {
@@ -89,11 +124,12 @@ impl Contacts {
             unanswered_since: Some(now),
             answered_at: None,
             voucher_waits: Vec::new(),
+            refusal: None,
         };
-        if self.rounds.get(&peer).is_some_and(|round| round.is_direct != is_direct) {
-            self.rounds.remove(&peer);
+        if self.rounds.get(&key).is_some_and(|round| round.is_direct != is_direct) {
+            self.rounds.remove(&key);
         }
-        let round = self.rounds.entry(peer).or_insert(new);
+        let round = self.rounds.entry(key).or_insert(new);
         let is_waiting = round.unanswered_since.is_none() && !round.voucher_waits.is_empty();
         if now - round.started_at > if is_waiting { max_age.min(REACH_TIMEOUT) } else { max_age } {
             (round.started_at, round.request_count) = (now, 0);
@@ -115,16 +151,18 @@ impl Contacts {
     /// Whether the beneficiary of `view` has recently said that it takes no voucher on it yet.
     pub fn is_suspended(&self, now: Instant, view: &ReservationView) -> bool {
         let last_hop = view.path.as_ref().and_then(|path| path.nodes.iter().nth_back(1));
-        self.rounds.get(&view.peer.to_address()).zip(last_hop).is_some_and(|(round, last_hop)| {
-            now - round.started_at < RESULT_LIFETIME && round.voucher_waits.contains(last_hop)
-        })
+        self.rounds.get(&(view.peer.to_address(), None)).zip(last_hop).is_some_and(
+            |(round, last_hop)| {
+                now - round.started_at < RESULT_LIFETIME && round.voucher_waits.contains(last_hop)
+            },
+        )
     }
 
     /// Whether `peer` is in reach without a direct link, if a recent round says so.
     fn find_reach(&self, now: Instant, peer: Address) -> Option<bool> {
         let round = self
             .rounds
-            .get(&peer)
+            .get(&(peer, None))
             .filter(|it| !it.is_direct && now - it.started_at < RESULT_LIFETIME)?;
         if round.unanswered_since.is_some_and(|since| now - since >= REACH_TIMEOUT) {
             return Some(false);
@@ -157,23 +195,25 @@ impl Contacts {
         &mut self,
         scope: &mut Scope,
         now: Instant,
-        peer: Address,
+        (peer, query): RoundKey,
         max_age: Duration,
     ) -> Contact {
         if scope.mesh.iter_neighbors().next().is_none() && !has_internet_link(scope.mesh, now, peer)
         {
-            self.rounds.remove(&peer);
+            self.rounds.remove(&(peer, None));
             return Contact::Absent;
         }
-        if self.poll_request(
-            now,
-            (peer, has_direct_link(scope.mesh, now, peer)),
-            max_age.min(RESULT_LIFETIME),
-        ) {
-            scope.send_reservation_message(now, peer, &ReservationMessage::EchoRequest);
+        let (is_direct, max_age) =
+            (has_direct_link(scope.mesh, now, peer), max_age.min(RESULT_LIFETIME));
+        let mut poll_request = |query| self.poll_request(now, ((peer, query), is_direct), max_age);
+        // One request serves both rounds.
+        let is_query_due = query.is_some() && poll_request(query);
+        if poll_request(None) || is_query_due {
+            scope.send_reservation_message(now, peer, &ReservationMessage::EchoRequest(query));
         }
-        match self.rounds[&peer].unanswered_since {
-            None => Contact::Confirmed,
+        let round = &self.rounds[&(peer, query)];
+        match round.unanswered_since {
+            None => Contact::Confirmed(round.refusal),
             Some(since)
                 if now - since < REACH_TIMEOUT && self.is_in_reach(scope.mesh, now, peer) =>
             {

@@ -120,14 +120,14 @@ impl Node {
             Request::Quote { target, amount, max_fee } => {
                 return self.start_quote(now, store, request_id, &target, (amount, max_fee));
             }
-            Request::ProbePeers { peers, max_age } => Response::Contacts(
+            Request::ProbePeers { peers, query, max_age } => Response::Contacts(
                 peers
                     .into_iter()
                     .map(|peer| {
                         self.contacts.probe_peer(
                             &mut borrow_scope!(self),
                             now.monotonic,
-                            peer,
+                            (peer, query),
                             max_age,
                         )
                     })
@@ -368,12 +368,6 @@ impl Node {
             match self.find_sale_payment(now, store, invoice)?.map(|it| (it.order.id, it.status)) {
                 Some((id, PaymentStatus::Saved { .. })) => Err(Refusal::InvoiceAlreadyPaid(id))?,
                 Some((id, _)) => Err(Refusal::InvoiceBeingPaid(id))?,
-                // Only the payee's clock counts, so one that is known to be wrong says nothing.
-                None if invoice.expires_at < now.wall
-                    && self.engine.find_clock_error(now).is_none() =>
-                {
-                    return refuse(FailureReason::InvalidInvoice);
-                }
                 None => {}
             }
         }

@@ -35,7 +35,8 @@ impl Node {
             Advice::Routing(body, _) => return Ok(self.handle_routing(instant, source, &body)),
             Advice::Probe(message) => self.handle_probe(instant, source, message),
             Advice::Reservation(message) => {
-                if let Some(payload) = self.handle_reservation_message(now, store, source, message)
+                if let Some(payload) =
+                    self.handle_reservation_message(now, store, source, message)?
                 {
                     self.handle_tunneled_payload(now, store, source, &payload)?;
                 }

@@ -213,7 +213,7 @@ impl Node {
         store: &dyn Store,
         source: Address,
         message: ReservationMessage,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Option<Vec<u8>>, StoreError> {
         let instant = now.monotonic;
         let scope = &mut borrow_scope!(self);
         match message {
@@ -229,24 +229,26 @@ impl Node {
                 self.policy_driver.handle_listings(scope, now, source, listings)
             }
             ReservationMessage::Tunnel(packet) => {
-                let packet = tunnel::forward_packet(scope, instant, source, packet)?;
+                let Some(packet) = tunnel::forward_packet(scope, instant, source, packet) else {
+                    return Ok(None);
+                };
                 if !packet.payload.is_empty() {
-                    return Some(packet.payload);
+                    return Ok(Some(packet.payload));
                 } else if packet.is_for_beneficiary {
                     tunnel::start_packet(scope, instant, packet.id, false, Vec::new());
                 } else {
                     self.releaser.handle_echo_reply(EchoTarget::Path(packet.id));
                 }
             }
-            ReservationMessage::EchoRequest => {
-                self.contacts.answer_echo_request(scope, instant, source)
+            ReservationMessage::EchoRequest(query) => {
+                self.contacts.answer_echo_request(scope, now, store, (source, query))?
             }
-            ReservationMessage::EchoReply(voucher_waits) => {
+            ReservationMessage::EchoReply { voucher_waits, query, refusal } => {
                 self.contacts.record_contact(scope.engine, instant, source);
-                self.contacts.record_answer(instant, source, voucher_waits);
+                self.contacts.record_answer(instant, (source, query), voucher_waits, refusal);
                 self.releaser.handle_echo_reply(EchoTarget::Payee(source));
             }
         }
-        None
+        Ok(None)
     }
 }

@@ -209,7 +209,7 @@ impl Releaser {
             scope.send_reservation_message(
                 now,
                 request.payee.to_address(),
-                &ReservationMessage::EchoRequest,
+                &ReservationMessage::EchoRequest(None),
             );
         }
         for view in funds.iter_automatic() {

@@ -1,9 +1,10 @@
 //! The messages about reservations that are no part of the payment protocol. None moves money.
 
 use meshpay_base::Address;
-use meshpay_protocol::ReservationId;
+use meshpay_protocol::{ReleaseCause, ReservationId};
 use serde::{Deserialize, Serialize};
 
+use crate::contacts::InvoiceQuery;
 use crate::reservation_policy::{Advert, Listing, MAX_LISTING_COUNT};
 
 /// Exceeds every message between the two ends of a reservation.
@@ -16,9 +17,15 @@ pub(crate) enum ReservationMessage {
     /// From a node to a channel peer, over the internet.
     Vendors(Vec<Listing>),
     Tunnel(TunnelPacket),
-    EchoRequest,
-    /// With some of the last hops through which the sender takes no voucher yet (V3).
-    EchoReply(Vec<Address>),
+    EchoRequest(Option<InvoiceQuery>),
+    EchoReply {
+        /// Some of the last hops through which the sender takes no voucher yet (V3).
+        voucher_waits: Vec<Address>,
+        /// That of the request.
+        query: Option<InvoiceQuery>,
+        /// Why the sender would refuse a payment of the invoice of `query`.
+        refusal: Option<ReleaseCause>,
+    },
 }
 
 /// A packet that channel peers pass along the funding locks of a reservation.
@@ -43,8 +50,10 @@ impl ReservationMessage {
                     && listings.iter().all(|listing| listing.advert.is_well_formed())
             }
             Self::Tunnel(packet) => packet.payload.len() <= MAX_TUNNEL_PAYLOAD_BYTES,
-            Self::EchoRequest => true,
-            Self::EchoReply(voucher_waits) => voucher_waits.len() <= Self::MAX_VOUCHER_WAIT_COUNT,
+            Self::EchoRequest(_) => true,
+            Self::EchoReply { voucher_waits, .. } => {
+                voucher_waits.len() <= Self::MAX_VOUCHER_WAIT_COUNT
+            }
         }
     }
 }

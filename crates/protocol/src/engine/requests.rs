@@ -246,6 +246,17 @@ impl Engine {
         self.roles.payee.invoices.get(&self.services.outbox, context, id)
     }
 
+    /// Why this node would refuse a new payment of `amount` for its invoice `id`.
+    pub fn check_invoice(
+        &mut self,
+        context: Context<'_>,
+        id: InvoiceId,
+        amount: Amount,
+    ) -> Result<Option<ReleaseCause>, StoreError> {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payee.invoices.check_quote(scope, id, amount)
+    }
+
     /// The newest `limit` durable invoices with a sequence below `before`, newest first.
     pub fn list_invoices(
         &self,

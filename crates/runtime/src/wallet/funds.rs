@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::Address;
-use meshpay_node::api::{Contact, Request, Response};
+use meshpay_node::api::{Contact, InvoiceQuery, Request, Response};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::Funds;
@@ -23,7 +23,7 @@ impl Wallet {
         let funds = self.read_funds().await?;
         let peers = funds.peers.iter().take(MAX_PROBED_PEER_COUNT);
         let addresses = peers.map(|peer| peer.short_address).collect();
-        self.probe_peers(addresses, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT).await?;
+        self.probe_peers(addresses, None, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT).await?;
         self.read_funds().await
     }
 
@@ -39,18 +39,20 @@ impl Wallet {
     pub(super) async fn probe_peers(
         &self,
         peers: Vec<Address>,
+        query: Option<InvoiceQuery>,
         mut max_age: Duration,
         timeout: Duration,
-    ) -> Answer<Vec<bool>> {
+    ) -> Answer<Vec<Contact>> {
         let (deadline, mut delay) =
             (self.handle.clock.get_instant() + timeout, Duration::from_millis(1));
         loop {
-            let request = Request::ProbePeers { peers: peers.clone(), max_age };
+            let request = Request::ProbePeers { peers: peers.clone(), query, max_age };
             let contacts = call_node!(self, request, Response::Contacts);
-            let answers = Vec::from_iter(contacts.iter().map(|it| *it == Contact::Confirmed));
             let is_late = deadline <= self.handle.clock.get_instant();
-            if !answers.contains(&false) || is_late && !contacts.contains(&Contact::Expected) {
-                return Ok(answers);
+            if !contacts.contains(&Contact::Expected)
+                && (is_late || !contacts.contains(&Contact::Absent))
+            {
+                return Ok(contacts);
             }
             tokio::time::sleep(delay).await;
             (max_age, delay) = (Duration::MAX, MAX_POLL_DELAY.min(delay * 2));

@@ -108,8 +108,12 @@ impl Wallet {
             .any(|peer| peer.key == payee && peer.takes_vouchers && peer.reserved_cents >= amount.0)
         {
             // Only the payee can say why it took no voucher.
-            let probe =
-                self.probe_peers(vec![payee.to_address()], Duration::from_secs(10), Duration::ZERO);
+            let probe = self.probe_peers(
+                vec![payee.to_address()],
+                None,
+                Duration::from_secs(10),
+                Duration::ZERO,
+            );
             tokio::time::timeout(CAUSE_TIMEOUT, probe).await.ok();
             funds = self.read_funds().await.unwrap_or(funds);
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{self, ApiError, Request, Response};
-use meshpay_protocol::text::Target;
+use meshpay_node::api::{self, ApiError, Contact, InvoiceQuery, Request, Response};
+use meshpay_protocol::text::{Invoice, Target};
 use meshpay_protocol::{Amount, FailureReason, FundingLimits, NodeKey};
 
 use super::{Answer, Wallet, call_node};
@@ -25,21 +25,33 @@ impl Wallet {
         Ok(share.saturating_sub(held).saturating_sub(quote.fee).min(quote.largest_part))
     }
 
+    /// Whether `invoice` has expired by this node's clock, unless that is known to be wrong.
+    async fn is_expired(&self, invoice: &Invoice) -> Answer<bool> {
+        Ok(invoice.expires_at < self.handle.clock.get_now().wall
+            && call_node!(self, Request::GetInfo, Response::Info).clock_error.is_none())
+    }
+
     /// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
         let QuoteRequest { target, amount_cents, max_fee_cents } = request;
         let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
-        let (payee, asked_amount) = match target.parse().map_err(ApiError::from)? {
-            Target::Invoice(invoice) => (invoice.payee.key, Some(invoice.amount)),
-            Target::Address(contact) => (contact.key, amount),
+        let (payee, invoice) = match target.parse().map_err(ApiError::from)? {
+            Target::Invoice(invoice) => (invoice.payee.key, Some(invoice)),
+            Target::Address(contact) => (contact.key, None),
         };
-        // The relays answer for a route, and nobody for a voucher, so the payee is asked itself.
+        let query = (invoice.as_ref()).map(|it| InvoiceQuery {
+            id: it.id,
+            amount: it.amount,
+            nonce: rand::random(),
+        });
+        let asked_amount = query.map(|query| query.amount).or(amount);
+        // The relays answer only for a route, so the payee is asked itself.
         let probe_payee = async |max_age, timeout| {
             Answer::Ok(
-                self.probe_peers(vec![payee.to_address()], max_age, timeout).await? == [true],
+                self.probe_peers(vec![payee.to_address()], query, max_age, timeout).await?[0],
             )
         };
-        let has_answered = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
+        let mut contact = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
         if asked_amount.is_some()
             && self.list_reservations().await?.iter().any(|it| it.is_automatic)
         {
@@ -52,10 +64,17 @@ impl Wallet {
             }
         }
         let request = Request::Quote { target, amount, max_fee };
-        let mut result = call_node!(self, request, Response::Quote);
-        if result.is_ok() && !has_answered && !probe_payee(Duration::MAX, PAYEE_TIMEOUT).await? {
-            result = Err(FailureReason::Timeout);
+        let result = call_node!(self, request, Response::Quote);
+        if result.is_ok() && contact == Contact::Absent {
+            contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
         }
+        let result = match (contact, invoice) {
+            (Contact::Confirmed(refusal), _) => refusal.map_or(result, Err),
+            (_, Some(invoice)) if self.is_expired(&invoice).await? => {
+                Err(FailureReason::InvalidInvoice)
+            }
+            _ => result.and(Err(FailureReason::Timeout)),
+        };
         Ok(match result {
             Ok(quote) => Quote {
                 amount_cents: quote.amount.0,

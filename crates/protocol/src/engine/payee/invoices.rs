@@ -175,18 +175,44 @@ impl Invoices {
         terms: &Terms,
     ) -> Result<Option<ReleaseCause>, StoreError> {
         let Some(id) = terms.invoice_id else { return Ok(None) };
-        if let Some(cause) = self.check_commit(scope, terms)? {
-            return Ok(Some(cause));
+        let (record, payment) = (load_record(scope, id)?, Some((terms.payer, terms.payment_id)));
+        Ok(self.check_new_payment(scope, (id, record.as_ref()), terms.amount, payment))
+    }
+
+    /// Why invoice `id` would take no lock of a new payment of `amount`. Anyone may ask, so the answer
+    /// for an id without a record does not depend on the state of the history.
+    pub fn check_quote(
+        &self,
+        scope: &Scope<'_>,
+        id: InvoiceId,
+        amount: Amount,
+    ) -> Result<Option<ReleaseCause>, StoreError> {
+        Ok(match load_record(scope, id)? {
+            Some(record) => self.check_new_payment(scope, (id, Some(&record)), amount, None),
+            None => Some(ReleaseCause::InvoiceUnknown),
+        })
+    }
+
+    /// The test that locks and quotes share. `payment` is absent if it has not started.
+    fn check_new_payment(
+        &self,
+        scope: &Scope<'_>,
+        (id, record): (InvoiceId, Option<&InvoiceRecord>),
+        amount: Amount,
+        payment: Option<PaymentKey>,
+    ) -> Option<ReleaseCause> {
+        if let Some(cause) = record.and_then(|record| check_record(record, amount, payment)) {
+            return Some(cause);
         }
-        let is_held = self.is_held_by_other(terms);
+        let is_held = self.has_other_holder(id, payment);
         if self.is_open(id, scope.now.monotonic) {
-            return Ok(is_held.then_some(ReleaseCause::InvoiceTaken));
+            return is_held.then_some(ReleaseCause::InvoiceTaken);
         }
         let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
         let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();
         let is_verified =
             completeness.confirm_unpaid(sales, completeness.get_previous_boot()).is_ok();
-        Ok(Some(match load_record(scope, id)?.map(|record| record.state) {
+        Some(match record.map(|record| record.state) {
             Some(InvoiceState::Cancelling) => ReleaseCause::InvoiceCancelled,
             _ if is_held => ReleaseCause::InvoiceTaken,
             Some(InvoiceState::Unknown) => ReleaseCause::InvoiceUnknown,
@@ -195,7 +221,7 @@ impl Invoices {
             }
             None if !has_record_of_all => ReleaseCause::InvoiceUnknown,
             _ => ReleaseCause::InvalidInvoice,
-        }))
+        })
     }
 
     /// Why the stored invoice of `terms` forbids their payment even if that is committed.
@@ -205,21 +231,18 @@ impl Invoices {
         terms: &Terms,
     ) -> Result<Option<ReleaseCause>, StoreError> {
         let record = terms.invoice_id.map(|id| load_record(scope, id)).transpose()?;
-        Ok(record.flatten().and_then(|record| match record.state {
-            InvoiceState::Cancelled(_) => Some(ReleaseCause::InvoiceCancelled),
-            InvoiceState::Expired(_) => Some(ReleaseCause::InvalidInvoice),
-            _ if record.taken_by.is_some_and(|key| key != (terms.payer, terms.payment_id)) => {
-                Some(ReleaseCause::InvoiceTaken)
-            }
-            _ => (record.amount != terms.amount).then_some(ReleaseCause::InvalidInvoice),
-        }))
+        let payment = Some((terms.payer, terms.payment_id));
+        Ok(record.flatten().and_then(|record| check_record(&record, terms.amount, payment)))
     }
 
     /// Whether a payment other than that of `terms` may still pay their invoice.
     pub fn is_held_by_other(&self, terms: &Terms) -> bool {
-        let holds = terms.invoice_id.and_then(|id| self.holds.get(&id));
-        let mut holders = holds.into_iter().flat_map(BTreeMap::values);
-        holders.any(|key| *key != (terms.payer, terms.payment_id))
+        let payment = Some((terms.payer, terms.payment_id));
+        terms.invoice_id.is_some_and(|id| self.has_other_holder(id, payment))
+    }
+
+    fn has_other_holder(&self, id: InvoiceId, payment: Option<PaymentKey>) -> bool {
+        self.holds.get(&id).is_some_and(|holds| holds.values().any(|key| Some(*key) != payment))
     }
 
     /// Notes whether `hold` may still pay the invoice of `terms`.
@@ -345,6 +368,22 @@ impl Invoices {
         self.unverified.remove(&id);
         services.outbox.delete(Key::UnfinishedInvoice(id));
         self.unfinished.remove(&id).expect("the invoice is unfinished").record
+    }
+}
+
+/// Why `record` forbids `payment` of `amount`, even if that is committed.
+fn check_record(
+    record: &InvoiceRecord,
+    amount: Amount,
+    payment: Option<PaymentKey>,
+) -> Option<ReleaseCause> {
+    match record.state {
+        InvoiceState::Cancelled(_) => Some(ReleaseCause::InvoiceCancelled),
+        InvoiceState::Expired(_) => Some(ReleaseCause::InvalidInvoice),
+        _ if record.taken_by.is_some_and(|key| Some(key) != payment) => {
+            Some(ReleaseCause::InvoiceTaken)
+        }
+        _ => (record.amount != amount).then_some(ReleaseCause::InvalidInvoice),
     }
 }
 
