@@ -33,6 +33,7 @@ pub(super) async fn request_quote(
         target: request.target.clone(),
         amount_cents: request.amount_cents,
         max_fee_cents: request.max_fee_cents,
+        batch_id: None,
     };
     Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
 }

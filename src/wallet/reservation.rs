@@ -114,8 +114,12 @@ pub(super) async fn manage_reservations(
 
 async fn find_reservable_cents(client: &Client, target: String) -> Option<u64> {
     let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) = target.parse().ok()?;
-    let request =
-        QuoteRequest { target: payee.to_string(), amount_cents: None, max_fee_cents: None };
+    let request = QuoteRequest {
+        target: payee.to_string(),
+        amount_cents: None,
+        max_fee_cents: None,
+        batch_id: None,
+    };
     client.create_quote(&request).await.ok()?.reservable_cents
 }
 

@@ -1,9 +1,11 @@
 //! Quotes and dry runs give the verdicts that only the payee or a relay knows.
 
-use crate::network::{Node, get_text};
+use std::fs;
+
+use crate::network::{Network, Node, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::wait_until;
-use crate::reservations::start_town_of;
+use crate::process::{Exit, wait_until};
+use crate::reservations::{start_town_of, trigger_automatic_reservation};
 
 /// Expects the quote and the payment of `invoice` to fail with the same cause.
 #[track_caller]
@@ -79,4 +81,65 @@ fn quote_refuses_an_invoice_that_is_checking() {
     wait_until_resumed(&network.nodes[2]);
     assert_eq!(network.nodes[2].run(&["status", &id, "--json"]).parse_json()["status"], "checking");
     expect_refusal(&network.nodes[1], &invoice, "invalid_invoice");
+}
+
+/// Runs `pay-all` on node 0. Each row is the index of a node and its amount.
+fn run_batch(network: &Network, rows: &[(usize, &str)], option: &str) -> Exit {
+    let path = network.directory.path().join("list.csv");
+    let lines = rows
+        .iter()
+        .map(|&(index, amount)| format!("{},{amount}\n", network.nodes[index].get_address()));
+    fs::write(&path, "address,amount\n".to_owned() + &String::from_iter(lines)).unwrap();
+    network.nodes[0].run(&["pay-all", path.to_str().unwrap(), "--batch=wages", option])
+}
+
+/// Starts a network of `channels` in which node 1 can send only 40.00 to node 2.
+fn start_with_bottleneck(channels: &[[usize; 2]]) -> Network {
+    let network = Network::start(5, channels);
+    network.nodes[1].run_json(&["pay", &network.nodes[2].get_address(), "60.00"]);
+    network.wait_until_idle();
+    network
+}
+
+const TREE: [[usize; 2]; 4] = [[0, 1], [1, 2], [2, 3], [2, 4]];
+
+#[test]
+fn dry_run_fails_rows_that_together_exhaust_a_channel() {
+    // The channel leads to a relay, or to a payee that also relays.
+    for rows in [[(3, "20.00"), (4, "19.97")], [(2, "20.00"), (4, "19.99")]] {
+        let network = start_with_bottleneck(&TREE);
+        let exit = run_batch(&network, &rows, "--dry-run").expect_code(3);
+        assert_eq!(exit.stderr.matches("would not be paid").count(), 1, "{}", exit.stderr);
+        run_batch(&network, &rows, "--timeout=5").expect_code(3);
+    }
+}
+
+#[test]
+fn dry_run_passes_rows_that_exactly_fill_a_channel() {
+    let network = start_with_bottleneck(&TREE);
+    for option in ["--dry-run", "--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(3, "20.00"), (4, "19.96")], option).expect_code(0);
+    }
+}
+
+#[test]
+fn dry_run_takes_another_route_when_one_is_exhausted() {
+    let network = Network::start(5, &[[0, 1], [0, 2], [1, 3], [2, 3], [3, 4]]);
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(3, "90.00"), (4, "90.00")], option).expect_code(0);
+    }
+}
+
+#[test]
+fn batch_counts_all_fees_and_the_reservations_that_it_closes() {
+    let network = start_town_of(3);
+    assert!(trigger_automatic_reservation(&network) > 0);
+    // The balance and the unspent capacity of the reservation add up to 93.96.
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(1, "50.00"), (2, "43.95")], option)
+            .expect_error(1, "in fees, and you have 93.96");
+    }
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(1, "50.00"), (2, "43.94")], option).expect_code(0);
+    }
 }

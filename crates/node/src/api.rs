@@ -16,7 +16,7 @@ pub use meshpay_protocol::{
 pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
-pub use crate::contacts::Contact;
+pub use crate::contacts::{Contact, InvoiceQuery};
 pub use crate::fee_limit::get_fee_limit;
 pub use crate::funds::{Funds, PeerFunds};
 
@@ -49,8 +49,8 @@ pub enum Request {
     FindInvoicePayment { invoice: String },
     /// [`Response::Quote`]: what paying the invoice or address `target` would cost now. For an
     /// address without `amount`, the quote is for the most that this node can send there.
-    /// `max_fee` is as in [`PayRequest`].
-    Quote { target: String, amount: Option<Amount>, max_fee: Option<Amount> },
+    /// `max_fee` is as in [`PayRequest`]. The earlier quotes with the same `batch_id` count as paid.
+    Quote { target: String, amount: Option<Amount>, max_fee: Option<Amount>, batch_id: Option<u64> },
     /// [`Response::Contacts`], at once: whether each of `peers` has answered an echo request that is
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
     /// With `query`, only a reply to that query counts.

@@ -165,10 +165,10 @@ impl Node {
         let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
         let releasable = self.get_release_estimator().sum_releasable_funds(now);
         let total = [sum_balances(&|it| is_usable(it)), releasable].into_iter().sum();
-        for ([sender, receiver], cents) in self.get_release_estimator().predict_release(now, total)
+        for ([sender, receiver], amount) in self.get_release_estimator().predict_release(now, total)
         {
             if sender == self.key.to_address() {
-                outbound.entry(receiver).and_modify(|balance| balance.0 += cents);
+                outbound.entry(receiver).and_modify(|balance| balance.0 += amount.0);
             }
         }
 

@@ -24,6 +24,7 @@ mod own_address;
 mod pathfinding;
 mod probes;
 mod pseudonyms;
+mod quotes;
 mod reservation_policy;
 mod reservations;
 mod reserved_funds;

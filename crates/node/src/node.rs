@@ -24,6 +24,7 @@ use crate::api::{Response, Statistics};
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
 use crate::contacts::Contacts;
+use crate::fifo_map::FifoMap;
 use crate::io::{Input, Output};
 use crate::key_directory::KeyDirectory;
 use crate::message_sender::MessageSender;
@@ -31,6 +32,7 @@ use crate::output_queue::OutputQueue;
 use crate::own_address::AddressBuilder;
 use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
+use crate::quotes::{MAX_BATCH_COUNT, QuoteBatch};
 use crate::reservation_policy::{PolicyDriver, ReleaseContext, ReleaseEstimator, Releaser};
 use crate::reservations::Reservations;
 use crate::scope::borrow_scope;
@@ -54,6 +56,7 @@ pub struct Node {
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
     pub(crate) contacts: Contacts,
+    pub(crate) quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
@@ -136,6 +139,7 @@ impl Node {
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
             contacts: Contacts::default(),
+            quote_batches: FifoMap::default(),
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),

@@ -10,8 +10,8 @@ use meshpay_protocol::{
     PaymentStatus, ReleaseCause, ReservationId,
 };
 use meshpay_routing::{
-    ChannelInfo, MessageKind, Output, PathEstimate, ProbeRequest, Quote, Radio, Router, SearchId,
-    SearchRequest, TrafficClass,
+    ChannelInfo, MessageKind, Output, PathEstimate, ProbeRequest, Quote, QuoteOptions, Radio,
+    Router, SearchId, SearchRequest, TrafficClass,
 };
 
 use crate::advice::{Advice, Disclosure, OutgoingAdvice};
@@ -83,8 +83,7 @@ impl Radio for MeshRadio<'_> {
 pub(crate) enum SearchSubject {
     Payment(PaymentId),
     Reservation(ReservationId),
-    /// With whether the request is for the most that can be sent.
-    Quote(RequestId, bool),
+    Quote(RequestId),
 }
 
 /// The parameters of a search.
@@ -174,16 +173,16 @@ impl Pathfinder {
         subject: SearchSubject,
         request: &RouteRequest,
     ) {
-        self.start_search_with(radio, subject, request, BTreeMap::new());
+        self.start_search_with(radio, subject, request, QuoteOptions::default());
     }
 
-    /// As [`Self::start_search`]. A quote adds `released_cents` to each hop.
+    /// As [`Self::start_search`], with the `options` of a quote.
     pub fn start_search_with(
         &mut self,
         radio: &MeshRadio<'_>,
         subject: SearchSubject,
         request: &RouteRequest,
-        released_cents: BTreeMap<[Address; 2], u64>,
+        options: QuoteOptions,
     ) {
         let (payee_key, payee) = (request.payee, request.payee.to_address());
         let request = SearchRequest {
@@ -202,14 +201,9 @@ impl Pathfinder {
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
         match subject {
-            SearchSubject::Quote(_, is_max) => self.router.start_quote(
-                radio.now,
-                search_id,
-                request,
-                is_max,
-                released_cents.into_iter().map(|(hop, cents)| (hop, Amount(cents))).collect(),
-                radio,
-            ),
+            SearchSubject::Quote(_) => {
+                self.router.start_quote(radio.now, search_id, request, options, radio)
+            }
             _ => self.router.start_search(radio.now, search_id, request, radio),
         }
         self.search_ids.insert(subject, (search_id, payee));
@@ -278,7 +272,7 @@ impl Pathfinder {
                     _ => None,
                 },
                 Output::Quote { search, quote } => match self.subjects.get(&search) {
-                    Some(&subject @ SearchSubject::Quote(id, _)) => {
+                    Some(&subject @ SearchSubject::Quote(id)) => {
                         self.finish_search(now, subject, None);
                         Some(Step::Quote(id, quote))
                     }

@@ -1,6 +1,5 @@
 //! Validates and answers a client's requests.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
@@ -8,18 +7,19 @@ use meshpay_protocol::limits::{MAX_MEMO_BYTES, MAX_TIMEOUT};
 use meshpay_protocol::text::{Contact, Invoice, Target};
 use meshpay_protocol::{
     Amount, ChannelId, Engine, FailureReason, HistoryScope, HistoryState, InvoiceId, InvoiceRecord,
-    InvoiceStatus, Order, Party, Payment, PaymentId, PaymentStatus, Refusal, ReleaseCause,
-    RequestError, Store, StoreError,
+    InvoiceStatus, Order, Payment, PaymentId, PaymentStatus, Refusal, RequestError, Store,
+    StoreError,
 };
+use meshpay_routing::QuoteOptions;
 
 use crate::api::{
     ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
-    MIN_TIMEOUT, NodeInfo, PayRequest, Quote, Request, Response, Wait,
+    MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
 use crate::fee_limit::get_fee_limit;
 use crate::io::{Output, RequestId};
 use crate::node::Node;
-use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::pathfinding::RouteRequest;
 use crate::scope::borrow_scope;
 use crate::transport::encode_locator;
 use crate::visits::LedgerRequest;
@@ -117,8 +117,15 @@ impl Node {
                 let payment = self.find_sale_payment(now, store, &invoice.parse()?)?;
                 Response::Payments(Vec::from_iter(payment))
             }
-            Request::Quote { target, amount, max_fee } => {
-                return self.start_quote(now, store, request_id, &target, (amount, max_fee));
+            Request::Quote { target, amount, max_fee, batch_id } => {
+                return self.start_quote(
+                    now,
+                    store,
+                    request_id,
+                    &target,
+                    (amount, max_fee),
+                    batch_id,
+                );
             }
             Request::ProbePeers { peers, query, max_age } => Response::Contacts(
                 peers
@@ -361,9 +368,9 @@ impl Node {
         request_id: RequestId,
         target: &str,
         (amount, max_fee): (Option<Amount>, Option<Amount>),
+        batch_id: Option<u64>,
     ) -> Outcome {
         let target = target.parse()?;
-        let refuse = |reason| Ok(Some(Response::Quote(Err(reason))));
         if let Target::Invoice(invoice) = &target {
             match self.find_sale_payment(now, store, invoice)?.map(|it| (it.order.id, it.status)) {
                 Some((id, PaymentStatus::Saved { .. })) => Err(Refusal::InvoiceAlreadyPaid(id))?,
@@ -376,49 +383,22 @@ impl Node {
             resolve_target(target, amount.or(is_max.then_some(Amount::MAX)))?;
         self.check_other_node(&payee)?;
         check_amount(amount)?;
-        let max_fee = get_fee_limit(amount, max_fee);
-        if let Some(fee) = self
-            .quote_voucher(now.monotonic, payee.key, amount)
-            .filter(|fee| !is_max && *fee <= max_fee)
-        {
-            let quote =
-                Quote { amount, fee, part_count: 1, largest_part: amount, relay_balance: None };
-            return Ok(Some(Response::Quote(Ok(quote))));
-        }
         let request = RouteRequest {
             payee: payee.key,
             hints: payee.hints,
             amount,
-            max_fee,
+            max_fee: get_fee_limit(amount, max_fee),
             deadline: now.monotonic + QUOTE_TIMEOUT,
             // The client waits, as for an invoice.
             is_invoice: true,
         };
-        let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-        let released_cents = if is_max {
-            BTreeMap::new()
-        } else {
-            self.get_release_estimator().predict_release(now, amount)
-        };
-        // The router also prices routes that are carried, which is not what can be paid now.
-        let own_hops = released_cents.iter().filter(|(hop, _)| hop[0] == self.key.to_address());
-        let released = Amount(own_hops.map(|(_, cents)| cents).sum());
-        let needed = if is_max { Amount(1) } else { amount.saturating_sub(released) };
-        if self.mesh.iter_neighbors().next().is_some()
-            && let Some(peer) = self.find_missing_peer(now.monotonic, needed)
-        {
-            let receiver =
-                if peer == payee.key.to_address() { Party::Payee } else { Party::Relay(peer) };
-            let (sender, cause) = (Party::Payer, ReleaseCause::Unreachable);
-            return refuse(FailureReason::HopFailed { sender, receiver, cause });
+        let options = QuoteOptions { is_max, batch_id, ..QuoteOptions::default() };
+        let mut batch = batch_id.and_then(|id| self.quote_batches.remove(&id)).unwrap_or_default();
+        let result = self.quote_payment(now, request_id, &request, options, &mut batch);
+        if let Some(id) = batch_id {
+            self.quote_batches.insert(id, batch);
         }
-        self.pathfinder.start_search_with(
-            &radio,
-            SearchSubject::Quote(request_id, is_max),
-            &request,
-            released_cents,
-        );
-        Ok(None)
+        Ok(result.map(Response::Quote))
     }
 
     fn wait_for_payment(

@@ -1,5 +1,6 @@
 //! The values that the node exchanges with its [`Router`](crate::Router).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
@@ -104,6 +105,17 @@ pub trait Radio {
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
         Vec::new()
     }
+}
+
+/// What a quote asks and assumes beyond its [`SearchRequest`].
+#[derive(Clone, Debug, Default)]
+pub struct QuoteOptions {
+    /// Whether the amount is only a limit, and the quote is for the most that can be sent.
+    pub is_max: bool,
+    /// What the payment would first return to each hop.
+    pub released: BTreeMap<[Address; 2], Amount>,
+    /// The earlier quotes with this id count as paid.
+    pub batch_id: Option<u64>,
 }
 
 /// What a payment would cost now. Nothing is reserved for it.

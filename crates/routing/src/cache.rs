@@ -1,6 +1,6 @@
 //! What this node's own attempts have shown. It is never passed on as a report.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -16,8 +16,11 @@ const OVERRIDE_DURATION: Duration = Duration::from_secs(120);
 const ACCEPT_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a payment follows the quote for the same payee and amount.
 const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
-/// The most accepts, and the most quotes, that are kept.
+/// The most accepts, quotes and batches that are kept, of each.
 const MAX_ENTRY_COUNT: usize = 32;
+
+/// What some parts lock on each hop.
+pub type Loads = BTreeMap<[Address; 2], Amount>;
 
 #[derive(Default)]
 pub struct Cache {
@@ -26,6 +29,8 @@ pub struct Cache {
     accepts: VecDeque<(Address, Instant)>,
     /// The payee, the time and the parts of recent quotes, oldest first.
     quotes: VecDeque<(Address, Instant, Vec<Part>)>,
+    /// The ids of recent batches with the loads of their quotes, newest first.
+    batches: VecDeque<(u64, Loads)>,
 }
 
 impl Cache {
@@ -80,6 +85,19 @@ impl Cache {
         let (_, time, parts) = self.quotes.iter().find(|(other, ..)| *other == payee)?;
         let quoted: Amount = parts.iter().map(|part| part.amount).sum();
         (quoted == amount && now - *time < QUOTE_LIFETIME).then_some(parts)
+    }
+
+    pub fn get_or_insert_batch(&mut self, id: u64) -> &mut Loads {
+        let index = self.batches.iter().position(|(other, _)| *other == id);
+        let batch = index.and_then(|index| self.batches.remove(index));
+        self.batches.truncate(MAX_ENTRY_COUNT - 1);
+        self.batches.push_front(batch.unwrap_or((id, Loads::new())));
+        &mut self.batches[0].1
+    }
+
+    pub fn get_batch_load(&self, id: Option<u64>, hop: [Address; 2]) -> Amount {
+        let batch = self.batches.iter().find(|(other, _)| Some(*other) == id);
+        batch.and_then(|(_, loads)| loads.get(&hop).copied()).unwrap_or_default()
     }
 
     pub fn get_edge_count(&self) -> usize {

@@ -30,8 +30,8 @@ mod upkeep;
 mod wire;
 
 pub use api::{
-    ChannelInfo, MessageKind, Output, PathEstimate, Quote, Radio, SearchId, SearchRequest,
-    TrafficClass,
+    ChannelInfo, MessageKind, Output, PathEstimate, Quote, QuoteOptions, Radio, SearchId,
+    SearchRequest, TrafficClass,
 };
 pub use config::{RouterConfig, RouterOptions};
 pub use probe::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};

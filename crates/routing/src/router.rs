@@ -22,7 +22,7 @@ use crate::table::Table;
 use crate::units::{Delay, Tick};
 use crate::upkeep::Upkeep;
 use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
-use crate::{ChannelInfo, Output, Radio, RouterConfig, SearchId, SearchRequest};
+use crate::{ChannelInfo, Output, QuoteOptions, Radio, RouterConfig, SearchId, SearchRequest};
 
 const QUERY_RATE: Rate = Rate::per_second(50, 200);
 const PROBE_RATE: Rate = Rate::per_second(1000, 2000);
@@ -353,19 +353,16 @@ impl Router {
         Some(parts.iter().map(|part| sum_fees(&part.hops)).sum())
     }
 
-    /// Finds out what a payment would cost, and locks nothing. With `is_max`, the amount of
-    /// `request` is only a limit, and the quote is for the most that can be sent.
-    /// `released` is what the payment would first return to each hop.
+    /// Finds out what a payment would cost, and locks nothing.
     pub fn start_quote(
         &mut self,
         now: Instant,
         id: SearchId,
         request: SearchRequest<'_>,
-        is_max: bool,
-        released: BTreeMap<[Address; 2], Amount>,
+        options: QuoteOptions,
         radio: &dyn Radio,
     ) {
-        let search = Search::new(id, request, None, now).into_quote(is_max, released);
+        let search = Search::new(id, request, None, now).into_quote(options);
         self.searches.insert(id, Box::new(search));
         self.update_search(now, id, radio, Event::Timeout);
     }

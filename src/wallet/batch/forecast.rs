@@ -15,7 +15,7 @@ use crate::wallet::output::escape_text;
 const MAX_FAILURE_COUNT: usize = 20;
 
 /// Returns an error if the wallet cannot pay all of `due` with the fees. Otherwise returns a line on
-/// each payment that would fail; outside a dry run, that list may be incomplete.
+/// each payment that would fail beside the others; outside a dry run, that list may be incomplete.
 pub async fn forecast_payments(
     client: &Client,
     args: &BatchArgs,
@@ -40,12 +40,14 @@ pub async fn forecast_payments(
     if !args.dry_run && limits.fold(due_cents, u64::saturating_add) <= total_cents {
         return Ok(Vec::new());
     }
+    let batch_id = Some(rand::random());
     let mut quotes = stream::iter(due)
         .map(async |recipient| {
             let request = QuoteRequest {
                 target: recipient.address.clone(),
                 amount_cents: Some(recipient.amount_cents),
                 max_fee_cents: args.limits.max_fee,
+                batch_id,
             };
             (recipient, client.create_quote(&request).await)
         })
@@ -55,10 +57,6 @@ pub async fn forecast_payments(
         let quote = quote?;
         if is_routed(recipient) {
             fee_cents += quote.fee_cents;
-            if quote.failure.is_some() && recipient.amount_cents > funds.balance.payable_cents {
-                fee_cents +=
-                    funds.sum_spendable_cents().saturating_sub(funds.balance.payable_cents);
-            }
         }
         failures.extend(quote.failure.map(|failure| {
             let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));

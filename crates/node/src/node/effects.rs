@@ -121,7 +121,7 @@ impl Node {
             Step::Quote(id, quote) => {
                 self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
             }
-            Step::GiveUp(subject @ SearchSubject::Quote(id, _), reason) => {
+            Step::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
                 self.pathfinder.finish_search(now.monotonic, subject, None);
                 self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
             }

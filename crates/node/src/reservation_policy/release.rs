@@ -262,13 +262,13 @@ pub(crate) struct ReleaseEstimator<'a> {
 
 impl ReleaseEstimator<'_> {
     /// What a payment of `amount` would first take back from reservations, by hop.
-    pub fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], u64> {
+    pub fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], Amount> {
         let funds = measure_funds(self.engine, self.reservations, now);
         let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
         let ids = self.policy.plan_release(&funds, (amount, with_fee), |view| {
             may_return_money(self.mesh, self.contacts, now.monotonic, view)
         });
-        let mut released_cents = BTreeMap::new();
+        let mut released = BTreeMap::new();
         for view in &funds.reservations {
             let is_returning = view.phase == ReservationPhase::Closing
                 && may_return_money(self.mesh, self.contacts, now.monotonic, view);
@@ -277,11 +277,12 @@ impl ReleaseEstimator<'_> {
             {
                 let senders = std::iter::once(self.own_address).chain(path.nodes.clone());
                 for (sender, receiver) in senders.zip(&path.nodes) {
-                    *released_cents.entry([sender, *receiver]).or_default() += get_unspent(view).0;
+                    released.entry([sender, *receiver]).or_insert(Amount::ZERO).0 +=
+                        get_unspent(view).0;
                 }
             }
         }
-        released_cents
+        released
     }
 
     /// What a payment can take back from the policy's reservations now.

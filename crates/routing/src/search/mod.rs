@@ -14,7 +14,6 @@ mod split;
 mod step;
 mod whole;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -37,7 +36,7 @@ use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
 use crate::probe::RelayReport;
-use crate::{Radio, SearchId, SearchRequest};
+use crate::{QuoteOptions, Radio, SearchId, SearchRequest};
 
 /// A deadline that another node finds expired this long before its time shows a wrong clock.
 const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
@@ -99,7 +98,7 @@ impl Search {
             max_open_attempt_count: request.max_open_attempt_count,
             started_at: now,
             timeout: request.deadline - now,
-            released: BTreeMap::new(),
+            quote: QuoteOptions::default(),
         };
         let strategy = Strategy {
             knowledge: Knowledge::new(request.hints),
@@ -111,10 +110,9 @@ impl Search {
     }
 
     /// Makes the search end with an [`Output::Quote`](crate::Output::Quote) instead of attempts.
-    pub fn into_quote(mut self, is_max: bool, released: BTreeMap<[Address; 2], Amount>) -> Self {
-        let purpose = if is_max { Purpose::MaxQuote } else { Purpose::Quote };
-        (self.order.released, self.strategy.split) =
-            (released, Some(Split::new(purpose, Vec::new())));
+    pub fn into_quote(mut self, options: QuoteOptions) -> Self {
+        let purpose = if options.is_max { Purpose::MaxQuote } else { Purpose::Quote };
+        (self.order.quote, self.strategy.split) = (options, Some(Split::new(purpose, Vec::new())));
         self
     }
 

@@ -16,6 +16,7 @@ use super::knowledge::Knowledge;
 use super::plan::Plan;
 use super::schedule::ANSWER_TIMEOUT;
 use super::step::{Step, iter_hops};
+use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
 use crate::probe::RelayReport;
 use crate::{Output, Quote};
@@ -143,13 +144,8 @@ impl Split {
     }
 
     fn are_quoted_parts_usable(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
-        let mut needed = BTreeMap::<[Address; 2], Amount>::new();
-        for part in &self.quoted_parts {
-            for (index, hop) in iter_hops(step.get_payer(), &part.get_route()).enumerate() {
-                let sum = needed.entry(hop).or_default();
-                *sum = sum.saturating_add(part.get_lock_amount(index));
-            }
-        }
+        let mut needed = Loads::new();
+        add_loads(&mut needed, step.get_payer(), &self.quoted_parts);
         needed.into_iter().all(|(hop, amount)| {
             let own = step.shared.table.get_own_channels().get(&hop[1]);
             !knowledge.failures.is_excluded(step.now, hop)
@@ -225,18 +221,21 @@ impl Split {
             let ends = plan.graph.get_edge_vertices(edge).map(|vertex| vertex.address);
             [0, 1].map(|side| {
                 let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
-                let released = step.order.released.get(&hop).copied().unwrap_or_default();
+                let released = step.order.quote.released.get(&hop).copied().unwrap_or_default();
+                let adjust = |balance: Amount| {
+                    balance.saturating_add(released).saturating_sub(step.get_batch_load(hop))
+                };
                 if hop[0] == step.get_payer() {
                     let own = step.shared.table.get_own_channels().get(&hop[1]);
                     let own = own.filter(|own| own.is_usable);
-                    return own.map_or(Amount::ZERO, |own| own.outbound.saturating_add(released));
+                    return own.map_or(Amount::ZERO, |own| adjust(own.outbound));
                 }
                 let balance = self.reported.get(&hop).copied().unwrap_or(match estimate {
                     Estimate::Low => liquidity[side].get_min(),
                     Estimate::High => liquidity[side].get_max(),
                     Estimate::Total => liquidity.iter().map(|class| class.get_max()).sum(),
                 });
-                balance.saturating_add(released).saturating_sub(self.sum_locked(hop))
+                adjust(balance).saturating_sub(self.sum_locked(hop))
             })
         });
         let division = Division { step, plan, open_parts: &self.open_parts, amount };
@@ -334,6 +333,10 @@ impl Split {
                     .copied(),
             };
             step.shared.outputs.push_back(Output::Quote { search, quote });
+            if let Some(batch_id) = step.order.quote.batch_id {
+                let payer = step.get_payer();
+                add_loads(step.shared.cache.get_or_insert_batch(batch_id), payer, &parts);
+            }
             step.shared.cache.record_quote(step.now, step.order.payee, parts);
             return Ok(None);
         }
@@ -348,6 +351,16 @@ impl Split {
             self.started_count += 1;
         }
         Ok(whole)
+    }
+}
+
+/// Adds what `parts` lock on each hop to `loads`.
+fn add_loads(loads: &mut Loads, payer: Address, parts: &[Part]) {
+    for part in parts {
+        for (index, hop) in iter_hops(payer, &part.get_route()).enumerate() {
+            let sum = loads.entry(hop).or_default();
+            *sum = sum.saturating_add(part.get_lock_amount(index));
+        }
     }
 }
 

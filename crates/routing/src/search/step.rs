@@ -1,6 +1,5 @@
 //! What a search's components share while it handles one event.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -8,7 +7,7 @@ use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
 
 use super::schedule::Schedule;
 use crate::context::Shared;
-use crate::{ChannelInfo, Radio, SearchId};
+use crate::{ChannelInfo, QuoteOptions, Radio, SearchId};
 
 /// How much longer a reply takes through full queues.
 const CONGESTED_REPLY_MARGIN: Duration = Duration::from_secs(6);
@@ -26,8 +25,8 @@ pub struct Order {
     pub max_open_attempt_count: usize,
     pub started_at: Instant,
     pub timeout: Duration,
-    /// What a quote adds to each hop. It is empty for a payment.
-    pub released: BTreeMap<[Address; 2], Amount>,
+    /// The default for a payment.
+    pub quote: QuoteOptions,
 }
 
 impl Order {
@@ -91,8 +90,14 @@ impl Step<'_> {
         self.shared.table.get_own_channels().values().filter(|channel| channel.is_open())
     }
 
+    /// What the earlier quotes of the batch take of `hop`.
+    pub fn get_batch_load(&self, hop: [Address; 2]) -> Amount {
+        self.shared.cache.get_batch_load(self.order.quote.batch_id, hop)
+    }
+
     pub fn sum_balances(&self) -> Amount {
-        self.iter_open_channels().map(|channel| channel.outbound).sum()
+        let get_load = |peer| self.get_batch_load([self.get_payer(), peer]);
+        self.iter_open_channels().map(|own| own.outbound.saturating_sub(get_load(own.peer))).sum()
     }
 
     /// Whether an open lock may still raise the balance of an own channel.

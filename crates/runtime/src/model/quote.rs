@@ -18,6 +18,10 @@ pub struct QuoteRequest {
     /// The limit that the payment will have, with the same default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub max_fee_cents: Option<u64>,
+    /// A random number that the quotes of several payments share. Each then assumes that the earlier
+    /// ones without a failure are paid. The node keeps the 32 latest batches until it restarts.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub batch_id: Option<u64>,
 }
 
 /// What a payment would cost now. The payment itself may take other routes.
@@ -33,7 +37,8 @@ pub struct Quote {
     /// In a quote for the most that can be sent: the largest new reservation at that payee that
     /// relays with the default limits would take.
     pub reservable_cents: Option<u64>,
-    /// Why the payment would fail. The other fields are then zero.
+    /// Why the payment would fail. The other fields are then zero, except `fee_cents` if this node
+    /// cannot afford the amount with that fee.
     pub failure: Option<Failure>,
 }
 

@@ -33,7 +33,7 @@ impl Wallet {
 
     /// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
-        let QuoteRequest { target, amount_cents, max_fee_cents } = request;
+        let QuoteRequest { target, amount_cents, max_fee_cents, batch_id } = request;
         let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
         let (payee, invoice) = match target.parse().map_err(ApiError::from)? {
             Target::Invoice(invoice) => (invoice.payee.key, Some(invoice)),
@@ -63,7 +63,7 @@ impl Wallet {
                 self.get_funds().await?;
             }
         }
-        let request = Request::Quote { target, amount, max_fee };
+        let request = Request::Quote { target, amount, max_fee, batch_id };
         let result = call_node!(self, request, Response::Quote);
         if result.is_ok() && contact == Contact::Absent {
             contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
@@ -90,7 +90,14 @@ impl Wallet {
                 let asked_amount = asked_amount.unwrap_or(Amount(1));
                 let mut failure = Failure::new(reason, asked_amount);
                 self.explain_shortage(&mut failure, payee, asked_amount).await;
-                Quote { failure: Some(failure), ..Quote::default() }
+                if batch_id.is_some() && failure.reason == FailureReason::NoLiquidity.as_str() {
+                    failure.message += " The earlier payments of the batch count as paid.";
+                }
+                let fee_cents = match reason {
+                    FailureReason::InsufficientFunds { fee, .. } => fee.0,
+                    _ => 0,
+                };
+                Quote { fee_cents, failure: Some(failure), ..Quote::default() }
             }
         })
     }
