@@ -1,7 +1,9 @@
 //! Carries out the engine's effects and the router's steps.
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::{Effect, Payment, PaymentId, PaymentStatus, ReleaseCause, RouteHop, Store};
+use meshpay_protocol::{
+    Amount, Effect, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, RouteHop, Store,
+};
 
 use super::Node;
 use crate::advice::Advice;
@@ -113,7 +115,7 @@ impl Node {
                 })
             }
             Step::GiveUp(SearchSubject::Payment(id), reason) => {
-                self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
+                self.handle_failed_search(now, store, id, reason)
             }
             Step::Part(id, _, amount) => self.call_engine(now, store, |engine, context| {
                 engine.start_part(context, id, &route, amount)
@@ -149,6 +151,29 @@ impl Node {
                 relays,
             ),
         }
+    }
+
+    /// Fails the payment `id`, unless a concurrent payment has taken the balance that it counted on and
+    /// reservations can replace that.
+    fn handle_failed_search(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: PaymentId,
+        reason: FailureReason,
+    ) {
+        if matches!(reason, FailureReason::InsufficientFunds { .. })
+            && let Some(request) = self.releaser.take_search_request(id)
+            && let Ok(Some(payment)) = self.engine.get_payment(store, id)
+            && self.engine.sum_locked_funds(&payment) == Amount::ZERO
+            && !self.get_release_estimator().predict_release(now, request.amount).is_empty()
+        {
+            self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
+            return self.call_releaser(|releaser, context| {
+                releaser.start_funded_search(context, now, store, id, request)
+            });
+        }
+        self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
     }
 
     /// Returns whether there was any effect.

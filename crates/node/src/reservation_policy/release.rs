@@ -66,6 +66,8 @@ pub(crate) struct ReleaseContext<'a, 'scope> {
 #[derive(Debug, Default)]
 pub(crate) struct Releaser {
     waiting_payments: BTreeMap<PaymentId, WaitingPayment>,
+    /// The searches that it has started, each with its request until that is taken for a retry.
+    searches: BTreeMap<PaymentId, Option<RouteRequest>>,
     echoes: BTreeMap<EchoTarget, Echo>,
     /// What restores the reservations that were closed for each unfinished payment.
     restorations: BTreeMap<PaymentId, Vec<Action>>,
@@ -83,11 +85,17 @@ impl Releaser {
             return;
         }
         self.waiting_payments.remove(&payment.order.id);
+        self.searches.remove(&payment.order.id);
         if let Some(actions) = self.restorations.remove(&payment.order.id)
             && matches!(payment.status, PaymentStatus::Failed(..))
         {
             driver.defer_actions(actions);
         }
+    }
+
+    /// The request of the payment `id`, at most once.
+    pub fn take_search_request(&mut self, id: PaymentId) -> Option<RouteRequest> {
+        self.searches.get_mut(&id)?.take()
     }
 
     pub fn handle_echo_reply(&mut self, target: EchoTarget) {
@@ -178,6 +186,7 @@ impl Releaser {
                 );
             }
             context.scope.start_payment_search(now.monotonic, id, &payment.request);
+            self.searches.entry(id).or_insert(Some(payment.request));
         }
     }
 
