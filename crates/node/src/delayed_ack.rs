@@ -5,10 +5,10 @@
 //! was idle delays it, and any further message from the peer ends the delay. To the protocol this is
 //! a slow network (`journal/delayed-countersignature.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Deadlines, Instant};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Message, Outgoing};
 
@@ -19,7 +19,8 @@ const IDLE_DURATION: Duration = Duration::from_secs(2);
 pub(crate) struct DelayedAcks {
     delay: Duration,
     peers: BTreeMap<Address, Peer>,
-    by_deadline: BTreeSet<(Instant, Address)>,
+    /// The deadlines of the peers with a held message.
+    deadlines: Deadlines<Address>,
 }
 
 #[derive(Debug, Default)]
@@ -32,7 +33,7 @@ struct Peer {
 
 impl DelayedAcks {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, peers: BTreeMap::new(), by_deadline: BTreeSet::new() }
+        Self { delay, peers: BTreeMap::new(), deadlines: Deadlines::default() }
     }
 
     /// Notes a message from the channel peer `sender`.
@@ -47,10 +48,9 @@ impl DelayedAcks {
         let may_wait = adds_only && peer.idle_from <= now && peer.held.is_none();
         let deadline = if may_wait { now + self.delay } else { now };
         peer.idle_from = now + IDLE_DURATION;
-        if let Some(previous) = peer.deadline.replace(deadline)
-            && self.by_deadline.remove(&(previous, sender))
-        {
-            self.by_deadline.insert((deadline, sender));
+        peer.deadline = Some(deadline);
+        if peer.held.is_some() {
+            self.deadlines.set(sender, Some(deadline));
         }
     }
 
@@ -68,22 +68,21 @@ impl DelayedAcks {
         let Some(deadline) = peer.deadline else { return Some(outgoing) };
         if outgoing.topic.is_none() && now < deadline {
             peer.held = Some(outgoing);
-            self.by_deadline.insert((deadline, receiver));
+            self.deadlines.set(receiver, Some(deadline));
             return None;
         }
         (peer.deadline, peer.held) = (None, None);
-        self.by_deadline.remove(&(deadline, receiver));
+        self.deadlines.set(receiver, None);
         Some(outgoing)
     }
 
     /// A held message whose delay is over.
     pub fn poll_expired(&mut self, now: Instant) -> Option<Box<Outgoing>> {
-        self.by_deadline.first().filter(|(deadline, _)| *deadline <= now)?;
-        let (_, receiver) = self.by_deadline.pop_first()?;
+        let receiver = self.deadlines.pop_due(now)?;
         self.peers.get_mut(&receiver)?.held.take()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.by_deadline.first().map(|(deadline, _)| *deadline)
+        self.deadlines.get_next()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Deadlines, Instant, Rate, TokenBucket};
 use meshpay_mesh::{Locator, Mesh, PathEstimate, Spread};
 use meshpay_protocol::Topic;
 
@@ -89,7 +89,8 @@ impl Path {
 #[derive(Debug, Default)]
 pub(crate) struct Retransmitter {
     timers: BTreeMap<Topic, Timer>,
-    by_deadline: BTreeSet<(Instant, Topic)>,
+    /// Lacks a topic from when its timer fires until the engine has produced the message again.
+    deadlines: Deadlines<Topic>,
     by_receiver: BTreeMap<Address, BTreeSet<Topic>>,
     /// Includes every receiver with a carried message. Every live message would otherwise visit all
     /// timers of its sender, of which a busy payer has thousands.
@@ -101,8 +102,6 @@ pub(crate) struct Retransmitter {
 struct Timer {
     receiver: Address,
     sent_at: Instant,
-    /// Absent from when the timer fires until the engine has produced the message again.
-    deadline: Option<Instant>,
     retry_count: u32,
     /// The retries since the mesh last found a way to the receiver.
     backoff_count: u32,
@@ -122,7 +121,8 @@ impl Retransmitter {
         receiver: Address,
         path: Path,
     ) -> (u32, Spread) {
-        let fired = self.remove(topic).filter(|timer| timer.deadline.is_none());
+        let is_running = self.deadlines.get(topic).is_some();
+        let fired = self.remove(topic).filter(|_| !is_running);
         let retry_count = fired.as_ref().map_or(0, |timer| timer.retry_count + 1);
         let backoff_count = fired.as_ref().map_or(0, |timer| timer.backoff_count + 1);
         let loss_count = fired.map_or(0, |timer| timer.loss_count + usize::from(timer.is_carried));
@@ -132,7 +132,6 @@ impl Retransmitter {
             Timer {
                 receiver,
                 sent_at: now,
-                deadline: Some(deadline),
                 retry_count,
                 backoff_count,
                 loss_count,
@@ -140,7 +139,7 @@ impl Retransmitter {
                 may_be_carried: !matches!(path, Path::LiveOnly),
             },
         );
-        self.by_deadline.insert((deadline, topic));
+        self.deadlines.set(topic, Some(deadline));
         self.by_receiver.entry(receiver).or_default().insert(topic);
         self.record_path(receiver, path);
         (retry_count, select_spread(loss_count))
@@ -221,21 +220,15 @@ impl Retransmitter {
     ) {
         for topic in self.by_receiver.get(&receiver).into_iter().flatten() {
             let timer = self.timers.get_mut(topic).expect("the indices list only running timers");
-            if let Some(old) = timer.deadline {
-                let new = compute(timer, old);
-                timer.deadline = Some(new);
-                self.by_deadline.remove(&(old, *topic));
-                self.by_deadline.insert((new, *topic));
+            if let Some(old) = self.deadlines.get(*topic) {
+                self.deadlines.set(*topic, Some(compute(timer, old)));
             }
         }
     }
 
     /// A topic whose timer has fired. The caller retransmits it, or calls [`Self::cancel`].
     pub fn poll_expired(&mut self, now: Instant) -> Option<Topic> {
-        self.by_deadline.first().filter(|(deadline, _)| *deadline <= now)?;
-        let (_, topic) = self.by_deadline.pop_first()?;
-        self.timers.get_mut(&topic)?.deadline = None;
-        Some(topic)
+        self.deadlines.pop_due(now)
     }
 
     pub fn cancel(&mut self, topic: Topic) {
@@ -243,14 +236,12 @@ impl Retransmitter {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.by_deadline.first().map(|(deadline, _)| *deadline)
+        self.deadlines.get_next()
     }
 
     fn remove(&mut self, topic: Topic) -> Option<Timer> {
         let timer = self.timers.remove(&topic)?;
-        if let Some(deadline) = timer.deadline {
-            self.by_deadline.remove(&(deadline, topic));
-        }
+        self.deadlines.set(topic, None);
         let topics = self.by_receiver.get_mut(&timer.receiver)?;
         topics.remove(&topic);
         if topics.is_empty() {

@@ -1,8 +1,8 @@
 //! The client requests that wait for a payment's status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use meshpay_base::Instant;
+use meshpay_base::{Deadlines, Instant};
 use meshpay_protocol::{Payment, PaymentId, PaymentStatus};
 
 use crate::api::Wait;
@@ -20,14 +20,14 @@ impl Wait {
 
 #[derive(Debug, Default)]
 pub(crate) struct Waiters {
-    by_payment: BTreeMap<(PaymentId, RequestId), (Wait, Instant)>,
-    by_deadline: BTreeSet<(Instant, PaymentId, RequestId)>,
+    by_payment: BTreeMap<(PaymentId, RequestId), Wait>,
+    deadlines: Deadlines<(PaymentId, RequestId)>,
 }
 
 impl Waiters {
     pub fn insert(&mut self, request: RequestId, id: PaymentId, wait: Wait, deadline: Instant) {
-        self.by_payment.insert((id, request), (wait, deadline));
-        self.by_deadline.insert((deadline, id, request));
+        self.by_payment.insert((id, request), wait);
+        self.deadlines.set((id, request), Some(deadline));
     }
 
     /// Removes the requests that the status of `payment` answers.
@@ -35,10 +35,10 @@ impl Waiters {
         let id = payment.order.id;
         let range = (id, RequestId(0))..=(id, RequestId(u64::MAX));
         let satisfied =
-            self.by_payment.extract_if(range, |_, (wait, _)| wait.is_met_by(&payment.status));
+            self.by_payment.extract_if(range, |_, wait| wait.is_met_by(&payment.status));
         satisfied
-            .map(|((_, request), (_, deadline))| {
-                self.by_deadline.remove(&(deadline, id, request));
+            .map(|((_, request), _)| {
+                self.deadlines.set((id, request), None);
                 request
             })
             .collect()
@@ -46,13 +46,12 @@ impl Waiters {
 
     /// Removes one request whose deadline has come.
     pub fn poll_expired(&mut self, now: Instant) -> Option<(RequestId, PaymentId)> {
-        self.by_deadline.first().filter(|(deadline, ..)| *deadline <= now)?;
-        let (_, id, request) = self.by_deadline.pop_first()?;
+        let (id, request) = self.deadlines.pop_due(now)?;
         self.by_payment.remove(&(id, request));
         Some((request, id))
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.by_deadline.first().map(|(deadline, ..)| *deadline)
+        self.deadlines.get_next()
     }
 }
