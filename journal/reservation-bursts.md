@@ -10,7 +10,18 @@
 | The kernel dropped a quarter of the datagrams | A receive buffer of 2 MiB | An eighth of those drops; closes from 1,000 wallets take 1.3 to 1.7 s instead of 1.8 to 5.7 s |
 
 **Still open.** With one wallet per reservation on 8 cores, 1,000 take 1.7 to 6.9 s and 200 take 0.3 s. Some datagrams are still dropped, and probably a lost
-probe sets the time. Before the larger buffer, one run of 15 still had a reservation opening after 150 s, and the previous release once took 140 s to close.
-The likely cause is that a failed lookup gives the message the retransmission timeout of a carried one; no run confirmed it.
+probe sets the time.
 
 Pausing the relay to make the burst simultaneous misled: the pause itself outlasts a probe's timeout.
+
+## A close that takes 140 s
+
+With 1,000 wallets on a loaded machine, three runs of cdf1f41 had 3, 604 and 68 reservations `closing` after 20 s. Those inspected were still `open` at the vendor.
+In the first two runs, 3 and 305 waited until 136 s or later. Neither 100 wallets (six runs) nor pausing the vendor for up to 7 s (e78eebd) reproduced it.
+
+A link that stalls for 0.5 s reports the close request as undeliverable, so its timer gets the carried timeout: 90 s and four carry delays of at least 10 s. When the link returns, the mesh
+routes the request once, and a full queue can drop that copy. Pings and new routes end the timeout only for channel peers, and a kiosk notifies at most 12 waiters.
+`lab/sim/tests/retransmission.rs` shows this on three nodes.
+
+The sender now tests any other receiver with an echo request after 8 s, and at doubling intervals. Not tried: a shorter carried timeout, whose repeats cost hundreds of copies; and the
+mesh's pings, which would name payer and payee to every carrier.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_mesh::CONGESTED_QUEUE_DELAY;
+use meshpay_mesh::{CONGESTED_QUEUE_DELAY, Mesh};
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
 use crate::challenge_limit::ChallengeLimit;
@@ -37,8 +37,11 @@ impl MessageSender {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let deadlines =
-            [self.retransmitter.get_next_deadline(), self.delayed_acks.get_next_deadline()];
+        let deadlines = [
+            self.retransmitter.get_next_deadline(),
+            self.retransmitter.get_next_probe_time(),
+            self.delayed_acks.get_next_deadline(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
@@ -55,6 +58,18 @@ impl MessageSender {
                 self.retransmitter.cancel(topic);
             }
         }
+    }
+
+    /// A receiver of carried messages that is due an echo request. The mesh reports the return of a live
+    /// path reliably only for channel peers (`journal/reservation-bursts.md`).
+    pub fn poll_echo_receiver(
+        &mut self,
+        engine: &Engine,
+        mesh: &Mesh,
+        now: Instant,
+    ) -> Option<Address> {
+        std::iter::from_fn(|| self.retransmitter.poll_probe(now))
+            .find(|&receiver| engine.get_peer_key(receiver).is_none() && !mesh.is_partitioned(now))
     }
 
     /// Hastens the resume or the deferred list for which the lock of `offer` must wait.

@@ -34,7 +34,7 @@ use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
 use crate::quotes::{MAX_BATCH_COUNT, QuoteBatch};
 use crate::reservation_policy::{PolicyDriver, ReleaseContext, ReleaseEstimator, Releaser};
-use crate::reservations::Reservations;
+use crate::reservations::{ReservationMessage, Reservations};
 use crate::scope::borrow_scope;
 use crate::transport::Transport;
 use crate::visits::{LedgerRequest, Visits};
@@ -374,6 +374,12 @@ impl Node {
             self.send_message(instant, &outgoing);
         }
         self.message_sender.retransmit_expired(&mut self.engine, instant);
+        while let Some(receiver) =
+            self.message_sender.poll_echo_receiver(&self.engine, &self.mesh, instant)
+        {
+            let request = ReservationMessage::EchoRequest(None);
+            borrow_scope!(self).send_reservation_message(instant, receiver, &request);
+        }
         while let Some((id, payment_id)) = self.waiters.poll_expired(instant) {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
             let result = payment

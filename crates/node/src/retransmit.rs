@@ -28,6 +28,8 @@ const MAX_CARRIED_TIMEOUT: Duration = Duration::from_secs(2400);
 const CARRY_DELAYS_PER_TIMEOUT: u32 = 4;
 /// The carry delay that is assumed where the mesh has no report.
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(150);
+/// When a carried message first makes a probe of its receiver due. The interval then doubles.
+const FIRST_PROBE_DELAY: Duration = Duration::from_secs(8);
 /// The spreads of a message's repeats, in a cycle. One that ignores the ages defeats false ages.
 const RETRY_SPREADS: [Spread; 4] = [Spread::Narrow, Spread::Wide, Spread::Wide, Spread::Epidemic];
 
@@ -94,7 +96,10 @@ pub(crate) struct Retransmitter {
     by_receiver: BTreeMap<Address, BTreeSet<Topic>>,
     /// Includes every receiver with a carried message. Every live message would otherwise visit all
     /// timers of its sender, of which a busy payer has thousands.
-    carried_receivers: BTreeSet<Address>,
+    /// The value is the time in `probes`.
+    carried_receivers: BTreeMap<Address, Instant>,
+    /// When each of `carried_receivers` is next probed, with the interval that ends then.
+    probes: BTreeMap<(Instant, Address), Duration>,
     resume_bucket: TokenBucket,
 }
 
@@ -141,7 +146,7 @@ impl Retransmitter {
         );
         self.deadlines.set(topic, Some(deadline));
         self.by_receiver.entry(receiver).or_default().insert(topic);
-        self.record_path(receiver, path);
+        self.record_path(now, receiver, path);
         (retry_count, select_spread(loss_count))
     }
 
@@ -173,7 +178,7 @@ impl Retransmitter {
 
     /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
     pub fn handle_live_message(&mut self, now: Instant, sender: Address) {
-        if !self.carried_receivers.remove(&sender) {
+        if !self.remove_carried_receiver(sender) {
             return;
         }
         self.move_deadlines(sender, |timer, deadline| {
@@ -196,8 +201,8 @@ impl Retransmitter {
     }
 
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
-    pub fn handle_undeliverable(&mut self, receiver: Address, path: Path) {
-        self.record_path(receiver, path);
+    pub fn handle_undeliverable(&mut self, now: Instant, receiver: Address, path: Path) {
+        self.record_path(now, receiver, path);
         self.move_deadlines(receiver, |timer, deadline| {
             if !timer.may_be_carried {
                 return deadline;
@@ -207,10 +212,29 @@ impl Retransmitter {
         });
     }
 
-    fn record_path(&mut self, receiver: Address, path: Path) {
+    fn record_path(&mut self, now: Instant, receiver: Address, path: Path) {
         if matches!(path, Path::Carried(_)) && self.by_receiver.contains_key(&receiver) {
-            self.carried_receivers.insert(receiver);
+            self.carried_receivers.entry(receiver).or_insert_with(|| {
+                self.probes.insert((now + FIRST_PROBE_DELAY, receiver), FIRST_PROBE_DELAY);
+                now + FIRST_PROBE_DELAY
+            });
         }
+    }
+
+    /// Returns whether `receiver` was in `carried_receivers`.
+    fn remove_carried_receiver(&mut self, receiver: Address) -> bool {
+        let probe_at = self.carried_receivers.remove(&receiver);
+        probe_at.and_then(|time| self.probes.remove(&(time, receiver))).is_some()
+    }
+
+    /// A receiver of carried messages for which the caller should test whether a live path has returned.
+    pub fn poll_probe(&mut self, now: Instant) -> Option<Address> {
+        let entry = self.probes.first_entry().filter(|entry| entry.key().0 <= now)?;
+        let ((_, receiver), interval) = entry.remove_entry();
+        let interval = MAX_CARRIED_TIMEOUT.min(2 * interval);
+        self.probes.insert((now + interval, receiver), interval);
+        self.carried_receivers.insert(receiver, now + interval);
+        Some(receiver)
     }
 
     fn move_deadlines(
@@ -239,6 +263,10 @@ impl Retransmitter {
         self.deadlines.get_next()
     }
 
+    pub fn get_next_probe_time(&self) -> Option<Instant> {
+        self.probes.keys().next().map(|(time, _)| *time)
+    }
+
     fn remove(&mut self, topic: Topic) -> Option<Timer> {
         let timer = self.timers.remove(&topic)?;
         self.deadlines.set(topic, None);
@@ -246,7 +274,7 @@ impl Retransmitter {
         topics.remove(&topic);
         if topics.is_empty() {
             self.by_receiver.remove(&timer.receiver);
-            self.carried_receivers.remove(&timer.receiver);
+            self.remove_carried_receiver(timer.receiver);
         }
         Some(timer)
     }
@@ -297,7 +325,7 @@ mod tests {
             retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, path);
             retransmitter
         });
-        sent_live.handle_undeliverable(RECEIVER, carried);
+        sent_live.handle_undeliverable(at_ms(0), RECEIVER, carried);
         for retransmitter in [&mut sent_carried, &mut sent_live] {
             retransmitter.handle_live_message(at_ms(9000), RECEIVER);
             assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));
@@ -324,7 +352,11 @@ mod tests {
     fn a_message_that_is_never_carried_keeps_its_timeout() {
         let mut retransmitter = Retransmitter::default();
         retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, Path::LiveOnly);
-        retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
+        retransmitter.handle_undeliverable(
+            at_ms(0),
+            RECEIVER,
+            Path::Carried(Duration::from_secs(300)),
+        );
         assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(4000)));
     }
 
@@ -332,7 +364,11 @@ mod tests {
     fn a_carried_message_is_not_repeated_until_the_receiver_is_a_neighbor() {
         let mut retransmitter = Retransmitter::default();
         retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, LIVE);
-        retransmitter.handle_undeliverable(RECEIVER, Path::Carried(Duration::from_secs(300)));
+        retransmitter.handle_undeliverable(
+            at_ms(0),
+            RECEIVER,
+            Path::Carried(Duration::from_secs(300)),
+        );
         assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(1_290_000)));
         retransmitter.handle_reachable(at_ms(9000), RECEIVER, false);
         assert_eq!(retransmitter.get_next_deadline(), Some(at_ms(11_000)));

@@ -93,7 +93,7 @@ impl Node {
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
                 let path = Path::estimate(&self.mesh, instant, destination, None);
-                self.message_sender.retransmitter.handle_undeliverable(destination, path)
+                self.message_sender.retransmitter.handle_undeliverable(instant, destination, path)
             }
         }
         Ok(())
@@ -247,6 +247,7 @@ impl Node {
                 self.contacts.record_contact(scope.engine, instant, source);
                 self.contacts.record_answer(instant, (source, query), voucher_waits, refusal);
                 self.releaser.handle_echo_reply(EchoTarget::Payee(source));
+                self.message_sender.retransmitter.handle_live_message(instant, source);
             }
         }
         Ok(None)
