@@ -86,3 +86,9 @@ Asking the payee until the deadline would narrow the case, at the price of slow 
 
 It pauses the payee, so that the payer can be killed between lock and secret. In two of three seeds the relay now noticed the pause, probably by frames of the
 preceding payment, and rightly signed nothing; the drill then timed out. It now lets the link fall idle for 3 s first, and repeats its set-up only after exactly that refusal.
+
+## A second restart after a restore
+
+The independent check restarted a restored vendor once more, and its paid invoice turned `expired`. Unfinished invoices were all attributed to the previous
+boot, which by then followed the restore. Each now keeps the boot that created it. Attributing all to the boot before the restore was rejected: a sale that began
+after the restore would wait for the ledger too.

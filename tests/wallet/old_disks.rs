@@ -108,7 +108,11 @@ fn home_from_before_a_channel_denies_no_payment_on_it() {
     network.nodes[2].run_json(&["pay", &invoice]);
     network.nodes[2].kill();
     backup.restore(&mut network);
+    let (later_invoice_id, _) = network.nodes[1].create_invoice("5.00", "");
+    network.nodes[1].kill();
+    network.nodes[1].start();
     network.nodes[0].start();
+    network.nodes[1].wait_for_payment_status(&later_invoice_id, "expired");
     let node = &network.nodes[1];
     wait_until("the first channel has resumed", || node.is_idle());
 

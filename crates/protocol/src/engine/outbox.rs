@@ -72,6 +72,8 @@ pub(crate) enum Key {
     AttemptedInvoices(NodeKey, InvoiceId),
     /// The first boot with the restored channel list that has this `copy_nonce` (S9).
     RestoredBoot(u64),
+    /// The boot that created an unfinished invoice, stored by the next one (S10).
+    InvoiceBoot(InvoiceId),
 }
 
 impl Key {

@@ -29,8 +29,8 @@ pub struct Info {
     pub time: u64,
     /// The time of the last ledger visit by the ledger's clock; 0 before the first.
     pub ledger_time: u64,
-    /// `complete`; `unverified` until every channel has resumed; or `lost` once the node has run on
-    /// an old or empty store.
+    /// `complete`; `unverified` until every channel has resumed, and a copied home has visited the
+    /// ledger; or `lost` once the node has run on an old or empty store.
     #[schema(value_type = String)]
     pub history: api::HistoryState,
     pub balance: Balance,

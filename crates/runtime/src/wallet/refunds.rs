@@ -62,8 +62,8 @@ impl Wallet {
             ),
             HistoryState::Unverified => Some(
                 "If this wallet's data is from a backup, it may have refunded this payment already: a \
-                 channel peer has not answered since it started, or it has restarted with a \
-                 reservation at the payer.",
+                 channel peer has not answered since it started, it has restarted with a reservation at \
+                 the payer, or it has not visited the ledger since its home was copied.",
             ),
         };
         let warnings = Vec::from_iter(warning.map(str::to_owned));

@@ -26,8 +26,8 @@ pub(in crate::engine) struct Invoices {
     unfinished: BTreeMap<InvoiceId, UnfinishedInvoice>,
     /// The unfinished invoices that take new locks.
     expiries: Deadlines<InvoiceId>,
-    /// The unfinished invoices of earlier boots, until the channels have verified the store (S10).
-    unverified: BTreeSet<InvoiceId>,
+    /// The earlier boots with unfinished invoices, until the history since each is verified (S10).
+    unverified_boots: BTreeSet<BootIndex>,
     /// The locks and vouchers that may still pay each invoice, with their payments.
     holds: BTreeMap<InvoiceId, BTreeMap<Hold, PaymentKey>>,
     /// The invoices that [`Invoices::finish_changed`] looks at.
@@ -45,6 +45,8 @@ pub(super) enum Hold {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct UnfinishedInvoice {
     record: InvoiceRecord,
+    /// The boot that created it.
+    boot: BootIndex,
     /// Present once it is known that no lost copy of the store took a payment of it.
     witness: Option<UnpaidWitness>,
 }
@@ -55,8 +57,11 @@ impl Invoices {
         for id in scan_records(scope.store, start, end, usize::MAX)? {
             match self.get(&scope.services.outbox, scope.to_context(), id)? {
                 Some((record, InvoiceStatus::Checking)) => {
-                    self.unfinished.insert(id, UnfinishedInvoice { record, witness: None });
-                    self.unverified.insert(id);
+                    let previous_boot = scope.services.completeness.get_previous_boot();
+                    let boot = scope.load(Key::InvoiceBoot(id))?.unwrap_or(previous_boot);
+                    scope.services.outbox.put(Key::InvoiceBoot(id), &boot);
+                    self.unfinished.insert(id, UnfinishedInvoice { record, boot, witness: None });
+                    self.unverified_boots.insert(boot);
                 }
                 _ => scope.services.outbox.delete(Key::UnfinishedInvoice(id)),
             }
@@ -85,9 +90,9 @@ impl Invoices {
         scope.services.outbox.put(Key::Invoice(id), &record);
         scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
         let completeness = &scope.services.completeness;
-        let witness = completeness
-            .confirm_unpaid(HistoryScope::Received(None), completeness.get_current_boot());
-        let invoice = UnfinishedInvoice { record: record.clone(), witness: witness.ok() };
+        let boot = completeness.get_current_boot();
+        let witness = completeness.confirm_unpaid(HistoryScope::Received(None), boot);
+        let invoice = UnfinishedInvoice { record: record.clone(), boot, witness: witness.ok() };
         self.unfinished.insert(id, invoice);
         self.expiries.set(id, Some(expires_at));
         Ok(record)
@@ -210,15 +215,14 @@ impl Invoices {
         }
         let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
         let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();
-        let is_verified =
-            completeness.confirm_unpaid(sales, completeness.get_previous_boot()).is_ok();
+        let is_unverified = self.unfinished.get(&id).is_some_and(|invoice| {
+            invoice.witness.is_none() && completeness.confirm_unpaid(sales, invoice.boot).is_err()
+        });
         Some(match record.map(|record| record.state) {
             Some(InvoiceState::Cancelling) => ReleaseCause::InvoiceCancelled,
             _ if is_held => ReleaseCause::InvoiceTaken,
             Some(InvoiceState::Unknown) => ReleaseCause::InvoiceUnknown,
-            Some(_) if self.unverified.contains(&id) && !is_verified => {
-                ReleaseCause::InvoiceUnknown
-            }
+            Some(_) if is_unverified => ReleaseCause::InvoiceUnknown,
             None if !has_record_of_all => ReleaseCause::InvoiceUnknown,
             _ => ReleaseCause::InvalidInvoice,
         })
@@ -327,11 +331,14 @@ impl Invoices {
     /// Stores the outcome of each invoice that nothing can pay any more, and announces the changes.
     /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
     pub fn finish_changed(&mut self, services: &mut Services) {
-        let completeness = &services.completeness;
-        let verdict = completeness
-            .confirm_unpaid(HistoryScope::Received(None), completeness.get_previous_boot());
-        if verdict != Err(HistoryState::Unverified) {
-            for id in std::mem::take(&mut self.unverified) {
+        for boot in std::mem::take(&mut self.unverified_boots) {
+            let verdict = services.completeness.confirm_unpaid(HistoryScope::Received(None), boot);
+            if verdict == Err(HistoryState::Unverified) {
+                self.unverified_boots.insert(boot);
+                continue;
+            }
+            let created = self.unfinished.iter().filter(|(_, invoice)| invoice.boot == boot);
+            for id in Vec::from_iter(created.map(|(id, _)| *id)) {
                 match verdict {
                     Ok(witness) => {
                         _ = self.unfinished.entry(id).and_modify(|it| it.witness = Some(witness))
@@ -345,7 +352,7 @@ impl Invoices {
             if self.expiries.get(id).is_some() {
                 continue;
             }
-            if let Some(UnfinishedInvoice { record, witness: Some(witness) }) =
+            if let Some(UnfinishedInvoice { record, witness: Some(witness), .. }) =
                 self.unfinished.get(&id)
                 && !self.holds.contains_key(&id)
             {
@@ -365,9 +372,12 @@ impl Invoices {
     }
 
     fn remove(&mut self, services: &mut Services, id: InvoiceId) -> InvoiceRecord {
-        self.unverified.remove(&id);
+        let invoice = self.unfinished.remove(&id).expect("the invoice is unfinished");
         services.outbox.delete(Key::UnfinishedInvoice(id));
-        self.unfinished.remove(&id).expect("the invoice is unfinished").record
+        if invoice.boot < services.completeness.get_current_boot() {
+            services.outbox.delete(Key::InvoiceBoot(id));
+        }
+        invoice.record
     }
 }
 
