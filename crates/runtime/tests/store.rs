@@ -228,6 +228,20 @@ fn any_set_of_erased_log_pages_that_includes_all_commits_is_reported() {
 }
 
 #[test]
+fn erased_marker_and_last_page_are_reported() {
+    let device = Device::default();
+    let store = RedbStore::open_backend(device.clone()).unwrap();
+    for key in ["first page", "last page"] {
+        store.commit(&create_batch(&[(key, &"x".repeat(PAGE_BYTES / 2))])).unwrap();
+    }
+    let mut damaged = read_bytes(&device);
+    damaged[PAGE_BYTES..FIRST_ENTRY_OFFSET].fill(0);
+    damaged[FIRST_ENTRY_OFFSET + PAGE_BYTES..][..PAGE_BYTES].fill(0);
+    let result = RedbStore::open_backend(create_device(&damaged));
+    assert!(matches!(result, Err(DatabaseError::Corrupt(_))), "{result:?}");
+}
+
+#[test]
 fn file_of_an_open_store_is_locked() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("store");

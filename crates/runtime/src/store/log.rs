@@ -93,6 +93,11 @@ impl Log {
         }
         let mut log = Self { backend, salt, generation: 0, offset: FIRST_OFFSET, synced_offset: 0 };
         let changes = log.replay_entries(&bytes)?;
+        // A marker is synced before its generation's first entry, and no rewrite changes these bytes.
+        let marker_prefix = [salt, log.generation.to_le_bytes()].concat();
+        if log.generation > 0 && !bytes[log.get_marker_offset()..].starts_with(&marker_prefix) {
+            return Err(report_damage("the log's end marker is missing"));
+        }
         Ok((log, changes))
     }
 
