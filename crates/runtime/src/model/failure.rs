@@ -218,6 +218,13 @@ fn explain_failed_hop(
             format!("No answer from {to} reached {from} in time."),
             "Pay again when that device is on and in range, or with a longer timeout.",
         ),
+        (ReleaseCause::UnknownPeer, _) if sender == Party::Payer => (
+            sender,
+            format!(
+                "The channel from {from} to {to} is closing, or opened after this payment began."
+            ),
+            "Pay again once this device has an open channel.",
+        ),
         (ReleaseCause::UnknownPeer, _) => (
             sender,
             format!("The channel from {from} to {to} is not open."),
