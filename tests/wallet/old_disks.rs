@@ -256,6 +256,10 @@ fn lost_history_does_not_affect_later_sales_and_payments() {
     }
     network.nodes[1].run(&["refund", &old_sale]).expect_error(1, "has lost history");
     network.nodes[1].run(&["refund", &old_sale, "--force"]).expect_code(0);
+    for (since, is_incomplete) in [("2000-01-01", true), ("2999-01-01", false)] {
+        let takings = network.nodes[1].run_json(&["takings", "--since", since]);
+        assert_eq!(takings["warnings"].to_string().contains("lost history"), is_incomplete);
+    }
 }
 
 #[test]

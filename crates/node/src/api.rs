@@ -249,6 +249,8 @@ pub struct NodeInfo {
     pub clock_error: Option<ClockError>,
     /// Whether the node has a record of all its payments and invoices.
     pub history: HistoryState,
+    /// If history was lost, the sequence of the first entry after the last gap.
+    pub loss_sequence: Option<u64>,
     /// Whether the channel list is a copy that the ledger has not confirmed.
     pub is_restored: bool,
     pub statistics: Statistics,

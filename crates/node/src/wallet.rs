@@ -511,6 +511,7 @@ impl Node {
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),
             ledger_time: self.engine.get_account().0,
             history: self.engine.get_history_state(),
+            loss_sequence: self.engine.get_loss_sequence(),
             is_restored: self.engine.is_restored(),
             clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),

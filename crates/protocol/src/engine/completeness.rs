@@ -91,6 +91,8 @@ struct CompletenessRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Completeness {
     record: CompletenessRecord,
+    /// The sequence of the first history entry after the last loss that was found.
+    loss_sequence: Option<u64>,
     /// The sources that have not answered in this boot.
     unverified: BTreeSet<Source>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
@@ -133,6 +135,7 @@ impl Completeness {
         let ids = stored.iter().filter_map(|(key, _)| decode::<(u8, ChannelId)>(key).ok());
         Ok(Self {
             record,
+            loss_sequence: outbox.get(store, Key::LossSequence)?,
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             has_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
@@ -148,6 +151,12 @@ impl Completeness {
     /// The last boot that wrote the store before this one.
     pub fn get_previous_boot(&self) -> BootIndex {
         BootIndex(self.record.boot.0 - 1)
+    }
+
+    /// The sequence of the first history entry after which none is known to be missing, if any is.
+    /// Earlier releases stored no position with a loss.
+    pub fn get_loss_sequence(&self) -> Option<u64> {
+        (!self.record.losses.is_empty()).then(|| self.loss_sequence.unwrap_or(u64::MAX))
     }
 
     /// Makes the questions in the scope of `source` wait for its answer.
@@ -259,6 +268,8 @@ impl Services {
         let record = &mut self.completeness.record;
         if record.losses.insert(source.get_scope(), record.boot) != Some(record.boot) {
             self.outbox.put(Key::Completeness, record);
+            self.completeness.loss_sequence = Some(self.next_history_sequence);
+            self.outbox.put(Key::LossSequence, &self.next_history_sequence);
         }
     }
 }

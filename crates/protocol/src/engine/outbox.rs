@@ -74,6 +74,8 @@ pub(crate) enum Key {
     RestoredBoot(u64),
     /// The boot that created an unfinished invoice, stored by the next one (S10).
     InvoiceBoot(InvoiceId),
+    /// The sequence of the first history entry after the last loss of history that was found.
+    LossSequence,
 }
 
 impl Key {

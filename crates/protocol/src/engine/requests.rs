@@ -333,6 +333,11 @@ impl Engine {
             })
     }
 
+    /// If history was lost, the sequence of the first entry after the last gap.
+    pub fn get_loss_sequence(&self) -> Option<u64> {
+        self.services.completeness.get_loss_sequence()
+    }
+
     /// Whether the channel list was restored and may lack channels that only the peers know (S9).
     pub fn is_restored(&self) -> bool {
         self.ledger_client.is_restored()

@@ -30,7 +30,7 @@ pub(super) struct Services {
     pub completeness: Completeness,
     seed: Digest,
     random_count: u64,
-    next_history_sequence: u64,
+    pub next_history_sequence: u64,
     rejected_message_count: u64,
 }
 

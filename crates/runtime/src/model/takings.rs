@@ -37,7 +37,7 @@ pub struct Takings {
     pub intervals: Vec<TakingsInterval>,
     /// The last five sales of the span, newest first.
     pub latest_sales: Vec<HistoryEntry>,
-    /// Says for display that the channels are filling, whatever the span.
+    /// Says for display that the channels are filling, whatever the span, or that sales may be missing.
     pub warnings: Vec<String>,
 }
 

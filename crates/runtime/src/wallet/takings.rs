@@ -9,6 +9,8 @@ use crate::model::{Takings, TakingsInterval, TakingsQuery, format_amount};
 const DAY_S: u64 = 86_400;
 /// A node with fewer payments in a day is not a vendor's, and is not warned.
 const MIN_WARNING_PAYMENT_COUNT: u64 = 3;
+const LOSS_WARNING: &str =
+    "This wallet has lost history, so these takings may lack sales and refunds.";
 
 fn sum_span(index: &HistoryIndex, times: std::ops::Range<u64>) -> Takings {
     let intervals = index.iter_intervals(times).map(|interval| interval.takings);
@@ -53,14 +55,21 @@ fn describe_filling(last_day: &Takings, room_cents: u64, reserved_cents: u64) ->
 impl Wallet {
     /// Returns this node's sales, refunds and net takings, and warns if its channels are filling.
     pub async fn get_takings(&self, query: TakingsQuery) -> Answer<Takings> {
-        let funds = call_node!(self, Request::GetInfo, Response::Info).funds;
-        let (room_cents, reserved_cents) = (funds.room.0, funds.reserved.receivable.0);
+        let info = call_node!(self, Request::GetInfo, Response::Info);
+        let (room_cents, reserved_cents) = (info.funds.room.0, info.funds.reserved.receivable.0);
         let index = self.update_history_index().await?;
         let time = self.handle.clock.get_now().wall.0;
         let last_day = sum_span(&index, time.saturating_sub(DAY_S)..time + 1);
         let times = query.since.unwrap_or(0)..query.until.unwrap_or(u64::MAX);
         let mut takings = sum_span(&index, times.clone());
         takings.warnings.extend(describe_filling(&last_day, room_cents, reserved_cents));
+        if let Some(sequence) = info.loss_sequence {
+            let request = Request::ListHistory { before: sequence.checked_add(1), limit: 1 };
+            let entries = call_node!(self, request, Response::History);
+            if !entries.iter().any(|it| it.sequence == sequence && it.time.0 < times.start) {
+                takings.warnings.push(LOSS_WARNING.into());
+            }
+        }
         let sales = index.iter_intervals(times).flat_map(|it| it.sale_sequences.iter().copied());
         for sequence in Vec::from_iter(sales.rev().take(Takings::LATEST_SALE_COUNT)) {
             let request = Request::ListHistory { before: Some(sequence + 1), limit: 1 };
