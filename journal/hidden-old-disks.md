@@ -42,7 +42,6 @@ id again, and paid twice.
 | A new channel waits until an older peer has countersigned | A resident whose kiosk is dead cannot use another. Rejected. |
 | A retry's id names its series, and the payee closes the series when it is paid (S11) | One more read per lookup. Chosen. |
 
-S11 has the effect of requests to close the other ids (S6), which the models cover; it has a real-process test but no model of its own.
 The first version closed the series only for a paid retry, and the same check paid twice with a paid first id.
 
 ## A witness for the channel list
@@ -74,6 +73,19 @@ The price: a home that was moved to another disk, and lost nothing, also needs t
 
 Two cases stay equal to a run that must answer. A rolled-back disk image, or the original of a copied home, has the same inodes as after a reboot. A list
 without a witness is one of an earlier release, or a home that `ledger setup` made to be copied to its device. The fence on an older channel remains for both.
+
+## The models of S11
+
+S11 was thought to need no model, having the effect of requests to close the other ids (S6). All five models that it then got (`series-*`) paid twice,
+within 354 states:
+
+| cause | fix |
+| --- | --- |
+| A retry closed its series only when its settlement was countersigned. A secret or voucher of the first id that arrived in that round trip was paid too. | The write that stores a retry's receipt closes the series. |
+| A retry's scan for the others read only durable records, so two secrets in one commit were both paid. | The scan includes the open transactions. |
+| The scan omitted the highest id of the prefix, which the models happen to use. A derived id has that value once in 2^64. | Its bound is inclusive. |
+
+The first is kept as the defect `CloseSeriesWhenPaid`.
 
 ## Unmarked repeats when both ends of a channel are wiped
 

@@ -4,6 +4,7 @@
 mod catalog;
 mod forgeries;
 mod history_catalog;
+mod series_catalog;
 mod split_catalog;
 mod steps;
 mod virtual_channels;

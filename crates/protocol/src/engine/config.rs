@@ -95,6 +95,8 @@ pub enum Defect {
     TrustClosedChannel,
     /// A payer drops the receipt of an earlier payment with its id and other terms.
     DropEarlierReceipt,
+    /// A payee closes the series of a retry only when the settlement is countersigned.
+    CloseSeriesWhenPaid,
     /// A payee files its proof although an earlier boot may have released the lock at the ledger.
     FileAfterRelease,
     /// An end never answers the peer's pending list.

@@ -1,6 +1,6 @@
 //! Holds every effect back until the writes made before it are durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -134,6 +134,28 @@ impl Outbox {
             None => store.get(&key)?,
         };
         value.map(|value| decode_record(key, &value)).transpose()
+    }
+
+    /// The last `limit` durable records from `first` to `last`, with the writes that are not durable yet.
+    pub fn scan<T: DeserializeOwned>(
+        &self,
+        store: &dyn Store,
+        first: Key,
+        last: Key,
+        limit: usize,
+    ) -> Result<Vec<T>, StoreError> {
+        let range = encode(&first)..[encode(&last), vec![0]].concat();
+        let durable = store.scan_backward(&range.start, &range.end, limit)?;
+        let mut records =
+            BTreeMap::from_iter(durable.iter().map(|(key, value)| (key, Some(value))));
+        for transaction in self.committing.iter().chain([&self.open]) {
+            let writes = transaction.batch.records.range(range.clone());
+            records.extend(writes.map(|(key, value)| (key, value.as_ref())));
+        }
+        records
+            .into_iter()
+            .filter_map(|(key, value)| Some(decode_record(key.clone(), value?)))
+            .collect()
     }
 
     pub fn is_committing(&self) -> bool {

@@ -5,6 +5,7 @@ mod invoices;
 mod outcome;
 mod parts;
 mod receipts;
+mod records;
 mod recovery;
 mod vouchers;
 
@@ -13,10 +14,10 @@ use std::sync::Arc;
 
 use invoices::Hold;
 use meshpay_base::{Address, Deadlines, Instant, TokenBucket};
-use serde::{Deserialize, Serialize};
+pub(crate) use records::IncomingRecord;
+use records::{load_record, store_record};
 pub(super) use vouchers::Payability;
 
-use super::outbox::{Key, scan_records};
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
@@ -26,23 +27,10 @@ use crate::message::{Message, PartSet, hash_accept};
 use crate::records::HistoryState;
 use crate::route::RoutedLock;
 use crate::store::StoreError;
-use crate::terms::{InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Proof, Secret, SecretHash, Terms};
 
 /// The payer's key and the payment id.
 pub(super) type PaymentKey = (NodeKey, PaymentId);
-
-/// What the payee stores of a payment. An accepted lock needs no record: the channel holds it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum IncomingRecord {
-    /// The payee signed the receipt and settles this lock.
-    Settling { reference: LockReference, hash: SecretHash, proof: Proof },
-    /// The last hop countersigned the settlement.
-    Paid(Box<Receipt>),
-    /// The payer closed the payment unpaid (S6).
-    Closed,
-    /// The payee signed receipts for these parts, and the countersigned ones fall short (M2).
-    Parts(Vec<parts::SettledPart>),
-}
 
 /// The payments with a lock whose resolution is not countersigned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -281,27 +269,6 @@ impl Payee {
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
         true
     }
-}
-
-/// Bounds the work for one retry, since a payer can give many payments one prefix.
-const MAX_SERIES_RECORD_COUNT: usize = 256;
-
-fn load_record(scope: &Scope<'_>, key: PaymentKey) -> Result<Option<IncomingRecord>, StoreError> {
-    let (payer, id) = key;
-    let make_key = |id| Key::IncomingPayment(payer, id);
-    if let Some(record) = scope.load(make_key(id))? {
-        return Ok(Some(record));
-    }
-    // One paid payment closes the others of its series (S11).
-    if id.is_retry() {
-        let [start, end] = id.get_series_bounds().map(make_key);
-        let records =
-            scan_records::<IncomingRecord>(scope.store, start, end, MAX_SERIES_RECORD_COUNT)?;
-        if records.iter().any(|record| !matches!(record, IncomingRecord::Closed)) {
-            return Ok(Some(IncomingRecord::Closed));
-        }
-    }
-    scope.load(make_key(id.to_series()))
 }
 
 /// Whether the store shows every payment that `payer` ever made to this node (S10).

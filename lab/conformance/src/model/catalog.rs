@@ -60,6 +60,7 @@ pub fn list_models() -> Vec<Model> {
         list_disk_models(),
         list_payee_models(),
         super::history_catalog::list_history_models(),
+        super::series_catalog::list_series_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),
         list_dishonest_models(),

@@ -13,6 +13,8 @@ use crate::{DAY, Forgery, HOLD_DURATION, NodeIndex, PaymentIndex, TIMEOUT, VISIT
 pub(super) enum Request {
     /// Pays along the path: the payee's newest invoice if it ever made one, else its address.
     Pay(&'static [NodeIndex], u64),
+    /// Pays 10 cents along the path, with the id that a batch row has after this many failures.
+    PayInSeries(&'static [NodeIndex], u16),
     /// Starts another attempt of the first payment.
     Attempt(&'static [NodeIndex]),
     /// Sends the id of the first payment again, with no mark and for these cents.
@@ -303,6 +305,7 @@ impl Request {
                 let invoice = world.get_newest_invoice(path[path.len() - 1]);
                 world.pay_invoice(path, cents, invoice);
             }
+            Self::PayInSeries(path, failure_count) => world.pay_in_series(path, failure_count),
             Self::Resend(cents) => world.resend_payment(0, cents),
             Self::Attempt(path) => world.start_attempt(0, path),
             Self::Reserve(path, cents) => _ = world.reserve(path, cents),

@@ -16,7 +16,7 @@ const HEALING_INTERVAL_COUNT: usize = 6;
 pub enum Violation {
     /// A payment was shown as failed or not found, and also as saved or paid.
     FailedButPaid(PaymentIndex),
-    /// A payment, or its invoice, was paid more than once.
+    /// A payment, its invoice or its series (S11) was paid more than once.
     PaidTwice(PaymentIndex),
     /// A payment was shown as saved, and its honest payee never showed it as paid.
     SavedButUnpaid(PaymentIndex),
@@ -206,7 +206,9 @@ impl World {
             let own_sales = (self.observations.sales.values()).filter(|it| {
                 invoice.is_some() && (it.payer, self.find_original(it.invoice_id)) == sale
             });
-            let max_count = sale_count.max(invoice_sales.count()).max(own_sales.count());
+            let series_count = if payment.is_in_series() { self.count_paid_in_series() } else { 0 };
+            let max_count =
+                sale_count.max(invoice_sales.count()).max(own_sales.count()).max(series_count);
             require(max_count <= 1, Violation::PaidTwice(index))?;
         }
         for (node, id) in &self.observations.unpaid_invoices {
@@ -304,7 +306,8 @@ impl World {
                 .cancelled_invoices
                 .iter()
                 .any(|id| payment.order.invoice_id == Some(*id));
-        require(is_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
+        let is_series_paid = payment.is_in_series() && self.count_paid_in_series() > 0;
+        require(is_paid || is_series_paid || !must_be_paid, Violation::CommittedButUnpaid(index))
     }
 
     /// Whether the payment is saved, and its payee cannot show that: it lost its disk, and with it

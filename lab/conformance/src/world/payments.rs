@@ -72,12 +72,13 @@ pub(super) struct Observations {
     pub originals: BTreeMap<InvoiceId, InvoiceId>,
 }
 
-pub(super) fn convert_to_id(payment: PaymentIndex) -> PaymentId {
-    PaymentId((payment as u128).to_be_bytes())
-}
+/// The first id of the series of [`World::start_series_payment`]. No other payment has its prefix.
+const SERIES_ID: PaymentId = PaymentId([u8::MAX; 16]);
 
-fn convert_to_index(id: PaymentId) -> PaymentIndex {
-    u128::from_be_bytes(id.0) as PaymentIndex
+impl ObservedPayment {
+    pub fn is_in_series(&self) -> bool {
+        self.order.id.to_retry(1) == SERIES_ID.to_retry(1)
+    }
 }
 
 impl World {
@@ -145,13 +146,52 @@ impl World {
     /// Starts a payment without an attempt.
     pub fn start_payment(
         &mut self,
+        ends: [NodeIndex; 2],
+        cents: u64,
+        invoice_id: Option<InvoiceId>,
+    ) -> PaymentIndex {
+        let id = PaymentId((self.observations.payments.len() as u128).to_be_bytes());
+        self.start_payment_with_id(id, ends, cents, invoice_id)
+    }
+
+    /// Starts the payment that a batch row derives after `failure_count` failures (S11), without an attempt.
+    pub fn start_series_payment(
+        &mut self,
+        ends: [NodeIndex; 2],
+        cents: u64,
+        failure_count: u16,
+    ) -> PaymentIndex {
+        let id = if failure_count == 0 { SERIES_ID } else { SERIES_ID.to_retry(failure_count) };
+        self.start_payment_with_id(id, ends, cents, None)
+    }
+
+    pub(super) fn get_payment_id(&self, payment: PaymentIndex) -> PaymentId {
+        self.observations.payments[payment].order.id
+    }
+
+    fn find_payment(&self, id: PaymentId) -> PaymentIndex {
+        self.iter_payments()
+            .find(|it| self.get_payment_id(*it) == id)
+            .expect("a client used the id")
+    }
+
+    /// The number of payments of the series that the payee showed as paid or the payer as saved.
+    pub(super) fn count_paid_in_series(&self) -> usize {
+        let series =
+            self.iter_payments().filter(|it| self.observations.payments[*it].is_in_series());
+        series.filter(|it| self.count_sales(*it) > 0 || self.was_shown(*it, Status::Saved)).count()
+    }
+
+    fn start_payment_with_id(
+        &mut self,
+        id: PaymentId,
         [payer, payee]: [NodeIndex; 2],
         cents: u64,
         invoice_id: Option<InvoiceId>,
     ) -> PaymentIndex {
         let payment = self.observations.payments.len();
         let order = Order {
-            id: convert_to_id(payment),
+            id,
             payee: self.get_identity(payee).key(),
             payee_locator: Vec::new(),
             invoice_id,
@@ -199,7 +239,7 @@ impl World {
             self.observations.edit(|observations| observations.payments[payment].max_fee = fee);
         }
         let route = self.build_route(&path[1..]);
-        self.apply_input(path[0], Input::Attempt { id: convert_to_id(payment), route });
+        self.apply_input(path[0], Input::Attempt { id: self.get_payment_id(payment), route });
     }
 
     /// Starts a part of `cents` along `path`, which runs from the payer to the payee.
@@ -208,7 +248,7 @@ impl World {
             observations.payments[payment].max_fee += FEE * (path.len() as u64 - 2);
             observations.payments[payment].is_split = true;
         });
-        let (id, route) = (convert_to_id(payment), self.build_route(&path[1..]));
+        let (id, route) = (self.get_payment_id(payment), self.build_route(&path[1..]));
         self.apply_input(path[0], Input::Part { id, route, amount: Amount(cents) });
     }
 
@@ -222,6 +262,12 @@ impl World {
     /// Starts a payment to a static address, and one attempt along `path`.
     pub fn pay(&mut self, path: &[NodeIndex], cents: u64) -> PaymentIndex {
         self.pay_invoice(path, cents, None)
+    }
+
+    /// Starts a payment of the series for 10 cents, and one attempt along `path`.
+    pub fn pay_in_series(&mut self, path: &[NodeIndex], failure_count: u16) {
+        let payment = self.start_series_payment([path[0], path[path.len() - 1]], 10, failure_count);
+        self.start_attempt(payment, path);
     }
 
     /// Starts a payment and one attempt along `path`.
@@ -239,7 +285,8 @@ impl World {
     /// The status of `payment` in the payer's current boot, if it has a record.
     pub fn get_status(&self, payment: PaymentIndex) -> Option<Status> {
         let node = &self.hosts[self.observations.payments[payment].payer].node;
-        let record = node.engine.get_payment(&node.disk.store, convert_to_id(payment)).unwrap();
+        let record =
+            node.engine.get_payment(&node.disk.store, self.get_payment_id(payment)).unwrap();
         record.map(|record| Status::from(&record.status))
     }
 
@@ -256,7 +303,7 @@ impl World {
     /// The number of attempts of `payment` that any boot of the payee showed as paid.
     pub fn count_sales(&self, payment: PaymentIndex) -> usize {
         let payer = self.get_identity(self.observations.payments[payment].payer).key();
-        let key = (payer, convert_to_id(payment));
+        let key = (payer, self.get_payment_id(payment));
         self.observations
             .sales
             .values()
@@ -271,7 +318,7 @@ impl World {
         match effect {
             Effect::Payment(record) if Status::from(&record.status) >= Status::Committed => {
                 let (payment, status) =
-                    (convert_to_index(record.order.id), (&record.status).into());
+                    (self.find_payment(record.order.id), (&record.status).into());
                 if let PaymentStatus::Committed { path, .. } = &record.status {
                     let is_virtual = path.reservation.is_some();
                     self.observations.edit(|all| all.payments[payment].is_virtual = is_virtual);
@@ -296,8 +343,8 @@ impl World {
                 }
             }
             Effect::AttemptFailed { id, cause, .. } => {
-                self.observations
-                    .edit(|all| all.payments[convert_to_index(*id)].causes.push(*cause));
+                let payment = self.find_payment(*id);
+                self.observations.edit(|all| all.payments[payment].causes.push(*cause));
             }
             _ => {}
         }

@@ -8,7 +8,6 @@ use meshpay_protocol::{
 };
 
 use super::oracle::require;
-use super::payments::convert_to_id;
 use super::{DAY, FEE, NodeIndex, PaymentIndex, Violation, World};
 use crate::node::Input;
 
@@ -87,7 +86,7 @@ impl World {
         let fees = paths.map(|path| FEE * (path.len() as u64 - 2));
         let max_fee = fees.fold(observed.max_fee, u64::max);
         self.observations.edit(|all| all.payments[payment].max_fee = max_fee);
-        self.apply_input(payer, Input::Voucher(convert_to_id(payment)));
+        self.apply_input(payer, Input::Voucher(self.get_payment_id(payment)));
     }
 
     /// Lets every reservation expire.

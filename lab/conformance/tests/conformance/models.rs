@@ -90,6 +90,7 @@ mod defects {
         trusting_an_unmarked_id_is_found: TrustUnmarkedId, "resent-id", Violation::FailedButPaid(_),
         trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),
         dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
+        closing_a_series_late_is_found: CloseSeriesWhenPaid, "series-after-restore", Violation::PaidTwice(_),
         filing_after_a_release_is_found: FileAfterRelease, "release-by-proxy", Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }

@@ -2,8 +2,7 @@
 
 use meshpay_base::{Address, Rate};
 
-use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
-use crate::engine::outbox::Key;
+use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
@@ -105,8 +104,9 @@ impl Payee {
             self.invoices.take(scope, &terms)?;
             let receipt = Receipt::sign(&scope.services.identity, terms);
             let proof = Proof { secret, receipt: receipt.signature };
-            scope.services.outbox.put(
-                Key::IncomingPayment(key.0, key.1),
+            store_record(
+                scope,
+                key,
                 &IncomingRecord::Settling { reference, hash, proof: proof.clone() },
             );
             self.set_phase(scope, reference, Phase::Settling(proof));
@@ -160,7 +160,7 @@ impl Payee {
                 // The payer asks again.
                 return Ok(());
             }
-            scope.services.outbox.put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Closed);
+            store_record(scope, key, &IncomingRecord::Closed);
         }
         self.release_accepted(scope, key, None);
         self.payments.entry(key).or_default().payer_locator = payer_locator;

@@ -1,9 +1,8 @@
 //! What the payee shows and tells the payer once the last hop has countersigned (P6, P10).
 
 use super::parts::SettledPart;
-use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record};
+use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
-use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, hash_refusal};
@@ -90,14 +89,7 @@ impl Payee {
             return Ok(());
         }
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
-        if key.1.is_retry() {
-            let series = Key::IncomingPayment(key.0, key.1.to_series());
-            scope.services.outbox.put(series, &IncomingRecord::Closed);
-        }
-        scope
-            .services
-            .outbox
-            .put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Paid(receipt.clone()));
+        store_record(scope, key, &IncomingRecord::Paid(receipt.clone()));
         self.cancel_replacements(scope, &receipt.terms)?;
         scope.append_history(Activity::Received { receipt: receipt.clone(), memo });
         scope.services.outbox.push(Effect::Received(receipt));
@@ -146,10 +138,7 @@ impl Payee {
                     self.confirm_lock(scope, reference, terms, part, &proof)?;
                 }
                 Phase::Settling(_) if has_expired && part.is_none() => {
-                    scope
-                        .services
-                        .outbox
-                        .put(Key::IncomingPayment(key.0, key.1), &IncomingRecord::Closed);
+                    store_record(scope, key, &IncomingRecord::Closed);
                 }
                 _ => {}
             }

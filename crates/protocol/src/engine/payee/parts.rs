@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
+use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
-use crate::engine::outbox::Key;
 use crate::limits::MAX_PART_COUNT;
 use crate::lock::LockReference;
 use crate::message::PartSet;
@@ -177,8 +176,7 @@ impl Payee {
         match by_hash.values().next().filter(|_| total >= terms.amount) {
             Some(first) => self.confirm_payment(scope, first.receipt.clone()),
             None => {
-                let key = Key::IncomingPayment(terms.payer, terms.payment_id);
-                scope.services.outbox.put(key, &IncomingRecord::Parts(parts));
+                store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));
                 Ok(())
             }
         }

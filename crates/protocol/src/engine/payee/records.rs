@@ -1,0 +1,68 @@
+//! The payee's record of each payment, and the rule that one payment of a series is paid (S11).
+
+use serde::{Deserialize, Serialize};
+
+use super::PaymentKey;
+use super::parts::SettledPart;
+use crate::engine::outbox::Key;
+use crate::engine::{Defect, Scope};
+use crate::lock::LockReference;
+use crate::store::StoreError;
+use crate::terms::{Proof, Receipt, SecretHash};
+
+/// Bounds the work for one retry, since a payer can give many payments one prefix.
+const MAX_SERIES_RECORD_COUNT: usize = 256;
+
+/// What the payee stores of a payment. An accepted lock needs no record: the channel holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum IncomingRecord {
+    /// The payee signed the receipt and settles this lock.
+    Settling { reference: LockReference, hash: SecretHash, proof: Proof },
+    /// The last hop countersigned the settlement.
+    Paid(Box<Receipt>),
+    /// The payer closed the payment unpaid (S6).
+    Closed,
+    /// The payee signed receipts for these parts, and the countersigned ones fall short (M2).
+    Parts(Vec<SettledPart>),
+}
+
+impl IncomingRecord {
+    fn has_receipt(&self) -> bool {
+        !matches!(self, Self::Closed)
+    }
+}
+
+/// The record of the payment `id` of `payer`. It is closed if another of its series has a receipt.
+pub(super) fn load_record(
+    scope: &Scope<'_>,
+    (payer, id): PaymentKey,
+) -> Result<Option<IncomingRecord>, StoreError> {
+    let make_key = |id| Key::IncomingPayment(payer, id);
+    if let Some(record) = scope.load(make_key(id))? {
+        return Ok(Some(record));
+    }
+    // Any id may be the first of a series, so that case must cost no scan.
+    let mut is_closed = scope.load::<IncomingRecord>(make_key(id.to_series()))?.is_some();
+    if !is_closed && id.is_retry() {
+        let [first, last] = id.get_series_bounds().map(make_key);
+        let records =
+            scope.services.outbox.scan(scope.store, first, last, MAX_SERIES_RECORD_COUNT)?;
+        is_closed = records.iter().any(IncomingRecord::has_receipt);
+    }
+    Ok(is_closed.then_some(IncomingRecord::Closed))
+}
+
+/// Stores `record`. A retry closes its series when its receipt is signed, since that is irrevocable.
+pub(super) fn store_record(
+    scope: &mut Scope<'_>,
+    (payer, id): PaymentKey,
+    record: &IncomingRecord,
+) {
+    let is_delayed = scope.services.config.has_defect(Defect::CloseSeriesWhenPaid)
+        && !matches!(record, IncomingRecord::Paid(_));
+    let outbox = &mut scope.services.outbox;
+    if id.is_retry() && record.has_receipt() && !is_delayed {
+        outbox.put(Key::IncomingPayment(payer, id.to_series()), &IncomingRecord::Closed);
+    }
+    outbox.put(Key::IncomingPayment(payer, id), record);
+}
