@@ -107,6 +107,20 @@ fn payee_releases_a_part_that_a_relay_has_shrunk() {
     assert!(world.get_packets().iter().all(Packet::is_channel_message));
 }
 
+#[test]
+fn part_of_a_saved_payment_does_not_wait_for_the_absent_relay_of_another() {
+    let (mut world, secrets) = create_committed_parts();
+    world.back_up(PAYEE);
+    world.deliver(&secrets);
+    world.exchange(RELAY_1, PAYEE);
+    world.exchange(PAYER, RELAY_1);
+    world.drop_packets();
+    world.restore(PAYEE);
+    world.deliver_matching(|packet| !packet.involves(RELAY_1));
+    assert_eq!([PAYER, PAYEE].map(|peer| count_locks(&world, RELAY_2, peer)), [0, 0]);
+    assert_eq!(world.assert_heals(), PAID);
+}
+
 /// X72
 #[test]
 fn release_on_a_backup_does_not_refund_a_part_of_a_paid_set() {

@@ -62,9 +62,14 @@ impl Payee {
         if matches!(record, Some(IncomingRecord::Paid(_))) {
             requests.push(None);
         }
-        if open.iter().any(|(reference, _)| self.is_awaiting_fence(scope, *reference)) {
+        let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
+        // Only the first receipt needs every part's fence. After it, each part needs its own.
+        if open.extract_if(.., |(reference, _)| self.is_awaiting_fence(scope, *reference)).count()
+            > 0
+        {
             self.payments.entry(key).or_default().deferred_set = Some(set);
-        } else if let Some(terms) = self.find_receipt_terms(scope, key, &set, record.as_ref()) {
+        }
+        if let Some(terms) = receipt_terms {
             // A part that arrived in this boot cannot belong to a set that an earlier one took.
             open.retain(|(reference, _)| {
                 let tracked = &self.locks[reference];
