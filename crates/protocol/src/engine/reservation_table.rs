@@ -76,6 +76,10 @@ impl<R: ReservationRecord> ReservationTable<R> {
         self.active.values()
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = ReservationKey> {
+        self.active.keys().copied()
+    }
+
     /// The active records whose other end is `peer`.
     pub fn iter_with(&self, peer: Address) -> impl Iterator<Item = &R> {
         let [first, last] =

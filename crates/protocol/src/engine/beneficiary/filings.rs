@@ -1,5 +1,7 @@
 //! Asks the ledger for what absent funders have filed, and ends their locks with its answer (V14).
 
+use std::collections::BTreeMap;
+
 use meshpay_base::Timestamp;
 
 use super::{Beneficiary, IncomingReservation};
@@ -46,10 +48,10 @@ impl Beneficiary {
         view: &AccountView,
     ) -> Result<(), StoreError> {
         let mut waiting_count = 0;
+        let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
         for FundingFilings { condition, claim, commit } in &view.funding_filings {
-            let old = self.reservations.iter().find(|it| *it.condition == *condition);
-            let Some(old) = old.cloned() else { continue };
-            let key = old.get_key();
+            let Some(&key) = keys.get(&condition.to_digest()) else { continue };
+            let Some(old) = self.reservations.get(key).cloned() else { continue };
             let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
             let message = FunderMessage {
                 condition: CompactCondition::new(condition),

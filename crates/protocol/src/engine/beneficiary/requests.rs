@@ -11,8 +11,8 @@ use crate::engine::{Defect, Scope};
 use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
 use crate::message::{
-    BeneficiaryMessage, BeneficiaryStatus, FunderMessage, FunderRequest, HighestClaim, Message,
-    VoucherDecision, VoucherOffer,
+    BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
+    HighestClaim, Message, VoucherDecision, VoucherOffer,
 };
 use crate::reservation::ReservationKey;
 use crate::state::BootNonce;
@@ -37,29 +37,38 @@ impl Beneficiary {
         (sender, nonce): (NodeKey, BootNonce),
         message: FunderMessage,
     ) -> Result<(), StoreError> {
+        // Deriving the one-time keys costs two scalar multiplications, and an active record has them.
+        let condition = (self.reservations.iter_with(sender.to_address()).map(|it| it.condition))
+            .find(|it| it.funder == sender && CompactCondition::new(it) == message.condition)
+            .or_else(|| {
+                OpenedCondition::new(
+                    message.condition,
+                    &scope.services.identity,
+                    End::Payee,
+                    sender,
+                )
+            });
+        let Some(condition) = condition else { return Ok(()) };
+        let Some(old) =
+            self.reservations.find(scope, ReservationKey::at_beneficiary(&condition))?
+        else {
+            answer_without_record(scope, sender, &message);
+            return Ok(());
+        };
         let echo = message.has_query.then_some(nonce);
-        self.handle_position(scope, payee, sender, message, echo)
+        self.handle_position(scope, payee, old, message, echo)
     }
 
-    /// Applies `message`, and answers it with `echo`.
+    /// Applies `message` to the record `old`, and answers it with `echo`.
     fn handle_position(
         &mut self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
-        sender: NodeKey,
+        old: IncomingReservation,
         message: FunderMessage,
         echo: Option<BootNonce>,
     ) -> Result<(), StoreError> {
-        let identity = &scope.services.identity;
-        let Some(condition) = OpenedCondition::new(message.condition, identity, End::Payee, sender)
-        else {
-            return Ok(());
-        };
-        let key = ReservationKey::at_beneficiary(&condition);
-        let Some(old) = self.reservations.find(scope, key)? else {
-            answer_without_record(scope, sender, &message);
-            return Ok(());
-        };
+        let key = old.get_key();
         let mut new = old.clone();
         new.advance_status(BeneficiaryStatus::Open);
         let reaction = self.apply_message(scope, payee, &old, &mut new, &message)?;
@@ -84,7 +93,7 @@ impl Beneficiary {
         let requests = self.deferred_requests.extract_if(.., |key, _| is_selected(key));
         for (key, message) in Vec::from_iter(requests) {
             if let Some(reservation) = self.reservations.find(scope, key)? {
-                self.handle_position(scope, payee, reservation.condition.funder, message, None)?;
+                self.handle_position(scope, payee, reservation, message, None)?;
             }
         }
         Ok(())
