@@ -18,5 +18,6 @@ until 30 days after the claim expiry, by when the ledger has ended the next hop 
 The first version still closed her channel when she had spent anything: the relay learned the claim from the ledger on day 90, and
 L4 counted it as not countersigned in the same visit.
 
-**A test that changed.** X66 wiped a relay at the claim expiry while its upstream peer stayed silent for good. It passed only because
-L4 had closed that channel before. It now runs twice: with the channel closed before, and with a peer that answers the resume.
+**What that cost the relay.** X66 wipes a relay at the claim expiry while its upstream peer stays silent for good. L4's close had left a copy
+of that channel at the ledger; without it the relay lost the claim. The test was first changed to let the peer answer, which was wrong. The relay
+now files the channel's state where L4 would have closed it, once per boot and lock, and X66 is as it was.

@@ -20,6 +20,7 @@ use meshpay_protocol::ledger::{
     AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks, Visit,
 };
 use meshpay_protocol::message::VoucherCommit;
+use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,8 @@ pub struct Ledger {
     channels: BTreeMap<ChannelId, Channel>,
     /// What the parties of each closed channel submitted. A party compares its store with it.
     submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
+    /// The newest state that each party has filed without a close (V9).
+    filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     filings: BTreeMap<Condition, Filing>,
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
@@ -119,6 +122,7 @@ impl Ledger {
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
             submitted_ranks: BTreeMap::new(),
+            filed_states: BTreeMap::new(),
             filings: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
@@ -267,6 +271,9 @@ impl Ledger {
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
             Action::FileClaim { condition, claim } => self.file_claims(&[(condition, claim)]),
             Action::FileCommit { condition, commit } => self.file_commit(condition, commit),
+            Action::FileState { channel, evidence, .. } => {
+                self.file_state(visitor, *channel, evidence)
+            }
             Action::QueryFilings { .. } => Ok(()),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(visitor, *channel, *index, claim.as_ref())

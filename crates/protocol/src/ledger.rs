@@ -164,6 +164,9 @@ pub enum Action {
     Settle { channel: ChannelId, index: u64, proof: Proof },
     /// Applies the actions of a channel peer that does not reach the ledger (L9).
     Forward(Box<Signed<CloseActions>>),
+    /// Leaves a state of an open channel, which replaces any older one that the account holder submits
+    /// later (V9). A node files one for each `lock_index`, which the ledger ignores.
+    FileState { channel: ChannelId, lock_index: u64, evidence: Box<SignedState> },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -204,10 +207,15 @@ pub struct FundingFilings {
 }
 
 impl Action {
-    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof or a claim.
+    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
     pub fn to_filing_digest(&self) -> Option<Digest> {
-        matches!(self, Self::FileProof { .. } | Self::FileClaim { .. })
-            .then(|| hash("filing", self))
+        match self {
+            Self::FileProof { .. } | Self::FileClaim { .. } => Some(hash("filing", self)),
+            Self::FileState { channel, lock_index, .. } => {
+                Some(hash("state-filing", &(channel, lock_index)))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::funding::FundingEntry;
-use meshpay_protocol::ledger::{Claim, LockOutcome, Outcome, Submission};
-use meshpay_protocol::state::{ChannelState, Operation, Side};
+use meshpay_protocol::ledger::{Claim, LockOutcome, OfferedLocks, Outcome, Submission};
+use meshpay_protocol::state::{ChannelState, Operation, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
@@ -29,23 +29,16 @@ impl Ledger {
         id: ChannelId,
         submission: &Submission,
     ) -> Result<(), ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
-        let (signer, evidence) = (side.opposite(), &submission.evidence);
-        check_evidence(channel.get_opening(), signer, submission)?;
-        for (condition, proof) in iter_proofs(signer, evidence) {
-            self.check_proof(condition, proof)?;
-        }
-        let dispute = match &channel.stage {
-            Stage::Open => Some(Box::default()),
-            Stage::Disputed(dispute) => Some(dispute.clone()),
-            Stage::Closed(_) => None,
+        let side = self.file_evidence(visitor, id, &submission.evidence, &submission.offered)?;
+        let mut dispute = match &self.channels[&id].stage {
+            Stage::Open => Box::default(),
+            Stage::Disputed(dispute) => dispute.clone(),
+            Stage::Closed(_) => return Ok(()),
         };
-        self.file_claims(&list_claims(signer, evidence))?;
-        for (condition, proof) in iter_proofs(signer, evidence) {
-            self.file_proof(*condition, proof);
-        }
-        let Some(mut dispute) = dispute else { return Ok(()) };
         dispute.insert_submission(self.time, side, submission);
+        if let Some(filed) = self.filed_states.get(&(id, side)) {
+            dispute.insert_evidence(side, filed, &OfferedLocks::default());
+        }
         if dispute.is_agreed() {
             self.end_dispute(id, &dispute);
         } else if !matches!(&self.channels[&id].stage, Stage::Disputed(old) if *old == dispute) {
@@ -53,6 +46,42 @@ impl Ledger {
             self.index_channel(id);
         }
         Ok(())
+    }
+
+    /// Keeps `evidence` for the visitor's later submissions, unless a newer state is filed (V9).
+    pub(super) fn file_state(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        evidence: &SignedState,
+    ) -> Result<(), ActionError> {
+        let key = (id, self.file_evidence(visitor, id, evidence, &OfferedLocks::default())?);
+        if self.filed_states.get(&key).is_none_or(|it| it.get_rank() < evidence.get_rank()) {
+            self.filed_states.insert(key, Box::new(evidence.clone()));
+            self.mark_changed(RecordKey::FiledState(key));
+        }
+        Ok(())
+    }
+
+    /// Checks `evidence` and `offered`, files the proofs and claims in them, and returns the visitor's side.
+    fn file_evidence(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        evidence: &SignedState,
+        offered: &OfferedLocks,
+    ) -> Result<Side, ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let signer = side.opposite();
+        check_evidence(channel.get_opening(), signer, evidence, offered)?;
+        for (condition, proof) in iter_proofs(signer, evidence) {
+            self.check_proof(condition, proof)?;
+        }
+        self.file_claims(&list_claims(signer, evidence))?;
+        for (condition, proof) in iter_proofs(signer, evidence) {
+            self.file_proof(*condition, proof);
+        }
+        Ok(side)
     }
 
     pub(super) fn check_proof(

@@ -28,15 +28,25 @@ impl Dispute {
     /// the evidence, and a consent never falls, so a replayed visit changes nothing.
     pub fn insert_submission(&mut self, now: Timestamp, submitter: Side, submission: &Submission) {
         let Submission { evidence, offered, consent, is_forced } = submission;
-        let current = &mut self.submitted[submitter];
-        if current.as_ref().map(SignedState::get_rank) < Some(evidence.get_rank()) {
-            *current = Some(evidence.clone());
-            self.offered[submitter].clone_from(offered);
-        }
+        self.insert_evidence(submitter, evidence, offered);
         self.consents[submitter] = self.consents[submitter].max(Some(*consent));
         if *is_forced && self.ends_at.is_none() {
             let start = if *consent == Consent::Draining { now + DRAIN_PERIOD } else { now };
             self.ends_at = Some(start + DISPUTE_WINDOW);
+        }
+    }
+
+    /// Keeps `evidence` and the locks `offered` after it, if it outranks what `submitter` gave before.
+    pub fn insert_evidence(
+        &mut self,
+        submitter: Side,
+        evidence: &SignedState,
+        offered: &OfferedLocks,
+    ) {
+        let current = &mut self.submitted[submitter];
+        if current.as_ref().map(SignedState::get_rank) < Some(evidence.get_rank()) {
+            *current = Some(evidence.clone());
+            self.offered[submitter].clone_from(offered);
         }
     }
 
@@ -94,7 +104,8 @@ impl Dispute {
 pub(super) fn check_evidence(
     opening: &Opening,
     signer: Side,
-    Submission { evidence, offered, .. }: &Submission,
+    evidence: &SignedState,
+    offered: &OfferedLocks,
 ) -> Result<(), ActionError> {
     let state = &evidence.state;
     let is_valid_add = |operation: &Operation| match operation {

@@ -11,7 +11,7 @@ use meshpay_protocol::ledger::{
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
-use meshpay_protocol::state::{Opening, Side};
+use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +111,7 @@ pub enum RecordKey {
     Enrollment(NodeKey),
     SubmittedRanks(ChannelId),
     Commit(FundingCondition),
+    FiledState((ChannelId, Side)),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -127,6 +128,7 @@ pub enum Record {
     Enrollment(NodeKey),
     SubmittedRanks(ChannelId, SubmittedRanks),
     Commit(FundingCondition, Box<VoucherCommit>),
+    FiledState((ChannelId, Side), Box<SignedState>),
 }
 
 impl Record {
@@ -168,6 +170,7 @@ impl Ledger {
                 }
                 Record::SubmittedRanks(id, ranks) => _ = ledger.submitted_ranks.insert(id, ranks),
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
+                Record::FiledState(key, state) => drop(ledger.filed_states.insert(key, state)),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -207,6 +210,7 @@ impl Ledger {
             RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
             RecordKey::SubmittedRanks(id) => Record::SubmittedRanks(id, self.submitted_ranks[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
+            RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

@@ -108,6 +108,7 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
     let mut groups = Vec::new();
     for channel in channels.iter() {
         groups.extend(iter_channel_groups(services, channel));
+        groups.extend(prepare_state_filing(services, channel));
         // The incoming lock of such a proof may be missing from an old copy of its channel.
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
             ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
@@ -151,6 +152,20 @@ fn prepare_close(channel: &Channel) -> Option<ActionGroup> {
     let filings = filings.filter(|_| channel.is_frozen());
     let actions = filings.chain([Action::Submit { channel: channel.id, submission }]).collect();
     Some(ActionGroup { stake: channel.replica.opening.sum_deposits(), actions, is_urgent: true })
+}
+
+/// The state of `channel`, if L4 leaves it open although an incoming funding lock is within the margin
+/// of its claim expiry. After a disk loss, that lock then does not depend on the peer (V9).
+fn prepare_state_filing(services: &Services, channel: &Channel) -> Option<ActionGroup> {
+    let due_time = services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
+    let evidence = (!channel.is_frozen()).then_some(&channel.replica.record.evidence)?;
+    let incoming = evidence.state.sides[channel.peer_side()].funding.iter();
+    let due =
+        incoming.filter(|(_, it)| !it.is_ended && it.lock.condition.get_claim_expiry() <= due_time);
+    let (lock_index, entry) = due.last()?;
+    let action =
+        Action::FileState { channel: channel.id, lock_index, evidence: Box::new(evidence.clone()) };
+    Some(ActionGroup::new(entry.get_locked_amount(), action, true))
 }
 
 /// The resolutions of ordinary locks that the peer has not countersigned.

@@ -1,6 +1,6 @@
 //! The consents of a close (L8), and funding locks at a close (V9).
 
-use meshpay_conformance::{DAY, Forgery, Status, TIMEOUT};
+use meshpay_conformance::{DAY, DEPOSIT, Forgery, Status, TIMEOUT};
 use meshpay_protocol::ChannelPhase;
 use meshpay_protocol::ledger::{Action, Consent, LedgerStatus};
 use meshpay_protocol::state::Operation::Add;
@@ -125,30 +125,25 @@ fn relay_stops_using_a_channel_that_its_peer_has_frozen() {
 /// X66
 #[test]
 fn late_claim_pays_both_hops_although_the_relay_is_wiped() {
-    for is_first_hop_closed in [false, true] {
-        let mut world = create_open(3);
-        save_voucher(&mut world, 1);
-        world.deliver_all();
-        world.close_channel(RELAY, BENEFICIARY, true);
-        world.visit_with_honest_nodes();
-        world.visit_with_honest_nodes();
-        assert!(is_paid_out(&world, RELAY, BENEFICIARY));
-        let condition = world.get_condition(&FUNDING_PATH);
-        let claim = world.forge_claim(&condition, 3);
-        world.make_dishonest(FUNDER);
-        // The wiped relay needs a copy of its first hop: the ledger's, or its peer's.
-        if is_first_hop_closed {
-            world.close_channel(RELAY, FUNDER, true);
-        }
-        world.make_dishonest(BENEFICIARY);
-        world.drop_packets();
-        (0..3).for_each(|_| world.pass_visit_interval());
-        world.advance_time(condition.get_claim_expiry() - world.get_time());
-        world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition: *condition, claim }]);
-        world.wipe(RELAY);
-        world.exchange(FUNDER, RELAY);
-        assert_eq!(world.assert_heals(), [-3, 0, 3]);
-    }
+    let mut world = create_open(3);
+    save_voucher(&mut world, 1);
+    world.deliver_all();
+    world.close_channel(RELAY, BENEFICIARY, true);
+    world.visit_with_honest_nodes();
+    world.visit_with_honest_nodes();
+    assert!(is_paid_out(&world, RELAY, BENEFICIARY));
+    let condition = world.get_condition(&FUNDING_PATH);
+    let claim = world.forge_claim(&condition, 3);
+    world.make_dishonest(FUNDER);
+    world.make_dishonest(BENEFICIARY);
+    world.drop_packets();
+    (0..3).for_each(|_| world.pass_visit_interval());
+    world.advance_time(condition.get_claim_expiry() - world.get_time());
+    world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition: *condition, claim }]);
+    world.wipe(RELAY);
+    assert_eq!(world.assert_heals()[RELAY], 0);
+    let get_balance = |node| world.get_ledger().get_balance(&world.get_identity(node).key()).0;
+    assert_eq!([FUNDER, BENEFICIARY].map(get_balance), [DEPOSIT - 3, DEPOSIT + 3]);
 }
 
 #[test]
