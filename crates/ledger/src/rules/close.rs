@@ -217,6 +217,12 @@ impl Ledger {
         self.decide_claims(id);
         self.decide_funding_locks(id);
         self.index_channel(id);
+        let (payouts, channel) = (self.edit_outcome(id).payouts, &self.channels[&id]);
+        assert_eq!(
+            payouts.into_iter().chain([channel.sum_pending()]).sum::<Amount>(),
+            channel.get_opening().sum_deposits(),
+            "the payouts and pending locks of channel {id} add up to its deposits"
+        );
     }
 
     /// Takes `amount` back from the payout that `side` was just credited, if that covers it.
@@ -272,6 +278,11 @@ impl Ledger {
     /// Decides the pending lock at `position` in the outcome, and pays its amount.
     fn set_claim(&mut self, id: ChannelId, position: usize, claim: Claim) {
         let entry = &mut self.edit_outcome(id).locks[position];
+        assert!(
+            entry.claim == Claim::Pending && claim != Claim::Pending,
+            "lock {} of channel {id} is decided once",
+            entry.index
+        );
         let side = if claim == Claim::Refunded { entry.offerer } else { entry.offerer.opposite() };
         entry.claim = claim;
         let amount = entry.lock.amount;
@@ -279,13 +290,13 @@ impl Ledger {
     }
 
     pub(super) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
-        let payout = &mut self.edit_outcome(id).payouts[side];
-        *payout = payout.checked_add(amount).expect("a payout is at most the channel's total");
-        self.credit_account(
-            self.channels[&id].get_opening().parties[side].key,
-            amount,
-            Cause::Payout(id),
-        );
+        let opening = self.channels[&id].get_opening();
+        let (account, total) = (opening.parties[side].key, opening.sum_deposits());
+        let payouts = &mut self.edit_outcome(id).payouts;
+        let paid: Amount = payouts.iter().copied().chain([amount]).sum();
+        assert!(paid <= total, "channel {id} pays {paid}, more than its deposits of {total}");
+        payouts[side].0 += amount.0;
+        self.credit_account(account, amount, Cause::Payout(id));
     }
 
     pub(super) fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {

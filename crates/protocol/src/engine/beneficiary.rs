@@ -16,7 +16,7 @@ use super::completeness::Source;
 use super::outbox::Key;
 use super::payee::{Payee, get_history_state};
 use super::reservation_table::{ReservationRecord, ReservationTable};
-use super::{Effect, Scope, Services, Topic};
+use super::{Defect, Effect, Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::FundingStep;
 use crate::funding::{
@@ -450,6 +450,14 @@ impl Beneficiary {
             self.finish_query(scope.services, new.get_key());
         }
         assert!(new.get_total() <= new.condition.capacity, "no claim exceeds the capacity");
+        if let Some(old) = old {
+            assert!(old.status <= new.status, "a virtual channel's status only advances");
+            assert!(
+                old.get_total() <= new.get_total()
+                    || scope.services.config.has_defect(Defect::AnyVoucherTotal),
+                "the highest claim never falls"
+            );
+        }
         let has_open_lock = new.redeem_locks(scope.channels);
         let is_finished = is_closed && !has_open_lock;
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();

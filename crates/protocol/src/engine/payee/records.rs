@@ -58,6 +58,10 @@ pub(super) fn store_record(
     (payer, id): PaymentKey,
     record: &IncomingRecord,
 ) {
+    debug_assert!(
+        !matches!(scope.load(Key::IncomingPayment(payer, id)), Ok(Some(IncomingRecord::Paid(_)))),
+        "the record of the paid payment {id} never changes"
+    );
     let is_delayed = scope.services.config.has_defect(Defect::CloseSeriesWhenPaid)
         && !matches!(record, IncomingRecord::Paid(_));
     let outbox = &mut scope.services.outbox;

@@ -86,6 +86,11 @@ impl Payer {
         if self.get_unassigned_amount(id) > Amount::ZERO || !parts.iter().all(|it| it.is_accepted) {
             return;
         }
+        assert_eq!(
+            parts.iter().filter_map(|it| it.part).sum::<Amount>(),
+            self.active[&id].payment.order.amount,
+            "a committed set adds up to the payment's amount"
+        );
         let locks = parts.iter().map(|it| CommittedLock::new(scope.services, it.secret, &it.path));
         let locks = Vec::from_iter(locks);
         let largest = parts.iter().max_by_key(|part| part.part).expect("a part was accepted");
