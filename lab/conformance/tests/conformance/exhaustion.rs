@@ -141,6 +141,23 @@ fn lock_that_returns_to_a_relay_is_released_on_every_hop() {
         world.deliver_forged_list([0, 1], Forgery::Countersigning, &[]);
         assert_eq!([2, 4].map(|peer| count_added_locks(&world, 1, peer)), [1, 0]);
         assert_eq!([0, 2, 3].map(|peer| count_locks(&world, 1, peer)), [0; 3]);
+        assert_resident_can_pay(&mut world);
+    }
+}
+
+/// An onion hides the loop from the kiosk, which therefore forwards the lock once.
+#[test]
+fn route_with_a_loop_is_not_forwarded_twice() {
+    for path in [
+        &[PAYER, KIOSK, RESIDENT, KIOSK, VENDOR][..],
+        &[PAYER, KIOSK, SECOND_KIOSK, PAYER, SECOND_KIOSK],
+    ] {
+        let mut world = create_kiosk();
+        offer_locks(&mut world, path, AMOUNT, 0..1);
+        for peer in [PAYER, VENDOR, RESIDENT, SECOND_KIOSK] {
+            assert_eq!(count_added_locks(&world, KIOSK, peer), u64::from(peer == path[2]));
+        }
+        assert_resident_can_pay(&mut world);
     }
 }
 
