@@ -25,8 +25,11 @@ share one index counter; a second counter would have stayed in the state after t
 
 A snapshot carries the roots. Only an end that must adopt the peer's copy asks for leaves, in the handshake that it repeats
 anyway, so there is no new message or timer. Its own old signature covers the root, which authenticates every page, and it
-fills equal subtrees from its old copy. The cost is one more round trip after a disk loss even for a single lock, and 157 in
+fills equal subtrees from its old copy. The cost is one more round trip after a disk loss even for a single lock, and 167 in
 sequence for 5,000. Pages in parallel were not built: carriers would replace one page by the next, and the case is rare.
+
+Onions doubled a lock to 245 bytes, and each page repeated the snapshot with its list, so a message grew to 16,124 bytes. The limit of its test was first
+raised from 8,000, which was wrong. A page of 30 locks now travels alone, and its receiver puts it into the snapshot that it has kept.
 
 ## When to redeem
 

@@ -50,8 +50,13 @@ impl ChallengeLimit {
 
     /// Whether to send `outgoing`.
     pub fn admit(&mut self, now: Instant, outgoing: &Outgoing) -> bool {
-        let Message::Handshake(Handshake { token: Some(issued), echo, snapshot: None, .. }) =
-            &outgoing.message
+        let Message::Handshake(Handshake {
+            token: Some(issued),
+            echo,
+            snapshot: None,
+            pages: None,
+            ..
+        }) = &outgoing.message
         else {
             return true;
         };
@@ -84,6 +89,7 @@ mod tests {
             token: Some(IssuedToken { epoch: 0, token: Token([token; 8]) }),
             echo: None,
             snapshot: None,
+            pages: None,
             needs_snapshot: false,
         });
         Outgoing {

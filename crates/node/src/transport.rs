@@ -390,7 +390,9 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
     match message {
         Message::Update { .. } => Some(0),
         Message::Handshake(handshake)
-            if handshake.snapshot.is_some() || handshake.token.is_none() =>
+            if handshake.snapshot.is_some()
+                || handshake.pages.is_some()
+                || handshake.token.is_none() =>
         {
             Some(1)
         }

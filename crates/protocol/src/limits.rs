@@ -17,8 +17,7 @@ pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
 pub const MAX_FUNDING_LOCK_COUNT: usize = 8192;
 /// The open funding locks that a node offers on one channel. The other slots are for ended ones.
 pub const FUNDING_SLOT_COUNT: usize = MAX_FUNDING_LOCK_COUNT - 1024;
-/// The funding locks that a node adds, redeems or ends in one list, those that it drops there, and
-/// those per direction in one message of a resume.
+/// The funding locks that a node adds, redeems or ends in one list, and those that it drops there.
 pub const FUNDING_BATCH_SIZE: usize = 32;
 /// Operations in one list: a drop and an add per own slot, a resolution per peer slot, two batches
 /// for funding locks, a fence and a close.

@@ -11,6 +11,7 @@ pub use voucher::{
 
 use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
+use crate::funding::FundingSet;
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
 use crate::lock::{ChannelId, Lock};
@@ -131,6 +132,9 @@ pub struct Handshake {
     pub echo: Option<Token>,
     /// Present only once the sender accepts nothing more from the receiver's earlier boots.
     pub snapshot: Option<Box<Snapshot>>,
+    /// In place of `snapshot`, whose lists may be long: the funding locks of its evidence that the
+    /// receiver asked for.
+    pub pages: Option<[FundingSet; 2]>,
     /// Whether the sender has not resumed.
     pub needs_snapshot: bool,
     /// Present with `snapshot`.
@@ -140,8 +144,7 @@ pub struct Handshake {
 /// Everything that the sender holds of a channel (S3).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// The newest state that the receiver signed. Of its funding locks it holds the root hashes, and
-    /// the pages that the receiver asked for.
+    /// The newest state that the receiver signed. Of its funding locks it holds the root hashes.
     pub evidence: SignedState,
     pub update: Update,
     /// For each side, the first funding lock that the sender lacks of the receiver's evidence.

@@ -316,6 +316,8 @@ impl Channel {
         }
         let tokens = self.session.get_tokens();
         let requested_indices = std::mem::take(&mut self.requested_indices);
+        let needs_snapshot = !self.is_resumed || transmission == Transmission::Comparison;
+        let pages = self.replica.to_pages(requested_indices).filter(|_| !needs_snapshot);
         Some(match tokens {
             Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
                 let mut update = self.replica.to_update();
@@ -326,8 +328,11 @@ impl Channel {
                 channel: self.id,
                 token: tokens.map(|(token, _)| token),
                 echo: tokens.map(|(_, echo)| echo),
-                snapshot: tokens.map(|_| Box::new(self.replica.to_snapshot(requested_indices))),
-                needs_snapshot: !self.is_resumed || transmission == Transmission::Comparison,
+                snapshot: tokens
+                    .filter(|_| pages.is_none())
+                    .map(|_| Box::new(self.replica.to_snapshot())),
+                pages,
+                needs_snapshot,
                 clock: None,
             }),
         })

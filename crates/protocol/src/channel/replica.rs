@@ -18,7 +18,7 @@ use crate::funding::FundingSet;
 use crate::keys::{Identity, Signature};
 use crate::ledger::OfferedLocks;
 use crate::lock::Lock;
-use crate::message::Update;
+use crate::message::{Snapshot, Update};
 use crate::state::{
     ChannelState, ListError, Opening, Operation, OperationList, Side, SignedState,
     hash_signed_state,
@@ -70,6 +70,8 @@ pub(crate) struct Replica {
     pub state_hash: Digest,
     /// The funding locks received so far of a newer copy that this end must adopt.
     pub(super) download: [FundingSet; 2],
+    /// The snapshot of the current session that waits for `download`.
+    pub incomplete_snapshot: Option<Box<Snapshot>>,
     opening_hash: Digest,
 }
 
@@ -94,13 +96,30 @@ impl Replica {
         };
         let (opening_hash, state_hash) = (opening.to_digest(), state.to_digest());
         let download = Default::default();
-        Ok(Self { opening, side, record, state, state_hash, download, opening_hash })
+        Ok(Self {
+            opening,
+            side,
+            record,
+            state,
+            state_hash,
+            download,
+            incomplete_snapshot: None,
+            opening_hash,
+        })
     }
 
     /// A replica of the same channel end whose committed state is `state`.
     pub(super) fn with_state(&self, record: ReplicaRecord, state: ChannelState) -> Self {
         let (opening, state_hash) = (self.opening.clone(), state.to_digest());
-        Self { opening, record, state, state_hash, download: Default::default(), ..*self }
+        Self {
+            opening,
+            record,
+            state,
+            state_hash,
+            download: Default::default(),
+            incomplete_snapshot: None,
+            ..*self
+        }
     }
 
     /// Whether the peer has not yet signed the result of one of this end's operations.

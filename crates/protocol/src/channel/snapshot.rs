@@ -5,9 +5,12 @@
 //! by page. Its own signature covers the roots, so the pages need no further authentication.
 
 use super::replica::{Merge, Replica, ReplicaRecord, UpdateError};
-use crate::limits::FUNDING_BATCH_SIZE;
+use crate::funding::FundingSet;
 use crate::message::Snapshot;
 use crate::state::{OperationList, Side, SignedState};
+
+/// The funding locks per direction in one message: under 8 kB without claims.
+const PAGE_LOCK_COUNT: usize = 30;
 
 /// The result of merging a peer's snapshot.
 pub(crate) enum SnapshotMerge {
@@ -19,22 +22,40 @@ pub(crate) enum SnapshotMerge {
 }
 
 impl Replica {
-    /// This end's copy, with a page of each side's funding locks from `requested_indices` on.
-    pub fn to_snapshot(&self, requested_indices: [Option<u64>; 2]) -> Snapshot {
+    /// This end's copy, and what it still lacks of the peer's.
+    pub fn to_snapshot(&self) -> Snapshot {
         let mut evidence = self.record.evidence.clone();
-        for (side, start_index) in evidence.state.sides.iter_mut().zip(requested_indices) {
-            side.funding = match start_index {
-                Some(start_index) => side.funding.to_page(start_index, FUNDING_BATCH_SIZE),
-                None => side.funding.to_pruned(),
-            };
-        }
-        let missing_indices = self.download.each_ref().map(|set| set.find_first_pruned());
+        evidence.state.sides.iter_mut().for_each(|side| side.funding = side.funding.to_pruned());
+        let is_downloading = self.incomplete_snapshot.is_some();
+        let missing_indices =
+            self.download.each_ref().map(|set| set.find_first_pruned().filter(|_| is_downloading));
         Snapshot { evidence, update: self.to_update(), missing_indices }
+    }
+
+    /// A page of each side's funding locks from `start_indices` on, if any is requested.
+    pub fn to_pages(&self, start_indices: [Option<u64>; 2]) -> Option<[FundingSet; 2]> {
+        let make_page = |side: Side| {
+            let funding = &self.record.evidence.state.sides[side].funding;
+            start_indices[side]
+                .map_or_else(|| funding.to_pruned(), |it| funding.to_page(it, PAGE_LOCK_COUNT))
+        };
+        (start_indices != [None; 2]).then(|| Side::BOTH.map(make_page))
+    }
+
+    /// Takes the peer's incomplete snapshot, with `pages` in it. `None` if they are of another state.
+    pub fn take_paged_snapshot(&mut self, pages: [FundingSet; 2]) -> Option<Box<Snapshot>> {
+        let mut snapshot = self.incomplete_snapshot.take()?;
+        for (side, page) in snapshot.evidence.state.sides.iter_mut().zip(pages) {
+            (side.funding.get_digest() == page.get_digest()).then_some(())?;
+            side.funding = page;
+        }
+        Some(snapshot)
     }
 
     /// Merges the peer's whole copy, and adopts it where this end's copy is old or forked (C3).
     pub fn merge_snapshot(&mut self, snapshot: &Snapshot) -> Result<SnapshotMerge, UpdateError> {
         let Snapshot { evidence, update, .. } = snapshot;
+        self.incomplete_snapshot = None;
         if let Ok(merge) = self.merge_update(update) {
             self.download = Default::default();
             return Ok(SnapshotMerge::Complete(merge));
@@ -69,6 +90,7 @@ impl Replica {
             let download = state.sides.map(|side| side.funding);
             let has_progress = download != self.download;
             self.download = download;
+            self.incomplete_snapshot = Some(Box::new(snapshot.clone()));
             return Ok(SnapshotMerge::Incomplete { has_progress });
         }
         // The peer loses the fork, so it adopts this end's copy.

@@ -263,7 +263,15 @@ impl World {
     fn build_handshake(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Handshake {
         let token = Some(IssuedToken { epoch: 0, token: Token([0; 8]) });
         let channel = self.get_channel(peer, node).id;
-        Handshake { channel, token, echo, snapshot: None, needs_snapshot: true, clock: None }
+        Handshake {
+            channel,
+            token,
+            echo,
+            snapshot: None,
+            pages: None,
+            needs_snapshot: true,
+            clock: None,
+        }
     }
 
     fn build_packet(&self, sender: NodeIndex, receiver: NodeIndex, message: Message) -> Packet {

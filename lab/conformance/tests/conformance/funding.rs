@@ -111,8 +111,7 @@ fn wiped_relay_gets_every_funding_lock_back_in_pages() {
     let expected = [FUNDER, RELAY].map(|offerer| world.list_funding_locks(offerer, offerer + 1));
     world.wipe(RELAY);
     let sizes = measure_messages(&mut world.clone());
-    // A message holds at most one page and one list, of locks with onions.
-    assert!(sizes.iter().all(|size| *size < 2 * 310 * FUNDING_BATCH_SIZE), "{sizes:?}");
+    assert!(sizes.iter().all(|size| *size < 250 * FUNDING_BATCH_SIZE), "{sizes:?}");
     // Each round delivers four flights, and loses the fifth.
     for _ in 0..3 {
         world.iter_nodes().for_each(|node| world.retransmit(node));

@@ -70,9 +70,14 @@ impl ChannelSet {
         services: &mut Services,
         sender: NodeKey,
         nonce: BootNonce,
-        handshake: Handshake,
+        mut handshake: Handshake,
     ) -> Option<ChannelChange> {
         let id = self.select_channel(services, sender, Some(handshake.channel))?;
+        if let Some((pages, echo)) = handshake.pages.zip(handshake.echo)
+            && self[id].session.is_current(nonce, echo)
+        {
+            handshake.snapshot = self.touch(id).replica.take_paged_snapshot(pages);
+        }
         if let Some(snapshot) = &handshake.snapshot {
             self.check_mergeable(services, id, &snapshot.update, Some(snapshot)).then_some(())?;
         }
@@ -83,6 +88,7 @@ impl ChannelSet {
             self.send_challenge(services, id, nonce, handshake.token);
             return None;
         }
+        channel.replica.incomplete_snapshot.take_if(|_| echo == Echo::Replaced);
         let (peer, was_resumed) = (channel.peer_address, channel.is_resumed);
         let is_challenge = handshake.snapshot.is_none();
         if handshake.needs_snapshot || is_challenge && (echo == Echo::Replaced || !was_resumed) {
@@ -154,6 +160,7 @@ impl ChannelSet {
             token: Some(channel.session.get_token(nonce)),
             echo: received.map(|received| received.token),
             snapshot: None,
+            pages: None,
             needs_snapshot: !channel.is_resumed,
             clock: None,
         };
