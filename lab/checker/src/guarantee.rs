@@ -53,7 +53,8 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
                 let mut attempts = run.iter_attempts(payment).filter(|_| !is_reversal);
                 let channel_fault = attempts.find_map(|it| find_attempt_fault(run, it, time));
                 let request = payment.request.filter(|_| finding.rule == Rule::FinalInvoice);
-                let till_fault = request.and_then(|it| find_till_fault(run, &it, finding.time));
+                let till_fault =
+                    request.and_then(|it| find_till_fault(run, payment, &it, finding.time));
                 (Some(index), party_fault.or(channel_fault).or(till_fault))
             }
             Subject::FundingLock(index) => {
@@ -152,21 +153,25 @@ fn find_path_fault(run: &Run, reservation: &Reservation, time: Time) -> Option<S
 }
 
 /// Lists the disk losses of the beneficiary that may have cost it claims: those during the life of
-/// `reservation`, unless the funder is cooperative and keeps its disk, and so keeps them too.
+/// `reservation`, unless the funder is cooperative and keeps its disk for that long, and so keeps them too.
 fn list_end_faults(run: &Run, reservation: &Reservation) -> Vec<String> {
     let (Some(funder), Some(beneficiary)) = (reservation.funder, reservation.get_beneficiary())
     else {
         return Vec::new();
     };
-    let funder_fault = match run.get_node(funder).find_disk_loss(reservation.start_time) {
-        Some(time) => format!("lost its disk at {time}"),
-        None if !run.is_cooperative(funder) => "is dishonest or absent".to_owned(),
-        None => return Vec::new(),
-    };
     let close_times = run.iter_funding_locks(reservation).map(|lock| lock.close_time);
     let payments = reservation.payment_indices.iter().map(|index| &run.payments[index]);
     let end_time = close_times.chain(payments.map(|it| get_last_change(run, it))).max();
     let life = reservation.start_time..=end_time.unwrap_or(reservation.start_time);
+    let funder_loss = run.get_node(funder).find_disk_loss(reservation.start_time);
+    let funder_fault = match funder_loss.filter(|time| life.contains(time)) {
+        Some(time) => format!("lost its disk at {time}"),
+        None if !run.is_honest(funder) => "is dishonest".to_owned(),
+        None if run.get_node(funder).find_departure().is_some_and(|time| time <= *life.end()) => {
+            "is absent".to_owned()
+        }
+        None => return Vec::new(),
+    };
     let loss_times =
         run.get_node(beneficiary).disk_loss_times.iter().filter(|it| life.contains(it));
     let describe_fault = |time| {
@@ -207,10 +212,13 @@ fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time)
     })
 }
 
-/// Returns a fault, up to `time`, that kept a channel from telling the payee of `request` that its
-/// copy of the invoice is old. A store without the invoice needs no channel to tell (S10).
-fn find_till_fault(run: &Run, request: &Request, time: Time) -> Option<String> {
-    let payee = run.get_node(request.payee);
-    payee.stale_disk_times.iter().find(|it| (request.time..=time).contains(it))?;
-    payee.channel_indices.iter().find_map(|&index| run.channels[index].find_fault(time))
+/// Returns a fault, from the request up to `time`, that kept the last hop of `payment` from telling the
+/// payee that its copy of the invoice is old. A store without the invoice needs no channel to tell (S10).
+fn find_till_fault(run: &Run, payment: &Payment, request: &Request, time: Time) -> Option<String> {
+    let period = request.time..=time;
+    run.get_node(request.payee).stale_disk_times.iter().find(|it| period.contains(it))?;
+    let locks = run.iter_attempts(payment).flat_map(|attempt| run.iter_locks(attempt.hash));
+    let last_locks = locks.filter(|lock| lock.receiver == request.payee);
+    let mut exclusions = last_locks.flat_map(|lock| &run.channels[lock.channel_index].exclusions);
+    Some(exclusions.find(|it| period.contains(&it.time))?.description.clone())
 }

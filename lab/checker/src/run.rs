@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use meshpay_history::{Fingerprint, Header, NodeId, PublicKey, Time};
+use meshpay_history::{Fingerprint, Header, NodeId, PaymentStatus, PublicKey, Time};
 
 use crate::funding::{FundingLock, Reservation};
 use crate::guarantee::Exclusion;
@@ -139,8 +139,7 @@ impl Run {
 
     /// Returns whether `node` is honest and came back from its last power loss.
     pub(crate) fn is_cooperative(&self, node: NodeId) -> bool {
-        let last_outage = self.get_node(node).outages.last();
-        self.is_honest(node) && last_outage.is_none_or(|&(_, end)| end < Time::MAX)
+        self.is_honest(node) && self.get_node(node).find_departure().is_none()
     }
 
     /// Returns whether `node` may have had to doubt its history between `start` and `end`: after a
@@ -159,6 +158,12 @@ impl Run {
     pub(crate) fn is_channel_cooperative(&self, channel: &Channel) -> bool {
         channel.forced_close_time.is_none()
             && channel.nodes.iter().all(|&node| self.is_cooperative(node))
+    }
+
+    /// Returns whether every channel of `node` is cooperative.
+    pub(crate) fn has_cooperative_channels(&self, node: NodeId) -> bool {
+        let mut channel_indices = self.get_node(node).channel_indices.iter();
+        channel_indices.all(|&index| self.is_channel_cooperative(&self.channels[index]))
     }
 
     /// Returns whether `lock` is settled, or open on a channel whose locks the ledger resolves.
@@ -183,7 +188,7 @@ impl Run {
     /// Returns whether every node that handles the locks with `hash` is cooperative. The other parts
     /// of their set count only if the payee lost power while one of its locks was open (M2).
     pub(crate) fn is_hash_cooperative(&self, hash: Fingerprint) -> bool {
-        let mut parts = self.list_set(hash);
+        let mut parts = self.list_undecided_set(hash, self.drain_time.unwrap_or(Time::MAX));
         let is_recovered = |lock: &Lock| {
             let outage = self.get_node(lock.receiver).find_outage(lock.sign_time);
             let close_time = lock.ends[1].close_time.unwrap_or(Time::MAX);
@@ -198,14 +203,24 @@ impl Run {
         hashes.flat_map(|hash| self.iter_hash_nodes(hash)).all(|node| self.is_cooperative(node))
     }
 
-    /// Returns the committed parts among which is the attempt `hash`, if it is one of them. The
-    /// payee settles them only together (M2).
-    pub(crate) fn list_set(&self, hash: Fingerprint) -> Vec<&Attempt> {
+    /// Returns the committed parts among which is the attempt `hash`, unless the payer or the payee
+    /// keeps a receipt of them from `time` on. The first receipt needs all of them (M2).
+    pub(crate) fn list_undecided_set(&self, hash: Fingerprint, time: Time) -> Vec<&Attempt> {
         let attempt = self.attempts_by_hash.get(&hash).map(|&index| &self.attempts[index]);
         let index = attempt.filter(|it| it.part.is_some()).and_then(|it| it.payment_index);
-        let payments = index.into_iter().map(|index| &self.payments[&index]);
-        let parts: Vec<_> = payments.flat_map(|it| self.iter_committed_parts(it)).collect();
-        if parts.iter().any(|part| part.hash == hash) { parts } else { Vec::new() }
+        let Some(payment) = index.map(|index| &self.payments[&index]) else { return Vec::new() };
+        let parts = Vec::from_iter(self.iter_committed_parts(payment));
+        let is_decided = payment.request.is_some_and(|request| {
+            let saved_time = payment.find_answer(PaymentStatus::Saved).map(|it| it.time);
+            let secret_time = parts.iter().filter_map(|it| it.secret_time).min();
+            [(request.payer, saved_time), (request.payee, secret_time)].into_iter().any(
+                |(node, receipt_time)| {
+                    receipt_time.is_some_and(|it| it <= time)
+                        && self.get_node(node).find_disk_loss(request.time).is_none()
+                },
+            )
+        });
+        if !is_decided && parts.iter().any(|part| part.hash == hash) { parts } else { Vec::new() }
     }
 }
 
@@ -231,6 +246,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Returns the power loss from which the node never came back.
+    pub fn find_departure(&self) -> Option<Time> {
+        self.outages.last().filter(|&&(_, end)| end == Time::MAX).map(|&(start, _)| start)
+    }
+
     /// Returns the first disk loss at or after `time`.
     pub fn find_disk_loss(&self, time: Time) -> Option<Time> {
         let index = self.disk_loss_times.partition_point(|&loss_time| loss_time < time);

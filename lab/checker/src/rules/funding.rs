@@ -119,11 +119,12 @@ pub(super) fn check_reservations(
 
 /// Checks that among cooperative nodes every lock ends in the drain, all with one claim.
 fn check_locks(run: &Run, reservation: &Reservation, findings: &mut Findings) {
-    let is_cooperative = |node| run.is_cooperative(node);
-    // Without the funder's event, any node may be on the route.
-    if !run.is_whole_path(reservation, is_cooperative)
-        || (reservation.route.is_empty() && !(0..run.header.node_count).all(is_cooperative))
-    {
+    // Without the funder's event, the route may continue on any channel of a node that has a lock.
+    let is_cooperative = |node| {
+        run.is_cooperative(node)
+            && (!reservation.route.is_empty() || run.has_cooperative_channels(node))
+    };
+    if !run.is_whole_path(reservation, is_cooperative) {
         return;
     }
     let locks = run.iter_funding_locks(reservation);

@@ -57,7 +57,10 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
         Some("changed a final status, with the payee's disk intact")
     } else if is_guessed {
         Some("is unknown to a payee that could know")
-    } else if is_settled && last_status == Checking && !run.has_absent_funder(request.payee) {
+    } else if is_settled
+        && last_status == Checking
+        && !run.may_hide_voucher(request.payee, creation_time)
+    {
         Some("is still being checked after the drain")
     } else if is_settled
         && is_paid
@@ -71,22 +74,18 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
 }
 
 impl Run {
-    /// Returns whether a reservation at `node` is still open, and its funder is not cooperative. After a
-    /// boot, only that funder can tell whether it has paid an invoice (V15).
-    fn has_absent_funder(&self, node: NodeId) -> bool {
-        self.funding_locks.iter().filter(|lock| lock.nodes[1] == node && lock.is_open()).any(
-            |lock| {
-                let reservation = &self.reservations[lock.reservation_index];
-                reservation.get_beneficiary().is_none_or(|beneficiary| beneficiary == node)
-                    && reservation.funder.is_none_or(|funder| !self.is_cooperative(funder))
-            },
-        )
-    }
-
-    /// Returns whether every channel of `node` is cooperative. After a boot, an invoice is checked
-    /// until all of them have resumed.
-    fn has_cooperative_channels(&self, node: NodeId) -> bool {
-        let mut channel_indices = self.get_node(node).channel_indices.iter();
-        channel_indices.all(|&index| self.is_channel_cooperative(&self.channels[index]))
+    /// Returns whether only a funder that is not cooperative knows if a voucher paid the invoice that
+    /// `payee` created at `creation_time`: its funding lock precedes the payee's next boot, and is still
+    /// open (V15).
+    fn may_hide_voucher(&self, payee: NodeId, creation_time: Time) -> bool {
+        let Some((_, boot_time)) = self.get_node(payee).find_outage(creation_time) else {
+            return false;
+        };
+        let locks = self.funding_locks.iter().filter(|lock| lock.nodes[1] == payee);
+        locks.filter(|lock| lock.is_open() && lock.sign_time <= boot_time).any(|lock| {
+            let reservation = &self.reservations[lock.reservation_index];
+            reservation.get_beneficiary().is_none_or(|beneficiary| beneficiary == payee)
+                && reservation.funder.is_none_or(|funder| !self.is_cooperative(funder))
+        })
     }
 }

@@ -192,8 +192,8 @@ impl Hop<'_> {
         let counterpart_pair = [lock.receiver, counterpart];
         if lock.receiver == request.payee {
             if is_recovered {
-                // The payee settles a part only once the last channel of every part has resumed.
-                let parts = run.list_set(lock.hash);
+                // The payee decides a set only once the last channel of every part has resumed.
+                let parts = run.list_undecided_set(lock.hash, start);
                 let part_locks = parts.iter().flat_map(|part| run.iter_locks(part.hash));
                 let last_locks = part_locks.filter(|it| it.receiver == request.payee).chain([lock]);
                 let resume_time = last_locks

@@ -181,6 +181,42 @@ fn lost_claim_is_excused_only_if_both_ends_lost_their_disks_in_time() {
 }
 
 #[test]
+fn fault_of_the_funder_after_the_reservation_ended_excuses_no_lost_claim() {
+    for (kind, duration_s) in [(FaultKind::EmptyDisk, 0.0), (FaultKind::Reboot, 1e9)] {
+        let mut history = History::new_reserved();
+        history.save_payment().restart_node(PAYEE, FaultKind::EmptyDisk);
+        history.report_state(1, 1, StateCause::Resumed).end_reservation([0; 2]);
+        history.set_time(DRAIN_S + 1.0).push_fault(PAYER, kind, duration_s);
+        history.assert_violations(&[SavedIsSettled, NodeBalance]);
+    }
+}
+
+#[test]
+fn absent_funder_keeps_an_invoice_checking_only_after_a_boot_of_the_payee() {
+    use meshpay_history::InvoiceStatus::{Checking, Open};
+    for (has_rebooted, expected) in [(true, &[][..]), (false, &[FinalInvoice])] {
+        let mut history = History::new_reserved();
+        let mut entries = history.records.iter().map(|record| record.entry.clone());
+        let mut request = entries.find(|it| matches!(it, Entry::Request { .. })).unwrap();
+        if let Entry::Request { index, payer, .. } = &mut request {
+            (*index, *payer) = (1, RELAY);
+        }
+        let mut reply = history.push_reply(Failed, None).records.last().unwrap().entry.clone();
+        if let Entry::Reply { index, .. } = &mut reply {
+            *index = 1;
+        }
+        history.push(Entry::Invoice { index: 1, status: Open }).push(request).push(reply);
+        history.set_time(5.0).push_fault(PAYER, FaultKind::Reboot, 1e9);
+        if has_rebooted {
+            history.restart_node(PAYEE, FaultKind::Reboot).report_state(1, 1, StateCause::Resumed);
+            history.report_funding_lock(1, 1, 0, Recovered);
+        }
+        history.push(Entry::Invoice { index: 1, status: Checking }).close_channels();
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn committed_voucher_that_the_payee_shows_as_paid_must_be_redeemed() {
     for (total, is_paid) in [(AMOUNT, true), (0, false)] {
         let mut history = History::new_reserved();

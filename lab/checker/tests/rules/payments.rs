@@ -336,6 +336,17 @@ fn paid_invoice_may_expire_only_on_an_old_disk_whose_channel_peer_lost_its_disk_
 }
 
 #[test]
+fn disk_losses_on_a_channel_that_the_payment_did_not_use_excuse_no_expired_invoice() {
+    use meshpay_history::InvoiceStatus::{Expired, Paid};
+    let mut history = History::new(&[]);
+    history.push_reply(Failed, None);
+    history.push(Entry::Invoice { index: 0, status: Paid }).set_time(5.0);
+    history.restart_node(RELAY, FaultKind::EmptyDisk).restart_node(PAYEE, FaultKind::StaleDisk);
+    history.push(Entry::Invoice { index: 0, status: Expired }).close_channels();
+    history.assert_violations(&[FinalInvoice]);
+}
+
+#[test]
 fn receipt_names_the_attempt_whose_lock_the_ledger_must_pay() {
     for (payee_cents, expected) in [(BALANCE + AMOUNT, &[][..]), (BALANCE, &[NodeBalance])] {
         let mut history = History::new_locked(&[]);

@@ -60,8 +60,10 @@ fn settled_part_counts_without_the_event_of_its_commit() {
 }
 
 #[test]
-fn part_may_stay_open_only_if_the_payee_rebooted_and_another_part_has_an_absent_node() {
-    for (has_rebooted, is_absent) in [(true, true), (true, false), (false, true)] {
+fn undecided_part_may_stay_open_only_if_the_payee_rebooted_and_another_part_has_an_absent_node() {
+    for (has_rebooted, is_absent, is_saved) in
+        [(true, true, false), (true, false, false), (false, true, false), (true, true, true)]
+    {
         let mut history = build_split(&[]);
         history.header.node_count = 4;
         let (address, public_key) = (get_identity(3).address(), PublicKey(get_identity(3).key().0));
@@ -74,6 +76,9 @@ fn part_may_stay_open_only_if_the_payee_rebooted_and_another_part_has_an_absent_
             history.push(Entry::Node { node: PAYER, event }).report_commit();
         }
         history.add_lock(0, 50).add_lock(1, 50).push_reply(PaymentStatus::Committed, None);
+        if is_saved {
+            history.save_payment();
+        }
         if has_rebooted {
             history.restart_node(PAYEE, FaultKind::Reboot).report_state(1, 1, StateCause::Resumed);
         }
@@ -81,8 +86,9 @@ fn part_may_stay_open_only_if_the_payee_rebooted_and_another_part_has_an_absent_
             history.push_fault(3, FaultKind::Reboot, 1e9);
         }
         let expected = match (has_rebooted, is_absent) {
-            (true, true) => &[][..],
+            (true, true) if !is_saved => &[][..],
             (true, false) => &[LockBound, FinishedAfterDrain],
+            (true, true) => &[LockBound, SavedIsSettled, NodeBalance],
             (false, _) => &[LockBound],
         };
         history.close_channels().assert_violations(expected);
