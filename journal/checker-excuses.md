@@ -22,6 +22,20 @@ none a violation. With convergence required, one failed. In seed 2,002,471 both 
 countersigned copies of version 1. C3 settled that only if one end had signed twice, so each kept its own for good. It now has a
 tie-break.
 
+## Excuses that were wider than their cause
+
+| excuse | it now also requires |
+| --- | --- |
+| a lost claim, by the funder's disk loss or absence | that this happened before the reservation ended |
+| an invoice that stays `checking`, by an absent funder | a boot of the payee after the invoice, and a funding lock from before that boot |
+| a paid invoice that expires, by both ends of a channel losing their disks | that this channel was the payment's last hop, and was lost after the request |
+| an open funding lock without a known route, by any absent node | that the node has a channel with one that holds the lock |
+| an open part, by an absent node of another | that neither end holds a receipt ([why](incomplete-sets.md)) |
+
+The `checking` invoice cannot be avoided. Let a vendor be backed up with an open invoice, be paid by a voucher with nobody else in reach, and be restored
+while the funder stays away. Every other node and the ledger are then as after a plain reboot, and `expired` would break promise 2. Only a third party in each
+voucher could tell the two apart, and a reservation exists to do without one. The wait ends with the lock (V14), and a replacement (V15) finishes the sale.
+
 ## A relay that sits on a lock
 
 A lock was due only after an exchange, and in a quiet channel whose ends rarely meet, a relay that did nothing produced none.

@@ -90,9 +90,15 @@ The first is kept as the defect `CloseSeriesWhenPaid`.
 ## Unmarked repeats when both ends of a channel are wiped
 
 The fault search's clients now repeat saved payments after a restart, some without the mark. One seed in about 20,000 (5013695) then answered `failed`: the payer
-and its only peer had both been wiped, and resumed at the opening state. That is exactly a new wallet with a new request, which promise 4 obliges to answer without
-the payee. So those repeats are sent only in the seven of eight seeds that stay within the guarantee. The other seeds keep the marked repeats, and the checker is unchanged.
-Asking the payee until the deadline would narrow the case, at the price of slow failures. It was not tried.
+and its only peer had both been wiped, and resumed at the opening state. That looked exactly like a new wallet, so those repeats were first taken out of the seeds
+that exceed the guarantee. They are back in all. The channel list survives a wipe, and now records that a store was written beside it (S7).
+
+What is left is a payer with an *old* store, all of whose peers have lost what it signed since. Every byte at it and at them equals a plain reboot.
+
+| option | price |
+| --- | --- |
+| An unmarked id fails only after the payee's answer, or at its deadline | With the payee away it is still wrong, so the limit stays. Every refusal for lack of funds would take a round trip or the whole timeout, and a record at the payee. Not built. |
+| A peer that lost its copy vouches for nothing | One restored kiosk would stop the batches and final failures of every intact phone that has restarted. Two equally old copies still pass. Not built. |
 
 ## The drill of the vanished payer
 

@@ -19,10 +19,15 @@ and `last-channel-closes`.
 
 ## A rebooted payee waits for every part's channel
 
-This cannot be removed. Take parts A and B, a payee that boots, and A's last hop absent. A lost copy of the payee may have settled A and
+It also waited when the payer returned the receipt of one part, although the set was then decided. Each part now needs only its own fence.
+
+Without a receipt the wait cannot be removed. Take parts A and B, a payee that boots, and A's last hop absent. A lost copy of the payee may have settled A and
 crashed before B's settlement left, or released A on its timeout and crashed before B's release left. The payer, the payee and all of B's
 route are in the same state in both cases. Releasing B in the first, or settling it in the second, pays a part of the amount against a receipt
 for all of it. More rounds only move the point at which one hop has learned of the decision and the others have not; this is the blocking
 of atomic commit under a partition.
 
-The checker excused every part of a set with an absent node. It now does so only if the payee lost power while a part was open.
+Parts that never time out would leave only the payer's aborts, which an honest payer can rule out. But a payer that vanishes would then freeze every
+route, and a lying one could get a receipt for a part of the amount from any restored payee.
+
+The checker excused every part of a set with an absent node. It now does so only if the payee lost power while a part was open, and neither end has a receipt.

@@ -33,6 +33,7 @@ The second row missed the budget. The third takes 69 bytes out of a lock:
 - **No new store format.** A signed state must keep its hash, so the new forms extend the old encodings with tags that those never used.
 - **The reference is encrypted, not stored.** A wiped relay gets only the peer's copy back, and must pair its locks from that.
 - **Loops.** A relay cannot see one ahead. It refuses a lock whose condition it has already forwarded, so a loop is released, not frozen.
+  Release 0.2 did not forward it at all. A relay that could tell would know a later hop, which is what the onion hides.
 - **A reservation's keys are per pair**, not per lock, because one voucher may draw on several reservations with one signature. Relays can
   therefore group a pair's reservations.
 

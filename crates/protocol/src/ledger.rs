@@ -14,7 +14,7 @@ use crate::funding::{FundingClaim, FundingCondition, FundingSet, OpenedCondition
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::VoucherCommit;
-use crate::migration::{self, Upgrade};
+use crate::migration;
 use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
@@ -362,6 +362,8 @@ pub struct ChannelList {
     pub credential: Option<Credential>,
     /// Drawn by the host at the first boot of each copy, so that a store notices a second restore.
     pub copy_nonce: u64,
+    /// Whether a store has been written beside this list, so that an empty one is lost and not new (S10).
+    pub has_store: bool,
 }
 
 impl ChannelList {
@@ -383,32 +385,13 @@ impl ChannelList {
 
     /// The inverse of [`encode_with_witness`](Self::encode_with_witness).
     pub fn decode_with_witness(bytes: &[u8]) -> Result<(Self, Option<Digest>), DecodeError> {
-        let (fields, credential) = match bytes.first().copied() {
-            Some(version @ migration::v1::VERSION) => {
-                let list: migration::v1::ChannelList = Self::decode_with_checksum(version, bytes)?;
-                return Ok((list.upgrade(), None));
-            }
-            Some(2) => (Self::decode_with_checksum(2, bytes)?, None),
-            Some(3) => Self::decode_with_checksum(3, bytes)?,
-            _ => return Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes),
-        };
-        let (ledger_key, ledger_time, account_balance, channels, proposals, consents, is_restored) =
-            fields;
-        let list = Self {
-            ledger_key,
-            ledger_time,
-            account_balance,
-            channels,
-            proposals,
-            consents,
-            is_restored,
-            credential,
-            copy_nonce: 0,
-        };
-        Ok((list, None))
+        match migration::upgrade_channel_list(bytes)? {
+            Some(list) => Ok((list, None)),
+            None => Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes),
+        }
     }
 
-    fn decode_with_checksum<T: Serialize + DeserializeOwned>(
+    pub(crate) fn decode_with_checksum<T: Serialize + DeserializeOwned>(
         version: u8,
         bytes: &[u8],
     ) -> Result<T, DecodeError> {

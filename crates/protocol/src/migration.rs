@@ -1,6 +1,6 @@
-//! Converts what format version 1 stored to the current types.
+//! Converts what earlier format versions stored to the current types.
 //!
-//! [`v1`] repeats the stored types of that version, and is never edited except for the conversion.
+//! [`v1`] repeats the stored types of version 1, and is never edited except for the conversion.
 //! Fields and variants are converted by name, so a new variant needs nothing, and a new, renamed or
 //! retyped field fails to compile until the conversion gives it a value.
 
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::codec::{DecodeError, Digest, decode, decode_versioned, encode, encode_versioned};
 use crate::engine::{Key, RECORD_VERSION};
+use crate::ledger::ChannelList;
 use crate::state::BootNonce;
 use crate::store::{Entry, StoreError};
 use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature};
@@ -179,6 +180,32 @@ impl<T: Upgrade> Upgrade for BTreeMap<u64, T> {
 /// Decodes `bytes`, a version byte of 1 and a `T`, to the current type.
 pub fn decode_v1<T: Upgrade + DeserializeOwned>(bytes: &[u8]) -> Result<T::Current, DecodeError> {
     decode_versioned::<T>(v1::VERSION, bytes).map(T::upgrade)
+}
+
+/// Decodes a channel list of format version 1, 2 or 3. Returns `None` for any other version.
+pub(crate) fn upgrade_channel_list(bytes: &[u8]) -> Result<Option<ChannelList>, DecodeError> {
+    let (fields, credential) = match bytes.first().copied() {
+        Some(v1::VERSION) => {
+            let list: v1::ChannelList = ChannelList::decode_with_checksum(v1::VERSION, bytes)?;
+            return Ok(Some(list.upgrade()));
+        }
+        Some(2) => (ChannelList::decode_with_checksum(2, bytes)?, None),
+        Some(3) => ChannelList::decode_with_checksum(3, bytes)?,
+        _ => return Ok(None),
+    };
+    let (ledger_key, ledger_time, account_balance, channels, proposals, consents, is_restored) =
+        fields;
+    Ok(Some(ChannelList {
+        ledger_key,
+        ledger_time,
+        account_balance,
+        channels,
+        proposals,
+        consents,
+        is_restored,
+        credential,
+        ..ChannelList::default()
+    }))
 }
 
 /// The current records that replace one record of a version 1 store. They may include index records.

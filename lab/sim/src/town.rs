@@ -76,9 +76,6 @@ pub struct TownOptions {
     /// Whether clients repeat finished payments after each restart and after the drain, which must
     /// change nothing.
     pub repeats_finished_payments: bool,
-    /// Whether some of those repeats are not marked as such. If both ends of a channel have lost
-    /// their disks, no node can tell one from a new request (`journal/hidden-old-disks.md`).
-    pub sends_unmarked_repeats: bool,
     /// Whether every channel is closed unilaterally instead of cooperatively.
     pub forces_closes: bool,
     /// Whether the run ends with the storm, so that its history cannot be judged.
@@ -254,7 +251,7 @@ impl<'a> Town<'a> {
             keys,
             openings,
             ledger,
-            clients: Clients::new(scenario, options),
+            clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),
             drain_pairs: DrainPairs::default(),
             drained_reservations: HashSet::new(),

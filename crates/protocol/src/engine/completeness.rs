@@ -113,7 +113,9 @@ impl Completeness {
         outbox: &mut Outbox,
         list: &ChannelList,
     ) -> Result<Self, StoreError> {
-        let mut record = match outbox.get(store, Key::Completeness)? {
+        let stored_record = outbox.get(store, Key::Completeness)?;
+        let is_wiped = stored_record.is_none() && list.has_store && !list.channels.is_empty();
+        let mut record = match stored_record {
             Some(record) => record,
             None => {
                 let (boot, loss) = (BootIndex::UNNUMBERED, outbox.get(store, Key::HistoryLoss)?);
@@ -122,6 +124,9 @@ impl Completeness {
             }
         };
         record.boot.0 += 1;
+        if is_wiped {
+            record.losses.insert(HistoryScope::All, record.boot);
+        }
         outbox.put(Key::Completeness, &record);
         let mut restored_boot = None;
         if list.is_restored {

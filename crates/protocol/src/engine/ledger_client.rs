@@ -48,6 +48,7 @@ pub(super) struct LedgerClient {
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
+    has_store: bool,
     visits: VisitProgress,
     pub proxy: proxy::CloseProxy,
 }
@@ -65,6 +66,7 @@ impl LedgerClient {
             proposals,
             is_restored,
             copy_nonce,
+            has_store,
             ..
         } = list;
         let mut ids = Vec::new();
@@ -85,6 +87,7 @@ impl LedgerClient {
                 proposals,
                 is_restored,
                 copy_nonce,
+                has_store,
                 visits,
                 proxy,
             },
@@ -159,6 +162,14 @@ impl LedgerClient {
         Ok(())
     }
 
+    /// Sets [`ChannelList::has_store`] after the store's first commit. A commit writes the list first.
+    pub fn record_store(&mut self, scope: &mut Scope<'_>) {
+        if !self.has_store && scope.services.outbox.has_committed() {
+            self.has_store = true;
+            self.store_channel_list(scope);
+        }
+    }
+
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
         scope.services.outbox.put_channel_list(ChannelList {
             ledger_key: self.key,
@@ -172,6 +183,7 @@ impl LedgerClient {
             is_restored: self.is_restored,
             credential: self.credential,
             copy_nonce: self.copy_nonce,
+            has_store: self.has_store,
         });
     }
 

@@ -228,6 +228,7 @@ impl Engine {
         roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
         roles.funder.offer_vouchers(scope, &roles.payer);
+        ledger_client.record_store(scope);
         ledger_client.proxy.send_actions(scope);
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;

@@ -102,6 +102,7 @@ pub(crate) struct Outbox {
     open: Transaction,
     committing: Option<Transaction>,
     durable: VecDeque<Effect>,
+    has_committed: bool,
 }
 
 impl Outbox {
@@ -173,7 +174,13 @@ impl Outbox {
         Some(self.committing.insert(transaction).batch.clone())
     }
 
+    /// Whether a commit of this boot has finished.
+    pub fn has_committed(&self) -> bool {
+        self.has_committed
+    }
+
     pub fn finish_commit(&mut self) {
+        self.has_committed = true;
         self.durable.extend(self.committing.take().expect("a commit is in progress").effects);
     }
 

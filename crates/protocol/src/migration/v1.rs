@@ -140,7 +140,7 @@ freeze! {
         channels: Vec<ListedChannel>,
     } with |_| {
         proposals: Vec::new(), consents: BTreeMap::new(), is_restored: false, credential: None,
-        copy_nonce: 0
+        copy_nonce: 0, has_store: false
     }
 }
 

@@ -325,16 +325,20 @@ fn reservation_leaves_only_the_payments_to_its_beneficiary_in_doubt() {
 #[test]
 fn lost_invoice_is_not_denied_although_the_channel_peer_lost_its_disk_too() {
     let mut world = create_line();
+    world.back_up(RELAY_2);
+    world.back_up(PAYEE);
     let (invoice, foreign_invoice) =
         (world.create_invoice(PAYEE, AMOUNT), world.create_invoice(PAYER, AMOUNT));
     world.pay_invoice(&PATH, AMOUNT, Some(invoice));
     world.deliver_all();
-    world.wipe(RELAY_2);
-    world.wipe(PAYEE);
-    world.deliver_all();
-    let engine = world.get_engine(PAYEE);
-    assert_eq!(engine.confirm_no_invoice(invoice), Err(Lost));
-    assert!(engine.confirm_no_invoice(foreign_invoice).is_ok());
+    let states = [World::restore, World::wipe].map(|lose_disk| {
+        let mut world = world.clone();
+        lose_disk(&mut world, RELAY_2);
+        lose_disk(&mut world, PAYEE);
+        world.deliver_all();
+        [invoice, foreign_invoice].map(|id| world.get_engine(PAYEE).confirm_no_invoice(id).err())
+    });
+    assert_eq!(states, [[Some(Lost), None], [Some(Lost); 2]]);
 }
 
 /// Half of the payment is locked up to the payee and accepted.
@@ -405,4 +409,19 @@ fn relay_does_not_count_a_forward_whose_incoming_lock_the_ledger_has_paid() {
     }
     close_first_channel(&mut world);
     assert_eq!(world.get_engine(RELAY_1).sum_prepaid_forwards().0, AMOUNT + 1);
+}
+
+#[test]
+fn wiped_payer_denies_no_payment_although_its_only_peer_is_wiped_too() {
+    let mut world = World::new(&Setup::build_line(3));
+    let payment = world.pay(&[0, 1, 2], AMOUNT);
+    world.deliver_all();
+    world.wipe(0);
+    world.wipe(1);
+    world.deliver_all();
+    world.resend_payment(payment, AMOUNT);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.get_status(payment), Some(Status::Recovering));
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
 }

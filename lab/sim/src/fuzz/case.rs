@@ -73,7 +73,6 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         disk: generator.choose_value(&[Redb, Memory, Memory, UncertainMemory, UncertainMemory]),
         crash_plans: generator.draw_crash_plans(&can_lose_disk),
         repeats_finished_payments: true,
-        sends_unmarked_repeats: !may_exceed_guarantee,
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.2, 0.6]),
         disruptions: generator.draw_disruptions(&mut scenario, &can_lose_disk),

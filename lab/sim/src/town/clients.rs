@@ -15,7 +15,7 @@ use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 
 use super::machine::Command;
 use super::tasks::{Purpose, Task};
-use super::{Cancellation, Town, TownError, TownOptions};
+use super::{Cancellation, Town, TownError};
 
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
@@ -54,11 +54,10 @@ pub(super) struct Clients {
     requests: Vec<BTreeMap<RequestId, Purpose>>,
     next_request_id: u64,
     repeats_finished_payments: bool,
-    sends_unmarked_repeats: bool,
 }
 
 impl Clients {
-    pub fn new(scenario: &Scenario, options: &TownOptions) -> Self {
+    pub fn new(scenario: &Scenario, repeats_finished_payments: bool) -> Self {
         Self {
             addresses: HashMap::new(),
             preparations: BTreeMap::new(),
@@ -68,8 +67,7 @@ impl Clients {
             paid_hashes: HashSet::new(),
             requests: vec![BTreeMap::new(); scenario.nodes.len()],
             next_request_id: 0,
-            repeats_finished_payments: options.repeats_finished_payments,
-            sends_unmarked_repeats: options.sends_unmarked_repeats,
+            repeats_finished_payments,
         }
     }
 
@@ -296,7 +294,7 @@ impl Town<'_> {
                 && self.clients.unfinished.insert((node, index))
             {
                 let is_saved = order.status == Some(meshpay_history::PaymentStatus::Saved);
-                let is_unmarked = self.clients.sends_unmarked_repeats && is_saved && index % 4 != 0;
+                let is_unmarked = is_saved && index % 4 != 0;
                 self.send_payment(
                     index,
                     if is_unmarked { IdUse::Unspecified } else { IdUse::Repeat },
