@@ -44,3 +44,8 @@ Another generator's `lossy` town (6% loss), counter payments on time, seeds 1 to
 The median phone sends 2% more.
 With the later, larger locks and probes, only the frames that a counter lock or a neighbor's payment waits for
 are duplicated. Over the first 520 s the median is then 2.7 s, and 3.2 s with no duplicates.
+
+## The airtime in a driver's queue
+
+The pacer first allowed 100 ms where release 0.2 had 200, and the test of that limit was changed to fit. It matters only below 82 kbit/s. On another generator's `thin`
+town at 50 kbit/s, seeds 1 to 3, counter payments on time were 65.7, 66.8 and 65.5% with 100 ms, and 66.9, 65.3 and 65.3% with 200. So limit and test are as before.

@@ -16,7 +16,7 @@ use crate::wire::frame::{RECORD_HEADER_BYTES, Record, Stream};
 /// A driver that drops a frame instead of queueing it never returns its credit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// No data frame joins a driver's queue that holds this much airtime.
-const MAX_QUEUED_AIRTIME: Duration = Duration::from_millis(100);
+const MAX_QUEUED_AIRTIME: Duration = Duration::from_millis(200);
 const URGENT_TARGET_DELAY: Duration = Duration::from_millis(100);
 const BULK_TARGET_DELAY: Duration = Duration::from_millis(25);
 /// The pause between two frames, as a multiple of the delay beyond the target.

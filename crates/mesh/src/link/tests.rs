@@ -54,7 +54,7 @@ fn queued_acknowledgements_do_not_keep_data_out() {
 
 #[test]
 fn slow_driver_gets_one_data_frame_at_a_time() {
-    for (delay_ms, expected_count) in [(40, 3), (900, 1)] {
+    for (delay_ms, expected_count) in [(100, 3), (900, 1)] {
         let (mut link, now) = (create_loaded_link(20), START + Duration::from_millis(delay_ms));
         let frame_count = poll_frames(&mut link, START).len();
         let mut radio = RadioEstimator::default();
