@@ -3,7 +3,7 @@
 
 use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
-use meshpay_protocol::{ChannelPhase, ChannelView, InvoiceStatus, ReleaseCause};
+use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, InvoiceStatus, ReleaseCause};
 
 use super::payments::ObservedPayment;
 use super::{DAY, DEPOSIT, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
@@ -154,7 +154,9 @@ impl World {
     /// A node with an old channel list learns of an idle channel only from the ledger. No lock may
     /// wait for that (S9).
     fn complete_channel_lists(&mut self) -> Result<(), Violation> {
-        let mut is_complete = !self.iter_nodes().any(|node| self.get_engine(node).is_restored());
+        let mut engines = self.iter_nodes().map(|node| self.get_engine(node));
+        let mut is_complete = !engines
+            .any(|it| it.is_restored() && it.get_history_state() == HistoryState::Unverified);
         for (ends, channel) in self.iter_honest_ends() {
             require(channel.locks.is_empty(), Violation::Wedged(ends))?;
             is_complete &= self.get_engine(ends[1]).get_channel_state(channel.id).is_some();
