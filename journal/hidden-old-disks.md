@@ -85,7 +85,8 @@ within 354 states:
 | A retry's scan for the others read only durable records, so two secrets in one commit were both paid. | The scan includes the open transactions. |
 | The scan omitted the highest id of the prefix, which the models happen to use. A derived id has that value once in 2^64. | Its bound is inclusive. |
 
-The first is kept as the defect `CloseSeriesWhenPaid`.
+The first is kept as the defect `CloseSeriesWhenPaid`. Then `series-split` found that the accepted parts of a closed series stayed locked until their timeout,
+and for good after a boot. Their secrets now release them.
 
 ## Unmarked repeats when both ends of a channel are wiped
 

@@ -27,7 +27,7 @@ pub(super) fn list_series_models() -> Vec<Model> {
     };
     vec![
         // The backup precedes the first id's failure, so the restored payer derives that id again.
-        Model::new("series-after-restore", 3, 0, &[Network, Reboot, Stall])
+        Model::new("series-after-restore", 3, 1, &[Network, Reboot, Stall])
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
             .with_preparation(|world| {
                 world.back_up(0);

@@ -80,6 +80,8 @@ impl Payee {
             self.settle_parts(scope, key, &open)?;
         } else if record.is_none() && open.len() == hashes.len() {
             self.decide_set(scope, key, &open)?;
+        } else if matches!(record, Some(IncomingRecord::Closed)) {
+            self.release_accepted(scope, key, None);
         }
         self.payments.entry(key).or_default().outcome_requests.extend(requests);
         self.answer_outcome_requests(scope, key)
