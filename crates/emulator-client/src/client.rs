@@ -77,7 +77,6 @@ impl Client {
         self.idle_deadline = now + IDLE_TIMEOUT;
         let Some(segment) = packet.segment else { return self.restart_session() };
         for notice in self.stream.handle_segment(now, segment) {
-            self.stream.request_acknowledgement();
             self.handle_notice(notice);
         }
     }

@@ -7,15 +7,27 @@ use meshpay_base::Instant;
 
 use crate::wire::{Item, Segment};
 
-/// Longer than a full link queue takes to drain, so that a credit can carry the acknowledgement.
-const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long an acknowledgement waits to share a segment with items.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
+const INITIAL_TIMEOUT: Duration = ACKNOWLEDGEMENT_DELAY.saturating_mul(2);
 const MAX_TIMEOUT: Duration = Duration::from_millis(1600);
 /// Small enough for the receiver's default socket buffer.
 const WINDOW_ITEM_COUNT: usize = 64;
+/// Received items are acknowledged without delay once they reach this count, or this size.
+const MAX_UNACKNOWLEDGED_ITEM_COUNT: usize = WINDOW_ITEM_COUNT / 4;
+const MAX_UNACKNOWLEDGED_BYTES: usize = 8 << 10;
 /// A segment holds more than this only if its single item does.
 const SEGMENT_BYTES: usize = 1200;
 /// An upper bound on the encoding of an item without its frame.
 const ITEM_OVERHEAD_BYTES: usize = 16;
+
+/// The received items that no segment has acknowledged yet.
+#[derive(Debug)]
+struct PendingAcknowledgement {
+    due_at: Instant,
+    item_count: usize,
+    byte_count: usize,
+}
 
 /// One end of a session: sends items of type `T` and acknowledges the opposite stream.
 #[derive(Debug)]
@@ -26,7 +38,7 @@ pub struct Stream<T> {
     queued_frame_bytes: usize,
     acknowledged_count: u64,
     received_count: u64,
-    is_acknowledgement_due: bool,
+    pending_acknowledgement: Option<PendingAcknowledgement>,
     timeout: Duration,
     deadline: Option<Instant>,
 }
@@ -39,7 +51,7 @@ impl<T> Default for Stream<T> {
             queued_frame_bytes: 0,
             acknowledged_count: 0,
             received_count: 0,
-            is_acknowledgement_due: false,
+            pending_acknowledgement: None,
             timeout: INITIAL_TIMEOUT,
             deadline: None,
         }
@@ -63,21 +75,29 @@ impl<T: Item> Stream<T> {
         self.queued_frame_bytes
     }
 
-    /// Makes the next [`poll_segment`](Self::poll_segment) return a segment, with items or without.
-    pub fn request_acknowledgement(&mut self) {
-        self.is_acknowledgement_due = true;
-    }
-
     /// Applies the acknowledgement in `segment` and returns its new items, in order. New items are
-    /// acknowledged by the next segment that is sent; a duplicate or a gap forces one.
-    pub fn handle_segment<U>(&mut self, now: Instant, segment: Segment<U>) -> Vec<U> {
+    /// acknowledged by the next segment that is sent, or after a delay; a duplicate or a gap at once.
+    pub fn handle_segment<U: Item>(&mut self, now: Instant, segment: Segment<U>) -> Vec<U> {
         self.handle_acknowledgement(now, segment.received_count);
         let mut items = segment.items;
-        if segment.first_sequence != self.received_count && !items.is_empty() {
-            self.is_acknowledgement_due = true;
-            let duplicate_count = self.received_count.checked_sub(segment.first_sequence);
-            items.drain(..duplicate_count.unwrap_or(u64::MAX).min(items.len() as u64) as usize);
+        if items.is_empty() {
+            return items;
         }
+        let pending = self.pending_acknowledgement.get_or_insert(PendingAcknowledgement {
+            due_at: now + ACKNOWLEDGEMENT_DELAY,
+            item_count: 0,
+            byte_count: 0,
+        });
+        pending.item_count += items.len();
+        pending.byte_count += items.iter().map(U::get_frame_length).sum::<usize>();
+        if segment.first_sequence != self.received_count
+            || pending.item_count >= MAX_UNACKNOWLEDGED_ITEM_COUNT
+            || pending.byte_count >= MAX_UNACKNOWLEDGED_BYTES
+        {
+            pending.due_at = now;
+        }
+        let duplicate_count = self.received_count.checked_sub(segment.first_sequence);
+        items.drain(..duplicate_count.unwrap_or(u64::MAX).min(items.len() as u64) as usize);
         self.received_count += items.len() as u64;
         items
     }
@@ -96,9 +116,9 @@ impl<T: Item> Stream<T> {
         self.deadline = (self.in_flight_count > 0).then(|| now + self.timeout);
     }
 
-    /// Returns when the unacknowledged items are sent again.
+    /// Returns when the unacknowledged items are sent again, or an acknowledgement is due.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadline
+        self.pending_acknowledgement.iter().map(|pending| pending.due_at).chain(self.deadline).min()
     }
 
     /// Schedules a retransmission if the deadline has passed, and returns whether it has.
@@ -127,9 +147,12 @@ impl<T: Item> Stream<T> {
             }
             items.push(item.clone());
         }
-        if !std::mem::take(&mut self.is_acknowledgement_due) && items.is_empty() {
+        if items.is_empty()
+            && self.pending_acknowledgement.as_ref().is_none_or(|it| it.due_at > now)
+        {
             return None;
         }
+        self.pending_acknowledgement = None;
         self.in_flight_count += items.len();
         if self.in_flight_count > 0 {
             self.deadline.get_or_insert(now + self.timeout);

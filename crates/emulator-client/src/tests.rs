@@ -28,7 +28,9 @@ fn connect_client() -> Client {
     client.handle_datagram(Instant(0), &encode_notices(SESSION, vec![link_up])).unwrap();
     let expected = Event::LinkUp { link: LinkId(3), kind: LinkKind::Radio, mtu_bytes: 512 };
     assert_eq!(client.poll_event(), Some(expected));
-    poll_request(&mut client, Instant(0)).unwrap();
+    assert_eq!(poll_request(&mut client, Instant(0)), None);
+    let deadline = client.get_next_deadline();
+    assert_eq!(poll_request(&mut client, deadline).unwrap().segment.unwrap().received_count, 1);
     client
 }
 
@@ -81,6 +83,19 @@ fn timeout_repeats_one_segment_until_it_is_acknowledged() {
 }
 
 #[test]
+fn acknowledgement_is_not_delayed_after_many_items_or_bytes() {
+    for (frame_length, expected_count) in [(1, 16), (2048, 4)] {
+        let mut stream = Stream::<Request>::default();
+        let acknowledgement = (0..100).find_map(|first_sequence| {
+            let items = vec![Notice::Frame { link: 3, bytes: vec![0; frame_length] }];
+            stream.handle_segment(Instant(0), Segment { received_count: 0, first_sequence, items });
+            stream.poll_segment(Instant(0))
+        });
+        assert_eq!(acknowledgement.unwrap().received_count, expected_count);
+    }
+}
+
+#[test]
 fn other_version_is_refused() {
     let mut datagram = encode_notices(SESSION, Vec::new());
     datagram[0] = 1;
@@ -117,12 +132,12 @@ proptest! {
             for segment in segments {
                 received.extend(receiver.handle_segment(now, segment));
             }
-            receiver.request_acknowledgement();
-            let acknowledgement = receiver.poll_segment(now).unwrap();
-            if copy_counts.next() != Some(0) {
+            now = now + Duration::from_secs(2);
+            if let Some(acknowledgement) = receiver.poll_segment(now)
+                && copy_counts.next() != Some(0)
+            {
                 sender.handle_segment(now, acknowledgement);
             }
-            now = now + Duration::from_secs(2);
             sender.handle_timeout(now);
         }
         prop_assert_eq!(received, items);

@@ -116,7 +116,12 @@ pub enum Request {
     /// Opens a session, and later checks that the emulator still knows it.
     Hello,
     /// Transmits a frame, of which `payment_byte_count` bytes are payment traffic.
-    Frame { link: u32, payment_byte_count: u32, bytes: Vec<u8> },
+    Frame {
+        link: u32,
+        payment_byte_count: u32,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
 }
 
 /// An item from the emulator to a node.
@@ -127,7 +132,11 @@ pub enum Notice {
     /// A link has ended.
     LinkDown { link: u32 },
     /// A frame has arrived.
-    Frame { link: u32, bytes: Vec<u8> },
+    Frame {
+        link: u32,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
     /// `frame_count` frames have left the link's queue.
     Drained { link: u32, frame_count: u32 },
 }

@@ -189,16 +189,10 @@ impl<'a> Hub<'a> {
         }
         let Some(session) = &mut self.nodes[node as usize].session else { return };
         for request in session.stream.handle_segment(now, segment) {
-            // The credit of an accepted frame carries its acknowledgement.
-            let is_credit_expected = match request {
-                Request::Hello => false,
-                Request::Frame { link, payment_byte_count, bytes } => self
-                    .model
-                    .send_frame(time_us, node, LinkId(link), bytes, payment_byte_count as usize)
-                    .is_ok(),
-            };
-            if !is_credit_expected {
-                session.stream.request_acknowledgement();
+            if let Request::Frame { link, payment_byte_count, bytes } = request {
+                // The model counts a refused frame, and the sender is not told.
+                let payment_bytes = payment_byte_count as usize;
+                let _ = self.model.send_frame(time_us, node, LinkId(link), bytes, payment_bytes);
             }
         }
         self.dirty_nodes.push(node);
