@@ -1,6 +1,5 @@
 //! Runs a node with its HTTP API until a signal stops it.
 
-use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 
@@ -28,12 +27,12 @@ impl Signals {
     }
 
     /// Stops the node on SIGINT or SIGTERM, and reloads its settings on SIGHUP.
-    async fn forward_to_node(mut self, home: &Home, wallet: &Wallet) -> Infallible {
+    async fn forward_to_node(mut self, home: Home, wallet: Wallet) {
         loop {
             tokio::select! {
                 _ = self.interrupt.recv() => wallet.stop_node(),
                 _ = self.terminate.recv() => wallet.stop_node(),
-                _ = self.hangup.recv() => reload_settings(home, wallet),
+                _ = self.hangup.recv() => reload_settings(&home, &wallet),
             }
         }
     }
@@ -88,10 +87,10 @@ async fn serve_node(
         tracing::info!(%node, api = %address, "node started");
         Ok(())
     };
-    let result = tokio::select! {
-        result = runtime.run(links, open_store, announce) => result,
-        never = signals.forward_to_node(home, &wallet) => match never {},
-    };
+    // A task of its own is not polled at each of the node's wake-ups.
+    let signal_task = tokio::spawn(signals.forward_to_node(home.clone(), wallet));
+    let result = runtime.run(links, open_store, announce).await;
+    signal_task.abort();
     let removal = home.remove_api_address();
     server.abort();
     // The port is free only once the task has ended.
