@@ -13,6 +13,7 @@ pub struct Instant(pub u64);
 impl Add<Duration> for Instant {
     type Output = Instant;
 
+    #[inline]
     fn add(self, duration: Duration) -> Instant {
         Instant(self.0.saturating_add(u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)))
     }
@@ -22,6 +23,7 @@ impl Sub for Instant {
     type Output = Duration;
 
     /// The time from `earlier` to `self`, or zero if `earlier` is later.
+    #[inline]
     fn sub(self, earlier: Instant) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

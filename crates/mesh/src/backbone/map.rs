@@ -401,14 +401,9 @@ impl KioskMap {
     /// The cost at which the vicinity record of the kiosk at `index`, or else its record, lists the
     /// one at `target`.
     fn find_edge_cost(&self, index: u16, target: u16) -> Option<u8> {
-        let kiosk = self.get_entry(target).kiosk;
-        [self.get_current_edges(index), &self.get_entry(index).edges].into_iter().find_map(
-            |edges| {
-                let position =
-                    edges.0.binary_search_by_key(&kiosk, |edge| self.get_entry(edge.0).kiosk);
-                Some(edges.0[position.ok()?].1)
-            },
-        )
+        let mut edges =
+            self.get_current_edges(index).iter().chain(self.get_entry(index).edges.iter());
+        edges.find(|edge| edge.0 == target).map(|edge| edge.1)
     }
 
     fn get_current_edges(&self, index: u16) -> &EdgeList {

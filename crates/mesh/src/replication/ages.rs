@@ -65,6 +65,11 @@ impl AgeTable {
         *ages_s.select_nth_unstable(rank).1
     }
 
+    /// Whether the age of any kiosk is below `limit_s`.
+    pub fn has_kiosk_age_below(&self, now: Seconds, limit_s: Seconds) -> bool {
+        self.entries.iter().any(|entry| entry.landmark.is_kiosk() && entry.get_age_s(now) < limit_s)
+    }
+
     /// Records that `landmark` is here now, with an age of `age_s`.
     pub fn observe(&mut self, now: Seconds, landmark: LandmarkId, age_s: Seconds) {
         let entry = self.get_or_insert(now, landmark);

@@ -289,8 +289,7 @@ impl Replicator {
                 .into_iter()
                 .collect(),
             Selection::Destination(address) => {
-                let replicas =
-                    self.store.iter_mut().filter(|replica| replica.destination == address);
+                let replicas = self.store.iter_destination_mut(address);
                 replicas.filter_map(|replica| take(replica, true)).collect()
             }
             Selection::All => {

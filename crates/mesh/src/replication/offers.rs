@@ -118,7 +118,7 @@ impl Replicator {
             slack_s: if is_congested { 0 } else { slack_s },
             is_covered: self.is_covered(now),
             is_hedging: self.is_hedging_useful(now) && !is_congested,
-            has_kiosk_age: self.ages.find_kiosk_age_s(now_s, 1) < MAX_KIOSK_AGE_S,
+            has_kiosk_age: self.ages.has_kiosk_age_below(now_s, MAX_KIOSK_AGE_S),
         }
     }
 }

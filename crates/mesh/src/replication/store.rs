@@ -84,6 +84,18 @@ impl Store {
         self.replicas.iter_mut()
     }
 
+    /// The replicas for `destination`. It reads few others.
+    pub fn iter_destination_mut(
+        &mut self,
+        destination: Address,
+    ) -> impl Iterator<Item = &mut Replica> {
+        let matches =
+            self.triggers.iter().zip(&mut self.replicas).filter(move |(trigger, replica)| {
+                trigger.destination_byte == destination.0[0] && replica.destination == destination
+            });
+        matches.map(|(_, replica)| replica)
+    }
+
     /// The replica with `Record::Held(index)`.
     pub fn get_held_mut(&mut self, index: u32) -> &mut Replica {
         &mut self.replicas[index as usize]

@@ -4,6 +4,7 @@ use bytes::{Buf, BufMut};
 
 use super::{WireError, encode_flag};
 use crate::Priority;
+use crate::handshake::FRAME_TAG_BYTES;
 
 /// The version of the mesh's wire format. Nodes of different versions exchange nothing.
 pub const FRAME_VERSION: u8 = 3;
@@ -50,7 +51,7 @@ impl FrameHeader {
     /// The frame that consists of this header and `records`.
     pub fn encode(&self, records: &[u8]) -> Vec<u8> {
         let Acknowledgement { next_sequence, selective_bits, is_rtt_sample } = self.acknowledgement;
-        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + records.len());
+        let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + records.len() + FRAME_TAG_BYTES);
         bytes.push(
             FRAME_VERSION << VERSION_SHIFT
                 | encode_flag(self.sequence.is_some(), HAS_SEQUENCE)
