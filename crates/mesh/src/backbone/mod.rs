@@ -64,6 +64,7 @@ pub(crate) struct Backbone {
     urgent_bucket: TokenBucket,
     vicinity_sequence: u32,
     vicinity_bucket: TokenBucket,
+    recomputation_bucket: TokenBucket,
     flush_at: Option<Instant>,
     recomputation_at: Option<Instant>,
 }
@@ -90,6 +91,7 @@ impl Backbone {
             urgent_bucket: TokenBucket::default(),
             vicinity_sequence: 0,
             vicinity_bucket: TokenBucket::default(),
+            recomputation_bucket: TokenBucket::default(),
             flush_at: None,
             recomputation_at: None,
         };

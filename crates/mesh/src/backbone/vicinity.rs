@@ -3,12 +3,13 @@
 //! A bridge of phones often ends before a town-wide record could spread. Distant kiosks need only
 //! the direction, so the exact state is sent to those that have to choose the crossing.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Rate};
 
 use super::adjacency::{Adjacency, LINK_COST};
-use super::{Backbone, Outgoing};
+use super::{Backbone, Outgoing, URGENT_RECOMPUTATION_DELAY_PER_KIOSK};
 use crate::Priority;
 use crate::id::KioskId;
 use crate::wire::control::{Control, VicinityRecord};
@@ -19,7 +20,10 @@ const VICINITY_HOP_COUNT: u8 = 5;
 const VICINITY_RECORD_LIFETIME: Duration = Duration::from_secs(60);
 const VICINITY_RECORD_RATE: Rate =
     Rate { token_interval: Duration::from_secs(2), burst_token_count: 5 };
-/// An outage is not reported if the detour around it costs at most this much.
+/// After this many recomputations in a row, vicinity records share one per
+/// [`URGENT_RECOMPUTATION_DELAY_PER_KIOSK`]. Each also retries every waiting packet and replica.
+const RECOMPUTATION_BURST_COUNT: u32 = 8;
+/// An outage or a new link is not reported if the detour around it costs at most this much.
 const MAX_UNREPORTED_DETOUR_COST: u16 = 4 * LINK_COST as u16;
 
 impl Backbone {
@@ -38,7 +42,16 @@ impl Backbone {
             return false;
         }
         self.tree_stale_since.get_or_insert(now);
-        self.schedule_recomputation(now);
+        let rate = Rate {
+            token_interval: URGENT_RECOMPUTATION_DELAY_PER_KIOSK
+                * self.map.get_entry_count() as u32,
+            burst_token_count: RECOMPUTATION_BURST_COUNT,
+        };
+        let due_at = now.max(self.recomputation_bucket.get_ready_time(rate));
+        if self.recomputation_at.is_none_or(|at| at > due_at) {
+            self.recomputation_at = Some(due_at);
+            self.recomputation_bucket.consume(now, rate, 1);
+        }
         if let Some(hop_limit) = record.hop_limit.min(VICINITY_HOP_COUNT).checked_sub(1) {
             // The originator and the sender have sent the record to their own neighbors.
             let sender_edges = self.map.get_origin(sender).map_or(&[][..], |it| &it.record.edges);
@@ -51,8 +64,8 @@ impl Backbone {
         true
     }
 
-    /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge
-    /// with no short detour.
+    /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge,
+    /// that has no short detour.
     pub(super) fn originate_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
         let advertised: Vec<KioskId> = self.map.iter_own_vicinity_edges().collect();
         let has_short_detour = |adjacency: &Adjacency| {
@@ -64,7 +77,7 @@ impl Backbone {
         let edges = self.adjacencies.select_edges(|adjacency| {
             advertised.contains(&adjacency.kiosk) && has_short_detour(adjacency)
         });
-        if edges.iter().map(|edge| edge.0).eq(advertised) || !self.is_settled(now) {
+        if !self.is_settled(now) || !self.is_significant_change(&advertised, &edges) {
             return;
         }
         if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {
@@ -84,6 +97,22 @@ impl Backbone {
         .sign(&self.config.identity);
         self.store_vicinity_record(now, &record);
         self.send_vicinity_record(&record, |_| false, output);
+    }
+
+    /// Whether `edges` lacks one of the sorted `advertised`, or adds a bridge, or a link that has no short
+    /// detour.
+    fn is_significant_change(&self, advertised: &[KioskId], edges: &[(KioskId, u8)]) -> bool {
+        let (kept, added): (Vec<_>, Vec<_>) =
+            edges.iter().copied().partition(|edge| advertised.binary_search(&edge.0).is_ok());
+        if kept.len() < advertised.len() || added.iter().any(|edge| edge.1 != LINK_COST) {
+            return true;
+        }
+        let tree = LazyCell::new(|| self.map.compute_tree(kept.into_iter()));
+        added.iter().any(|edge| {
+            self.map
+                .get_distance(&tree, edge.0)
+                .is_none_or(|cost| cost > MAX_UNREPORTED_DETOUR_COST)
+        })
     }
 
     fn store_vicinity_record(&mut self, now: Instant, record: &VicinityRecord) -> bool {

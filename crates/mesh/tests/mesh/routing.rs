@@ -31,6 +31,17 @@ fn a_packet_backtracks_around_a_link_whose_end_nobody_was_told_of() {
 }
 
 #[test]
+fn a_new_link_is_flooded_at_once_only_if_it_has_no_short_detour() {
+    for (far_end, expected_hop_count) in [(4, 9), (6, 5)] {
+        let mut network = build_ring(19);
+        network.connect(0, far_end);
+        network.run_for_ms(1000);
+        assert!(network.is_delivered(15, 6, 500));
+        assert_eq!(network.meshes[6].get_statistics().delivered_hop_count, expected_hop_count);
+    }
+}
+
+#[test]
 fn a_lasting_outage_reaches_the_map() {
     let mut network = build_ring(12);
     network.disconnect(3);
