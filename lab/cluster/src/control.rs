@@ -77,7 +77,7 @@ pub(crate) enum Request {
     CrashNode { node: NodeId, downtime_ms: u64 },
     /// [`Progress`].
     GetProgress,
-    /// `bool`: whether threads queue up for the processors or the disk of the worker's machine.
+    /// `bool`: whether threads queue up for the processors or the disk, or datagrams for the emulator.
     IsSaturated,
     /// `Vec<u32>`: the payments that have an open lock at their payer, whatever their status.
     ListLockedPayments,

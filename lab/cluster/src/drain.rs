@@ -10,7 +10,7 @@ use meshpay_history::{Entry, Record, Time};
 use meshpay_protocol::NodeKey;
 use meshpay_runner::DRAIN_QUIET_US;
 use meshpay_runtime::model::Channel;
-use meshpay_scenario::{NodeId, SECOND_US};
+use meshpay_scenario::{NodeId, NodeKind, SECOND_US};
 use tokio::time::sleep;
 
 use crate::Cluster;
@@ -82,7 +82,10 @@ impl Cluster {
         let lists: Vec<Vec<u32>> = self.workers.call_all(&Request::ListLockedPayments).await?;
         open_payments.extend(lists.into_iter().flatten());
         open_payments.retain(|index| (*index as usize) < self.scenario.payments.len());
-        let pairs = self.drain_pairs.add_first_pairs(&self.scenario, open_payments);
+        let mut pairs = self.drain_pairs.add_first_pairs(&self.scenario, open_payments);
+        // Replicas spread over every new link until the kiosks reach each other.
+        let is_phone = |node: NodeId| self.scenario.nodes[node as usize].kind == NodeKind::Phone;
+        pairs.sort_by_key(|pair| u8::from(is_phone(pair.0)) + u8::from(is_phone(pair.1)));
         self.add_contacts(&pairs).await
     }
 

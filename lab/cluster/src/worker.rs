@@ -41,7 +41,7 @@ use crate::clock::Clock;
 use crate::control::{self, Assignment, Request, encode_response};
 
 /// One gateway thread serves at most this many nodes.
-const NODES_PER_GATEWAY: usize = 800;
+const NODES_PER_GATEWAY: usize = 400;
 /// How many nodes start at one time.
 const START_CONCURRENCY: usize = 16;
 
@@ -271,7 +271,10 @@ impl Worker {
                 encode_response(run?.request_crash(node, Duration::from_millis(downtime_ms)))
             }
             Request::GetProgress => encode_response(Ok(run?.get_progress())),
-            Request::IsSaturated => encode_response(Ok(crate::child::is_machine_saturated())),
+            Request::IsSaturated => {
+                let is_lagging = site?.gateways.iter().any(Gateway::is_lagging);
+                encode_response(Ok(is_lagging || crate::child::is_machine_saturated()))
+            }
             Request::ListLockedPayments => {
                 let run = run?.clone();
                 encode_response(

@@ -22,10 +22,20 @@ const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(100);
 /// Each node datagram costs one system call, and each batch from the emulator up to hundreds.
 const MAX_NODE_DATAGRAMS_PER_TURN: usize = 256;
 
+/// Beyond this round trip, the nodes' links take the lag for congestion or loss.
+const MAX_ROUND_TRIP_US: u64 = 20_000;
+
+/// What a [`Gateway`] shares with its thread.
+#[derive(Default)]
+struct Flags {
+    is_stopped: AtomicBool,
+    is_lagging: AtomicBool,
+}
+
 /// A running gateway. Dropping it ends the thread.
 pub struct Gateway {
     address: SocketAddr,
-    is_stopped: Arc<AtomicBool>,
+    flags: Arc<Flags>,
 }
 
 impl Gateway {
@@ -38,28 +48,33 @@ impl Gateway {
         })?;
         emulator_socket.connect(emulator_address)?;
         let address = node_socket.local_addr()?;
-        let is_stopped = Arc::new(AtomicBool::new(false));
+        let flags = Arc::<Flags>::default();
         let forwarder = Forwarder {
             node_socket,
             emulator_socket,
             routes: FxHashMap::from_iter([(PROBE_NODE, address)]),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
             batch: Batch::default(),
-            is_stopped: is_stopped.clone(),
+            flags: flags.clone(),
         };
         std::thread::Builder::new().name("gateway".into()).spawn(|| forwarder.run_loop())?;
-        Ok(Self { address, is_stopped })
+        Ok(Self { address, flags })
     }
 
     /// Returns the address that nodes use in place of the emulator's.
     pub fn get_address(&self) -> SocketAddr {
         self.address
     }
+
+    /// Returns whether datagrams queue up in this gateway, in the emulator or between them.
+    pub fn is_lagging(&self) -> bool {
+        self.flags.is_lagging.load(Ordering::Relaxed)
+    }
 }
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.is_stopped.store(true, Ordering::Relaxed);
+        self.flags.is_stopped.store(true, Ordering::Relaxed);
     }
 }
 
@@ -70,7 +85,7 @@ struct Forwarder {
     routes: FxHashMap<u32, SocketAddr>,
     buffer: Vec<u8>,
     batch: Batch,
-    is_stopped: Arc<AtomicBool>,
+    flags: Arc<Flags>,
 }
 
 impl Forwarder {
@@ -79,12 +94,12 @@ impl Forwarder {
         let origin = std::time::Instant::now();
         let get_now = || Instant(0) + origin.elapsed();
         let mut announce_at = get_now();
-        while !self.is_stopped.load(Ordering::Relaxed) {
+        while !self.flags.is_stopped.load(Ordering::Relaxed) {
             if self.forward_to_nodes() {
                 announce_at = get_now() + ANNOUNCE_INTERVAL;
             } else if announce_at <= get_now() {
                 announce_at = get_now() + ANNOUNCE_INTERVAL;
-                let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
+                let announcement = wire::encode_envelope(PROBE_NODE, &Probe::default());
                 let _ = self.emulator_socket.send(&announcement);
             }
             if self.forward_to_emulator(get_now()) {
@@ -106,6 +121,11 @@ impl Forwarder {
     fn forward_to_nodes(&mut self) -> bool {
         let Ok(length) = self.emulator_socket.recv(&mut self.buffer) else { return false };
         for envelope in wire::split_envelopes(&self.buffer[..length]).flatten() {
+            if envelope.node == PROBE_NODE
+                && let Ok(Probe { round_trip_us, .. }) = envelope.decode_body()
+            {
+                self.flags.is_lagging.store(round_trip_us > MAX_ROUND_TRIP_US, Ordering::Relaxed);
+            }
             if let Some(address) = self.routes.get(&envelope.node) {
                 let _ = self.node_socket.send_to(envelope.bytes, address);
             }

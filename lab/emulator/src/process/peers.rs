@@ -20,16 +20,19 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_GATEWAY_COUNT: usize = 4096;
 
 /// Travels from the emulator through a gateway and back.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Probe {
     /// The emulator's clock. Absent when a gateway announces itself.
     pub sent_us: Option<u64>,
+    /// The round trip of the last probe that returned from this gateway.
+    pub round_trip_us: u64,
 }
 
 struct GatewayState {
     batch: Batch,
     last_heard: Instant,
     is_cut_off: bool,
+    round_trip_us: u64,
     /// The due time and the lateness of each frame that was sent since the last probe returned.
     lateness_us: Vec<(u64, u64)>,
 }
@@ -54,12 +57,14 @@ impl Peers {
             batch: Batch::default(),
             last_heard: now,
             is_cut_off: false,
+            round_trip_us: 0,
             lateness_us: Vec::new(),
         });
         gateway.last_heard = now;
         if let Some(sent_us) = probe.sent_us {
+            gateway.round_trip_us = now.0.saturating_sub(sent_us);
             for (time_us, lateness_us) in gateway.lateness_us.drain(..) {
-                self.lag.record_lag(time_us, lateness_us, now.0.saturating_sub(sent_us));
+                self.lag.record_lag(time_us, lateness_us, gateway.round_trip_us);
             }
         }
         std::mem::take(&mut gateway.is_cut_off)
@@ -118,8 +123,8 @@ impl Peers {
         for (address, gateway) in &mut self.gateways {
             let send = |datagram: &[u8]| send(*address, datagram);
             if is_probe_due {
-                let probe = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: Some(now.0) });
-                gateway.batch.append_envelopes(&probe, send);
+                let probe = Probe { sent_us: Some(now.0), round_trip_us: gateway.round_trip_us };
+                gateway.batch.append_envelopes(&wire::encode_envelope(PROBE_NODE, &probe), send);
             }
             gateway.batch.flush_datagram(now, send);
         }

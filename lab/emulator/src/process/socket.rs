@@ -16,7 +16,7 @@ const THREAD_NICENESS: i32 = -20;
 const BATCH_BYTES: usize = 16 << 10;
 /// The least time between two partial batches. Without it batches stay small, and each one costs a
 /// wake-up of its receiver (`journal/emulator-process.md`).
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Lets the calling thread preempt the nodes, of which thousands may be runnable at once. Without
 /// the privilege for that, the lag is higher while the processors are saturated.

@@ -1,5 +1,5 @@
 use std::cell::RefCell;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
@@ -8,9 +8,9 @@ use meshpay_scenario::{
     Channel, Contact, Contacts, Fault, FaultKind, Node, NodeKind, SECOND_US, Scenario, Settings,
 };
 
-use super::Outage;
 use super::hub::Hub;
 use super::peers::{PROBE_NODE, Probe};
+use super::{Gateway, Outage};
 
 /// Two nodes that are in range for the whole minute, on a lossless radio.
 fn build_scenario() -> Scenario {
@@ -41,7 +41,7 @@ impl<'a> Network<'a> {
         let now = Instant(0);
         let mut hub = Hub::new(scenario, 1);
         for index in 0..2 {
-            let announcement = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: None });
+            let announcement = wire::encode_envelope(PROBE_NODE, &Probe::default());
             hub.handle_datagram(now, get_address(index), &announcement);
         }
         let clients = [0, 1].map(|node| Client::new(node, 10, now));
@@ -113,6 +113,22 @@ fn frame_is_delivered_once_and_returns_its_credit() {
     let performance = network.hub.into_summary(network.now).performance;
     assert_eq!((performance.frame_count, performance.retransmission_count), (1, 0));
     assert!((1..=1000).contains(&performance.lag_max_us), "the clock advances in steps of 1 ms");
+}
+
+#[test]
+fn gateway_is_lagging_while_its_probes_report_a_long_round_trip() {
+    let emulator = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let gateway = Gateway::start(emulator.local_addr().unwrap()).unwrap();
+    let mut buffer = [0; 256];
+    let (_, address) = emulator.recv_from(&mut buffer).unwrap();
+    for (round_trip_us, is_lagging) in [(100_000, true), (3000, false)] {
+        let probe = wire::encode_envelope(PROBE_NODE, &Probe { sent_us: Some(1), round_trip_us });
+        emulator.send_to(&probe, address).unwrap();
+        while !buffer.starts_with(&probe) {
+            emulator.recv(&mut buffer).unwrap();
+        }
+        assert_eq!(gateway.is_lagging(), is_lagging);
+    }
 }
 
 #[test]
