@@ -1,6 +1,7 @@
 //! Gives each payer's past purchases to its wallet before the storm.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshpay_history::Time;
 use meshpay_runner::list_past_purchases;
@@ -10,7 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Run;
-use super::payer::RETRY_INTERVAL;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Run {
     pub(super) fn spawn_preparations(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
@@ -31,13 +33,15 @@ impl Run {
     async fn prepare_wallet(self: Arc<Self>, payer: NodeId, request: PrepareRequest) {
         let client = &self.nodes[&payer].client;
         self.clock.sleep_until(Time(0).subtract_us(self.scenario.settings.pre_storm_us)).await;
+        // A search that precedes the first routing tables fails, and is repeated seconds later.
+        sleep(POLL_INTERVAL).await;
         while self.clock.get_time() < Time(0) {
             if client.get_info().await.is_ok_and(|info| info.statistics.link_count > 0)
                 && client.prepare_for_outage(&request).await.is_ok()
             {
                 return;
             }
-            sleep(10 * RETRY_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }
