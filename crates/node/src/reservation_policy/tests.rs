@@ -360,7 +360,7 @@ fn budget_counts_the_users_reservations_and_strangers_get_half_of_it() {
     }
     let remainders = wallet.list_remainders();
     assert_eq!(remainders[0], (1, 999));
-    assert!(remainders.iter().any(|(index, _)| *index >= 20), "{remainders:?}");
+    assert!(remainders[1..].iter().all(|(index, _)| *index >= 20), "{remainders:?}");
 }
 
 #[test]
