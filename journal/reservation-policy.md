@@ -153,3 +153,16 @@ Those rules cost `patchy` its vouchers, although its channels are mostly idle. W
 | the same, with a wait of at most 30 s | 21.8%, 80.4% | 68.5%, 59.4% |
 | never | 24.7%, 80.0% | not run |
 | **while the channel has an open payment (kept)** | 25.0%, 80.0% | 67.9%, 59.4% |
+
+## A paid payee displaces no stranger
+
+With a full budget, release 0.2 closed a reservation at a vendor that it had never paid, to make room for one that it had. That was dropped without a
+measurement, and its test weakened. The commit "Let a paid payee displace a reservation that only an advert opened" restores it. Counter payments on time in
+another generator's towns, in percent, by seed from 1; the measured build also displaced the reservations of a preparation:
+
+| | `scattered-days` | `prepared` |
+| --- | --- | --- |
+| **no displacement (kept)** | 51.90, 51.50, 51.98, 51.75 | 68.55, 68.05 |
+| displacement | 51.53, 51.24, 51.80, 51.40 | 68.41, 67.98 |
+
+It lost in all six pairs, and started 1.4 to 2.5% more reservations on `scattered-days`. The test now states exactly which reservations remain.

@@ -352,27 +352,16 @@ impl ReservationPolicy {
         if expected >= min_needed { ids } else { Vec::new() }
     }
 
-    /// Opens a reservation at `payee`, unless those there hold enough. If the budget has no room for a
-    /// payee that was paid, it closes one that only an advert opened, whose money returns for the next purchase.
+    /// Opens a reservation at `payee`, unless those there hold enough or the budget has no room.
     fn refill(&mut self, funds: &Funds, payee: Contact, advertised: Option<Amount>) -> Vec<Action> {
-        let (address, history) = (payee.key.to_address(), &self.record.history);
-        let target = history.compute_target(address, advertised);
-        let mut budget = self.compute_budget(funds);
-        if let Some(capacity) = self.allocate(funds, &mut budget, payee.key, target) {
+        let address = payee.key.to_address();
+        let target = self.record.history.compute_target(address, advertised);
+        let capacity = self.allocate(funds, &mut self.compute_budget(funds), payee.key, target);
+        Vec::from_iter(capacity.map(|capacity| {
             self.record.history.record_attempt(funds.time, address);
             self.record.save_contact(&payee);
-            return vec![Action::Open { payee, capacity, origin: Origin::Learned }];
-        }
-        budget.room = budget.total;
-        let lacks_room = history.has_paid(address)
-            && funds.reservations.iter().all(|view| view.phase != ReservationPhase::Closing)
-            && self.allocate(funds, &mut budget, payee.key, target).is_some();
-        let is_speculative = |view: &&ReservationView| {
-            Origin::from_id(view.id) == Some(Origin::Learned)
-                && !history.has_paid(view.peer.to_address())
-        };
-        let displaced = funds.iter_automatic().find(is_speculative).filter(|_| lacks_room);
-        Vec::from_iter(displaced.map(|view| Action::Close(view.id)))
+            Action::Open { payee, capacity, origin: Origin::Learned }
+        }))
     }
 
     /// Takes from `budget` the capacity of one more reservation at `payee`, if that needs one. A

@@ -354,13 +354,17 @@ fn budget_counts_the_users_reservations_and_strangers_get_half_of_it() {
     let sum_strangers =
         |wallet: &Wallet| wallet.list_remainders()[1..].iter().map(|it| it.1).sum::<u64>();
     assert!((2000..=2500).contains(&sum_strangers(&wallet)), "{:?}", wallet.list_remainders());
+    let earlier_remainders = wallet.list_remainders();
     for index in 20..60 {
         wallet.buy(index, PRICE, Route::Slow);
         assert!(wallet.balance >= Amount(5000));
     }
     let remainders = wallet.list_remainders();
     assert_eq!(remainders[0], (1, 999));
-    assert!(remainders[1..].iter().all(|(index, _)| *index >= 20), "{remainders:?}");
+    let (kept, added) = remainders.split_at(earlier_remainders.len());
+    assert_eq!(kept, earlier_remainders);
+    assert_eq!(Vec::from_iter(added.iter().map(|(index, _)| *index)), [20, 21, 22, 23]);
+    assert_eq!(remainders.iter().map(|(_, cents)| cents).sum::<u64>(), 4999);
 }
 
 #[test]
