@@ -64,4 +64,4 @@ And on the small `scattered`, where larger messages use up the carriers' budgets
 | median of all payments | 1,988, 2,595 s | 2,060, 2,625 s |
 | payment bytes per channel hop | 1,535, 1,787 | 1,924, 2,249 |
 
-Release 0.2.0 fails the [privacy test](../docs/threat-model.md#the-test) with 13 kinds of leak.
+Release 0.2.0 fails the [privacy test](../docs/threat-model.md#who-learns-what) with 13 kinds of leak.
