@@ -1,6 +1,8 @@
 //! One link: reliable, ordered, prioritized messages over lossy frames.
 
+mod cut_through;
 pub(crate) mod estimator;
+mod frame_limits;
 mod pacer;
 mod queue;
 mod receiver;
@@ -16,15 +18,16 @@ use std::time::Duration;
 use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
 
 use self::estimator::{RadioEstimator, RttEstimator};
+use self::frame_limits::FrameLimits;
 use self::pacer::{Pacer, Tier};
 pub(crate) use self::queue::Flow;
 pub use self::receiver::Received;
 use self::receiver::Receiver;
-use self::scheduler::Scheduler;
+use self::scheduler::{FrameBody, Scheduler};
 use self::sender::{Sender, WINDOW_FRAME_COUNT};
 pub(crate) use self::table::{LinkChange, LinkTable, Neighbor};
 use crate::wire::WireError;
-use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES};
+use crate::wire::frame::{FrameHeader, MAX_HEADER_BYTES, RECORD_HEADER_BYTES};
 use crate::wire::packet::Packet;
 use crate::{CONGESTED_QUEUE_DELAY, Frame, Priority};
 
@@ -37,10 +40,6 @@ const MAX_FRAME_AIRTIME: Duration = Duration::from_millis(200);
 /// A session restarts after every acknowledgement has been outside the window for this long. A
 /// delayed frame must not restart it, because the frames in flight would then restart the next one.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// An urgent frame cannot preempt a bulk one, so those are short on a slow link: about 15 ms, unless
-/// headers would then take much of it.
-const BULK_FRAMES_PER_S: usize = 66;
-const MIN_BULK_FRAME_BYTES: usize = 170;
 /// Bulk frames leave this much of the window to payments.
 const RESERVED_WINDOW_FRAME_COUNT: usize = 3;
 
@@ -127,14 +126,17 @@ impl Link {
         self.pacer.path_delay = self.sender.path.get_delay().saturating_sub(link_delay);
         if let Some(sequence) = header.sequence {
             self.sender.busy_at = now;
-            self.receiver.handle_frame(now, sequence, header.is_retransmission, records, output);
+            if !header.defers_ack {
+                self.receiver.request_ack(header.is_retransmission, records);
+            }
+            self.receiver.handle_frame(now, sequence, records, output);
         }
         // The two hellos acknowledge each other: an end that lacks one repeats its own. That halves the
         // frames of a contact that carries nothing else, as most do.
         if is_first_frame && !header.is_retransmission && self.sender.suspend_hello() {
             self.receiver.pending_ack.take_if(|pending| !pending.has_packets);
         } else if header.session.is_some() && header.is_retransmission {
-            self.sender.resume_hello();
+            self.sender.resume_oldest();
         }
         Ok(())
     }
@@ -149,6 +151,20 @@ impl Link {
         packet.earlier_bulk_frame_count =
             self.scheduler.bulk_frame_count.wrapping_sub(self.pacer.has_queued_bulk().into());
         self.scheduler.push_packet(now, flow, packet, radio.get_bytes_per_s());
+    }
+
+    /// Sends the new bytes of the incomplete `packet`, unless a payment waits for this link.
+    fn push_prefix(&mut self, now: Instant, packet: &Packet) {
+        let prefix = packet.encode_prefix();
+        let capacity = self.mtu_bytes - MAX_HEADER_BYTES - RECORD_HEADER_BYTES;
+        if self.may_send_new()
+            && !self.scheduler.has_urgent_backlog()
+            && let Some(record) = self.scheduler.sent_prefix.extend_prefix(now, &prefix, capacity)
+        {
+            let mut body = FrameBody { is_interactive: true, ..FrameBody::default() };
+            record.encode(&mut body.records);
+            self.sender.push(FrameBody { payment_byte_count: body.records.len(), ..body });
+        }
     }
 
     fn handle_drained(&mut self, now: Instant, frame_count: usize, radio: &mut RadioEstimator) {
@@ -215,32 +231,30 @@ impl Link {
             Some(sent) => sent,
             None if is_duplicate_due => self.sender.start_duplicate()?,
             None => {
-                let capacity = self.mtu_bytes - MAX_HEADER_BYTES;
-                let bulk_capacity = (radio.get_bytes_per_s() / BULK_FRAMES_PER_S)
-                    .max(MIN_BULK_FRAME_BYTES)
-                    .min(capacity);
                 let has_spare_time = self.pacer.find_spare_time(now).is_none();
                 if !may_send_new {
                     return None;
                 }
                 self.sender.push(self.scheduler.build_frame(
                     now,
-                    [capacity, bulk_capacity],
+                    FrameLimits::new(self.mtu_bytes, radio),
                     may_send_bulk,
                     has_spare_time,
                 )?);
                 self.sender.start_transmission(true)?
             }
         };
+        let is_repeat = sent.transmission_count > 1 || sent.is_duplicated;
         let header = FrameHeader {
             acknowledgement: self.receiver.take_acknowledgement(),
             sequence: Some(sent.sequence),
             session: (!is_established && sent.sequence == 0).then_some(self.session),
-            is_retransmission: sent.transmission_count > 1 || sent.is_duplicated,
+            is_retransmission: is_repeat && !sent.defers_ack,
+            defers_ack: sent.defers_ack,
         };
         let body = &sent.body;
         let bytes = header.encode(&body.records);
-        if !header.is_retransmission {
+        if !is_repeat {
             let resolutions =
                 body.packets.iter().filter(|packet| packet.priority == Priority::Resolve);
             let wait_counts = resolutions.map(|packet| {
@@ -275,12 +289,14 @@ impl Link {
         self.may_send_new()
             && (has_window || self.scheduler.is_bulk_share_due())
             && !self.pacer.has_queued_bulk()
+            && self.scheduler.sent_prefix.find_deadline(now).is_none()
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none()
     }
 
     fn get_next_deadline(&self, now: Instant, tier: Tier) -> Option<Instant> {
         let pause_ends = [tier, Tier::Bulk].map(|tier| self.pacer.find_pause_end(now, tier));
         let ready_times = pause_ends.into_iter().flatten().chain(self.pacer.find_spare_time(now));
+        let ready_times = ready_times.chain(self.scheduler.sent_prefix.find_deadline(now));
         ready_times.filter(|_| self.has_data()).chain(self.sender.get_next_deadline()).min()
     }
 

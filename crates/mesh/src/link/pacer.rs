@@ -112,8 +112,9 @@ impl Pacer {
 
     /// Counts the `records` of a frame of either direction toward the utilization. Replicas yield to
     /// searches, so they do not count.
-    pub fn count_load(&mut self, now: Instant, mut records: &[u8], radio: &RadioEstimator) {
-        let byte_count = std::iter::from_fn(|| Record::decode(&mut records).ok())
+    pub fn count_load(&mut self, now: Instant, records: &[u8], radio: &RadioEstimator) {
+        let byte_count = Record::decode_all(records)
+            .flatten()
             .filter(|record| record.stream != Stream::Packets(Priority::Replica))
             .map(|record| RECORD_HEADER_BYTES + record.bytes.len())
             .sum();

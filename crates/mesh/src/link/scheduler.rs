@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 
 use meshpay_base::Instant;
 
+use super::cut_through::{CUT_THROUGH_STREAM, MAX_CUT_THROUGH_BYTES, SentPrefix};
+use super::frame_limits::FrameLimits;
 use super::queue::{FairQueue, Flow};
 use crate::Priority;
 use crate::congestion::QueueDelay;
@@ -45,6 +47,8 @@ pub(crate) struct FrameBody {
     pub packets: Vec<Packet>,
     pub payment_byte_count: usize,
     pub is_bulk: bool,
+    /// Whether it ends a message, or holds a part of a resolution, whose loss is to show at once.
+    pub needs_ack: bool,
     /// Whether it holds a part of a packet that a person may wait for.
     pub is_interactive: bool,
 }
@@ -63,6 +67,7 @@ pub(crate) struct Scheduler {
     link_messages: VecDeque<Vec<u8>>,
     queues: [FairQueue; Stream::ALL.len() - 1],
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
+    pub(super) sent_prefix: SentPrefix,
     payment_bytes_since_bulk: usize,
     /// The bytes by which link messages exceed their share.
     excess_link_bytes: usize,
@@ -154,12 +159,11 @@ impl Scheduler {
             && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
-    /// Fills a frame with at most `capacity` bytes of records, or `bulk_capacity` of bulk ones.
-    /// Without `has_spare_time`, `Background` gets only the guaranteed share.
+    /// Fills a frame. Without `has_spare_time`, `Background` gets only the guaranteed share.
     pub fn build_frame(
         &mut self,
         now: Instant,
-        [capacity, bulk_capacity]: [usize; 2],
+        limits: FrameLimits,
         may_send_bulk: bool,
         has_spare_time: bool,
     ) -> Option<FrameBody> {
@@ -168,43 +172,43 @@ impl Scheduler {
         }
         let mut body = FrameBody::default();
         if may_send_bulk && self.is_bulk_share_due() {
-            self.fill_bulk(now, bulk_capacity, true, &mut body);
+            self.fill_bulk(now, limits, true, &mut body);
         }
         if !body.is_bulk {
-            self.fill_urgent(now, capacity, &mut body);
+            self.fill_urgent(now, limits, &mut body);
             if BULK_PRIORITIES.iter().any(|priority| self.has_backlog(*priority)) {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
             if may_send_bulk && body.payment_byte_count == 0 {
-                self.fill_bulk(now, bulk_capacity, has_spare_time, &mut body);
+                self.fill_bulk(now, limits, has_spare_time, &mut body);
             }
         }
         (!body.records.is_empty()).then_some(body)
     }
 
     /// Appends link messages and payments to `body`.
-    fn fill_urgent(&mut self, now: Instant, capacity: usize, body: &mut FrameBody) {
+    fn fill_urgent(&mut self, now: Instant, limits: FrameLimits, body: &mut FrameBody) {
         let priorities = [Priority::Resolve, Priority::Lock];
         if !self.has_urgent_backlog() {
             self.excess_link_bytes = 0;
         }
         if self.excess_link_bytes < LINK_MESSAGE_BURST_BYTES {
-            self.excess_link_bytes += self.fill(now, Stream::Link, capacity, body);
+            self.excess_link_bytes += self.fill(now, Stream::Link, limits, body);
         }
         body.payment_byte_count = priorities
-            .map(|priority| self.fill(now, Stream::Packets(priority), capacity, body))
+            .map(|priority| self.fill(now, Stream::Packets(priority), limits, body))
             .iter()
             .sum();
         let share_bytes = body.payment_byte_count.div_ceil(PAYMENT_BYTES_PER_LINK_BYTE);
         self.excess_link_bytes = self.excess_link_bytes.saturating_sub(share_bytes);
         // Any space that the payments left, which is all of it if they had expired.
-        self.fill(now, Stream::Link, capacity, body);
+        self.fill(now, Stream::Link, limits, body);
     }
 
     fn fill_bulk(
         &mut self,
         now: Instant,
-        capacity: usize,
+        limits: FrameLimits,
         has_spare_time: bool,
         body: &mut FrameBody,
     ) {
@@ -215,7 +219,7 @@ impl Scheduler {
             if !has_spare_time && priority == Priority::Background {
                 continue;
             }
-            let byte_count = self.fill(now, Stream::Packets(priority), capacity, body);
+            let byte_count = self.fill(now, Stream::Packets(priority), limits, body);
             body.payment_byte_count += if priority.is_payment() { byte_count } else { 0 };
             body.is_bulk |= byte_count > 0;
         }
@@ -230,25 +234,39 @@ impl Scheduler {
         &mut self,
         now: Instant,
         stream: Stream,
-        capacity: usize,
+        limits: FrameLimits,
         body: &mut FrameBody,
     ) -> usize {
         let (index, initial_length) = (stream.get_index(), body.records.len());
         while self.backlog_bits & 1 << index != 0
-            && body.records.len() + RECORD_HEADER_BYTES < capacity
+            && body.records.len() + RECORD_HEADER_BYTES < limits.get_capacity(stream)
         {
             if let Some(mut message) = self.take_message(now, stream) {
-                let space = capacity - body.records.len() - RECORD_HEADER_BYTES;
-                let end = message.bytes.len().min(message.offset + space.min(MAX_RECORD_BYTES));
+                let mut length = message.bytes.len() - message.offset;
+                if stream == CUT_THROUGH_STREAM
+                    && self.queues[index].is_empty()
+                    && message.bytes.len() < MAX_CUT_THROUGH_BYTES
+                {
+                    length = limits.divide_lock(length);
+                }
+                length =
+                    limits.fit_fragment(stream, body.records.len() + RECORD_HEADER_BYTES, length);
+                let end = message.offset + length.min(MAX_RECORD_BYTES);
                 let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
                 let bytes = &message.bytes[message.offset..end];
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
-                body.is_interactive |=
-                    stream == Stream::Packets(Priority::Lock) || message.is_direct;
+                body.needs_ack |= is_last || stream == Stream::Packets(Priority::Resolve);
+                let is_urgent = message.packet.as_ref().is_some_and(|packet| packet.is_urgent);
+                body.is_interactive |= message.is_direct
+                    || stream == Stream::Packets(Priority::Lock)
+                    || stream == Stream::Packets(Priority::Resolve) && is_urgent;
                 if !is_last {
                     message.offset = end;
                     self.partial_messages[index] = Some(Box::new(message));
-                    continue;
+                    if length > MAX_RECORD_BYTES {
+                        continue;
+                    }
+                    break;
                 }
                 if let Some(packet) = message.packet {
                     body.packets.reserve_exact(1);
@@ -277,6 +295,11 @@ impl Scheduler {
         }
         packet.progress.mark_queue_delay(self.queue_delay.get(now));
         let (bytes, is_direct) = (packet.encode(now), flow.is_direct());
-        Some(PartialMessage { bytes, offset: 0, packet: Some(packet), is_direct })
+        let offset = if stream == CUT_THROUGH_STREAM {
+            self.sent_prefix.close_prefix(now, &bytes)
+        } else {
+            0
+        };
+        Some(PartialMessage { bytes, offset, packet: Some(packet), is_direct })
     }
 }

@@ -14,6 +14,8 @@ use crate::wire::packet::Packet;
 pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
 /// Transmissions of one frame after which a link is stalled even though the neighbor is heard.
 const MAX_TRANSMISSION_COUNT: u8 = 8;
+/// The consecutive frames that may defer their acknowledgements.
+const MAX_DEFERRED_FRAME_COUNT: usize = 2;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A timer that is this late shows that the node itself was paused.
 const MAX_TIMER_LAG: Duration = Duration::from_millis(500);
@@ -26,7 +28,8 @@ enum State {
     Queued,
     /// Left the driver's queue at this time.
     InFlight(Instant),
-    /// The first frame, which is assumed to have arrived because the neighbor has not asked again.
+    /// Assumed to have arrived until the neighbor shows otherwise: a hello, or a frame that defers its
+    /// acknowledgement.
     Suspended,
     /// Received, but not yet read because an earlier frame is missing.
     Acknowledged,
@@ -39,6 +42,8 @@ pub(crate) struct SentFrame {
     pub transmission_count: u8,
     /// Whether it was sent a second time without a timeout.
     pub is_duplicated: bool,
+    /// Whether it asks for no acknowledgement, because it completes no message.
+    pub defers_ack: bool,
     first_sent_at: Option<Instant>,
     state: State,
 }
@@ -48,7 +53,7 @@ impl SentFrame {
         self.body.is_interactive
             && !self.is_duplicated
             && self.transmission_count == 1
-            && matches!(self.state, State::Queued | State::InFlight(_))
+            && matches!(self.state, State::Queued | State::InFlight(_) | State::Suspended)
     }
 }
 
@@ -94,16 +99,16 @@ impl Sender {
         if self.window.capacity() == 0 {
             self.window.reserve_exact(2);
         }
-        if body.is_interactive {
-            // Frames are read in order, so it also waits for any earlier one that is lost.
-            self.window.iter_mut().for_each(|frame| frame.body.is_interactive = true);
-        }
+        let deferred_count = self.window.iter().rev().take_while(|frame| frame.defers_ack).count();
+        let defers_ack =
+            self.is_established && !body.needs_ack && deferred_count < MAX_DEFERRED_FRAME_COUNT;
         let (first_sent_at, state) = (None, State::Due);
         self.window.push_back(SentFrame {
             sequence,
             body,
             transmission_count: 0,
             is_duplicated: false,
+            defers_ack,
             first_sent_at,
             state,
         });
@@ -120,6 +125,7 @@ impl Sender {
         let frame =
             eligible.find(|f| f.state == State::Due && (may_send_bulk || !f.body.is_bulk))?;
         frame.state = State::Queued;
+        frame.defers_ack &= frame.transmission_count == 0 && !self.is_stalled;
         frame.transmission_count = frame.transmission_count.saturating_add(1);
         Some(frame)
     }
@@ -146,8 +152,8 @@ impl Sender {
         hello.map(|frame| frame.state = State::Suspended).is_some()
     }
 
-    /// Sends a suspended first frame again.
-    pub fn resume_hello(&mut self) {
+    /// Sends the oldest frame again if it is suspended.
+    pub fn resume_oldest(&mut self) {
         if let Some(frame) = self.window.front_mut().filter(|frame| frame.state == State::Suspended)
         {
             frame.state = State::Due;
@@ -159,7 +165,7 @@ impl Sender {
         self.busy_at = now;
         let frame = self.window.get_mut(usize::from(sequence.wrapping_sub(self.base_sequence)));
         if let Some(frame) = frame.filter(|frame| frame.state == State::Queued) {
-            frame.state = State::InFlight(now);
+            frame.state = if frame.defers_ack { State::Suspended } else { State::InFlight(now) };
             if frame.transmission_count == 1 {
                 frame.first_sent_at = Some(now);
             }
@@ -228,6 +234,8 @@ impl Sender {
             (self.base_sequence, self.advanced_at) = (acknowledgement.next_sequence, now);
             (self.is_established, self.is_stalled) = (true, false);
         }
+        let overtaken = self.window.iter_mut().rev().skip_while(|f| f.state != State::Acknowledged);
+        overtaken.filter(|f| f.state == State::Suspended).for_each(|f| f.state = State::Due);
         // The neighbor reads every frame that is next in order, so it cannot hold this one.
         if let Some(oldest) = self.window.front_mut().filter(|f| f.state == State::Acknowledged) {
             oldest.state = State::InFlight(now);
@@ -259,7 +267,7 @@ impl Sender {
             }
         }
         if self.is_stalled {
-            self.resume_hello();
+            self.resume_oldest();
         }
     }
 
@@ -286,7 +294,7 @@ impl Sender {
 
     /// The index of the oldest frame that is being timed.
     fn get_oldest_index(&self) -> usize {
-        self.window.front().is_some_and(|frame| frame.state == State::Suspended).into()
+        self.window.iter().take_while(|frame| frame.state == State::Suspended).count()
     }
 
     fn has_later_arrival(&self, index: usize) -> bool {

@@ -340,6 +340,14 @@ impl LinkTable {
         }
     }
 
+    /// Sends the start of `packet` on link `id`, ahead of the packet itself.
+    pub fn send_prefix(&mut self, now: Instant, id: LinkId, packet: &Packet) {
+        if let Some(slot) = self.find_slot(id) {
+            slot.link.push_prefix(now, packet);
+            self.mark_dirty(id);
+        }
+    }
+
     /// Notes the congestion that `packet` has met, and adds that of the way back over link `id`.
     pub fn record_arrival(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
         if let Some(slot) = self.find_slot(id) {

@@ -3,6 +3,9 @@
 use meshpay_base::Address;
 
 use super::*;
+use crate::wire::control::LinkMessage;
+use crate::wire::encode;
+use crate::wire::frame::{Record, Stream};
 use crate::wire::packet::Endpoint;
 
 const START: Instant = Instant(0);
@@ -105,5 +108,38 @@ fn persistent_divergence_restarts_the_session_without_a_stall() {
         assert!(!receive_acknowledgement(&mut link, 0, next_sequence));
         assert!(!receive_acknowledgement(&mut link, 1900, next_sequence));
         assert!(receive_acknowledgement(&mut link, 2000, next_sequence));
+    }
+}
+
+#[test]
+fn packet_overtakes_a_lost_frame_and_a_link_message_does_not() {
+    let (packet, probe) = (create_packet().encode(START), encode(&LinkMessage::Probe));
+    let stream = Stream::Packets(Priority::Resolve);
+    let mut frames = [(); 3].map(|()| Vec::new());
+    Record { stream: Stream::Link, is_first: true, is_last: true, bytes: &probe }
+        .encode(&mut frames[1]);
+    Record { stream, is_first: true, is_last: false, bytes: &packet[..9] }.encode(&mut frames[1]);
+    Record { stream, is_first: false, is_last: true, bytes: &packet[9..] }.encode(&mut frames[2]);
+    let mut receiver = Receiver::default();
+    let outputs = [2, 1, 2, 0].map(|sequence| {
+        let mut output = Vec::new();
+        receiver.handle_frame(START, sequence, &frames[usize::from(sequence)], &mut output);
+        output
+    });
+    let outputs = outputs.each_ref().map(Vec::as_slice);
+    assert!(matches!(outputs, [[], [Received::Packet(_)], [], [Received::Link(_)]]), "{outputs:?}");
+}
+
+#[test]
+fn prefixes_hold_a_link_for_a_bounded_share_of_the_time() {
+    for message in [[1, 1], [2, 2]] {
+        let (mut prefix, mut open_count) = (cut_through::SentPrefix::default(), 0);
+        for step in 0..1000 {
+            let [now, next] = [step, step + 1].map(|it| START + Duration::from_millis(200) * it);
+            prefix.extend_prefix(now, &[1], 100);
+            open_count += usize::from(prefix.find_deadline(next).is_some());
+            prefix.close_prefix(next, &message);
+        }
+        assert!((150..270).contains(&open_count), "{open_count} of 1000 prefixes were sent");
     }
 }

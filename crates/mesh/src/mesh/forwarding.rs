@@ -43,6 +43,40 @@ impl Mesh {
         }
     }
 
+    /// Sends the start of a packet on the link that the whole will probably take.
+    pub(super) fn forward_prefix(&mut self, now: Instant, ingress: LinkId, mut packet: Packet) {
+        let is_radio = self.links.get_neighbor_mut(ingress).is_some_and(|it| it.is_radio);
+        packet.progress.hop_count = packet.progress.hop_count.saturating_add(1);
+        if !is_radio
+            || !self.config.options.relay
+            || self.is_destination(&packet)
+            || packet.progress.is_bounced
+            || packet.progress.hop_count == u8::MAX
+        {
+            return;
+        }
+        // A packet without a commitment is not replicated.
+        let commitment = packet.commitment.take();
+        let direct_link = self.links.find_direct_link(packet.destination, false);
+        if let Some(link) =
+            direct_link.or_else(|| self.find_relay_link(now, Some(ingress), &mut packet))
+        {
+            self.links.send_prefix(now, link, &Packet { commitment, ..packet });
+        }
+    }
+
+    fn find_relay_link(
+        &mut self,
+        now: Instant,
+        ingress: Option<LinkId>,
+        packet: &mut Packet,
+    ) -> Option<LinkId> {
+        match self.role {
+            Role::Phone(_) => self.route_at_phone(now, ingress, packet),
+            Role::Kiosk(_) => self.route_at_kiosk(now, ingress, packet),
+        }
+    }
+
     fn is_destination(&self, packet: &Packet) -> bool {
         match packet.destination.address {
             Some(address) => address == self.config.address,
@@ -83,11 +117,9 @@ impl Mesh {
             && dispatch!(self.authenticator.challenge_destination(now, &packet));
         let link =
             direct_link.or_else(|| self.bypass.follow_route(now, &self.links, ingress, &packet));
-        let link = link.or_else(|| match self.role {
-            _ if is_awaited || !self.config.options.relay => None,
-            Role::Phone(_) => self.route_at_phone(now, ingress, &mut packet),
-            Role::Kiosk(_) => self.route_at_kiosk(now, ingress, &mut packet),
-        });
+        let may_relay = !is_awaited && self.config.options.relay;
+        let link =
+            link.or_else(|| may_relay.then(|| self.find_relay_link(now, ingress, &mut packet))?);
         // Where routes fail often, an urgent packet cannot wait to learn whether its own does.
         if packet.is_urgent
             && !is_awaited

@@ -342,6 +342,7 @@ impl Mesh {
                 self.propagate_changes(now);
                 self.handle_packet(now, link, packet);
             }
+            Received::Prefix(packet) => self.forward_prefix(now, link, packet),
             Received::Invalid(error) => self.statistics.record_error(error),
         }
     }

@@ -12,6 +12,7 @@ const VERSION_SHIFT: u8 = 5;
 const HAS_SEQUENCE: u8 = 1;
 const HAS_SESSION: u8 = 2;
 const HAS_SELECTIVE_ACKS: u8 = 4;
+/// Without [`HAS_SEQUENCE`] it marks a numbered frame that asks for no acknowledgement.
 const IS_RETRANSMISSION: u8 = 8;
 const IS_RTT_SAMPLE: u8 = 16;
 
@@ -38,6 +39,8 @@ pub(crate) struct FrameHeader {
     /// The sender's random session number; present in the first frame of a session.
     pub session: Option<u16>,
     pub is_retransmission: bool,
+    /// Whether the acknowledgement of a later frame will do for this one. Never in a retransmission.
+    pub defers_ack: bool,
 }
 
 /// Returns `frame` as its sender would have sent it had nothing arrived. A fault test can replay such
@@ -54,10 +57,10 @@ impl FrameHeader {
         let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + records.len() + FRAME_TAG_BYTES);
         bytes.push(
             FRAME_VERSION << VERSION_SHIFT
-                | encode_flag(self.sequence.is_some(), HAS_SEQUENCE)
+                | encode_flag(self.sequence.is_some() && !self.defers_ack, HAS_SEQUENCE)
                 | encode_flag(self.session.is_some(), HAS_SESSION)
                 | encode_flag(selective_bits != 0, HAS_SELECTIVE_ACKS)
-                | encode_flag(self.is_retransmission, IS_RETRANSMISSION)
+                | encode_flag(self.is_retransmission || self.defers_ack, IS_RETRANSMISSION)
                 | encode_flag(is_rtt_sample, IS_RTT_SAMPLE),
         );
         bytes.push(next_sequence);
@@ -84,11 +87,15 @@ impl FrameHeader {
             selective_bits: if is_set(HAS_SELECTIVE_ACKS) { bytes.try_get_u8()? } else { 0 },
             is_rtt_sample: is_set(IS_RTT_SAMPLE),
         };
+        let defers_ack = is_set(IS_RETRANSMISSION) && !is_set(HAS_SEQUENCE);
         let header = Self {
             acknowledgement,
-            sequence: is_set(HAS_SEQUENCE).then(|| bytes.try_get_u8()).transpose()?,
+            sequence: (is_set(HAS_SEQUENCE) || defers_ack)
+                .then(|| bytes.try_get_u8())
+                .transpose()?,
             session: is_set(HAS_SESSION).then(|| bytes.try_get_u16()).transpose()?,
-            is_retransmission: is_set(IS_RETRANSMISSION),
+            is_retransmission: is_set(IS_RETRANSMISSION) && !defers_ack,
+            defers_ack,
         };
         Ok((header, bytes))
     }
@@ -146,6 +153,13 @@ impl<'a> Record<'a> {
                 | self.bytes.len() as u16,
         );
         output.extend_from_slice(self.bytes);
+    }
+
+    /// The records of a frame, up to the first error.
+    pub fn decode_all(mut input: &'a [u8]) -> impl Iterator<Item = Result<Self, WireError>> {
+        std::iter::from_fn(move || {
+            (!input.is_empty()).then(|| Self::decode(&mut input).inspect_err(|_| input = &[]))
+        })
     }
 
     /// Decodes the first record of `input` and advances `input` past it.

@@ -20,6 +20,8 @@ pub(crate) const MAX_REDIRECT_COUNT: u8 = 3;
 pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 const QUEUE_DELAY_UNIT: Duration = Duration::from_millis(32);
 const TYPICAL_HEADER_BYTES: usize = 32;
+/// The fields that depend on when a packet leaves follow its payload, which may leave earlier.
+const TRAILER_BYTES: usize = 2;
 
 /// Three bits. If the upper two are zero, the lowest marks a control packet. Otherwise they are the
 /// [`Spread`] plus one of a packet that may be carried, and the lowest marks an urgent one.
@@ -286,8 +288,6 @@ impl Packet {
                 | encode_flag(self.replica.is_some(), HAS_REPLICA_TAG),
             progress.hop_count,
             progress.distance,
-            progress.queue_delay,
-            encode_lifetime(self.expires_at - now),
         ]);
         let forms = self.destination.encode(&mut bytes) | self.source.encode(&mut bytes) << 2;
         bytes[0] |= forms;
@@ -301,13 +301,31 @@ impl Packet {
             tag.encode(&mut bytes);
         }
         bytes.extend_from_slice(&self.payload);
+        bytes.extend([progress.queue_delay, encode_lifetime(self.expires_at - now)]);
         bytes
     }
 
-    pub fn decode(now: Instant, priority: Priority, mut input: &[u8]) -> Result<Self, WireError> {
-        let mut fixed = [0; 6];
+    /// The encoding up to the end of `payload`, with which that of any longer payload starts.
+    pub fn encode_prefix(&self) -> Vec<u8> {
+        let mut bytes = self.encode(self.expires_at);
+        bytes.truncate(bytes.len() - TRAILER_BYTES);
+        bytes
+    }
+
+    pub fn decode_prefix(
+        now: Instant,
+        priority: Priority,
+        input: &[u8],
+    ) -> Result<Self, WireError> {
+        Self::decode(now, priority, &[input, &[0; TRAILER_BYTES]].concat())
+    }
+
+    pub fn decode(now: Instant, priority: Priority, input: &[u8]) -> Result<Self, WireError> {
+        let (mut input, &[queue_delay, lifetime]) =
+            input.split_last_chunk::<TRAILER_BYTES>().ok_or(WireError::Truncated)?;
+        let mut fixed = [0; 4];
         input.try_copy_to_slice(&mut fixed)?;
-        let [flags, state, hop_count, distance, queue_delay, lifetime] = fixed;
+        let [flags, state, hop_count, distance] = fixed;
         let destination = Endpoint::decode(flags & 3, &mut input)?;
         let source = Endpoint::decode(flags >> 2 & 3, &mut input)?;
         let spread = match flags >> SPREAD_SHIFT & 3 {

@@ -47,12 +47,13 @@ proptest! {
     #[test]
     fn frames_round_trip(
         (next_sequence, selective_bits, is_rtt_sample) in any::<(u8, u8, bool)>(),
-        (sequence, session, is_retransmission) in any::<(Option<u8>, Option<u16>, bool)>(),
+        (sequence, session, kind) in (any::<Option<u8>>(), any::<Option<u16>>(), 0..3),
         (stream_index, is_first, is_last) in (0..Stream::ALL.len(), any::<bool>(), any::<bool>()),
         bytes in vec(any::<u8>(), 0..2048),
     ) {
         let acknowledgement = Acknowledgement { next_sequence, selective_bits, is_rtt_sample };
-        let header = FrameHeader { acknowledgement, sequence, session, is_retransmission };
+        let [is_retransmission, defers_ack] = [1, 2].map(|it| sequence.is_some() && it == kind);
+        let header = FrameHeader { acknowledgement, sequence, session, is_retransmission, defers_ack };
         let record = Record { stream: Stream::ALL[stream_index], is_first, is_last, bytes: &bytes };
         let mut records = Vec::new();
         record.encode(&mut records);

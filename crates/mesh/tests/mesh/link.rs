@@ -59,6 +59,46 @@ fn every_message_crosses_twenty_lossy_links() {
 }
 
 #[test]
+fn a_lock_is_forwarded_before_its_end_arrives() {
+    let mut network = Network::new(&"K".repeat(11));
+    network.connect_path(&Vec::from_iter(0..=10));
+    network.run_for_ms(25_000);
+    let [(lock_ms, lock_frame_count), (whole_ms, _)] =
+        [Priority::Lock, Priority::Resolve].map(|priority| {
+            let (sent_at, frame_count) = (network.now, network.count_frames());
+            let payload = [priority as u8; 340];
+            network.send(0, Message { priority, ..create_message(10, &payload) });
+            network.run_for_ms(300);
+            let delay = network.find_delivery(10, &payload).unwrap() - sent_at;
+            (delay.as_millis(), network.count_frames() - frame_count)
+        });
+    assert!(lock_ms < 160 && whole_ms > 220, "{lock_ms} ms for a lock, and {whole_ms} ms whole");
+    // Three fragments and one acknowledgement on each link.
+    assert_eq!(lock_frame_count, 40);
+}
+
+#[test]
+fn locks_that_meet_on_lossy_links_arrive_intact_and_once() {
+    let mut network = Network::new("KKKKKP");
+    (network.loss_rate, network.mtu_bytes) = (0.02, 182);
+    network.connect_path(&[0, 2, 3, 4, 5]);
+    network.connect(1, 2);
+    network.run_for_ms(20_000);
+    for round in 0..100 {
+        let payloads = [0, 1]
+            .map(|source| Vec::from_iter((0..200 + 7 * round).map(|it| (it * 3 + source) as u8)));
+        for (source, payload) in payloads.iter().enumerate() {
+            network.send(source, create_message(5, payload));
+            network.run_for_ms(round as u64 % 20);
+        }
+        network.run_for_ms(2000);
+        for payload in payloads {
+            assert_eq!(network.iter_deliveries(5).filter(|it| it.1 == payload).count(), 1);
+        }
+    }
+}
+
+#[test]
 fn a_slow_link_is_not_taken_for_a_dead_one() {
     let mut network = Network::new("PP");
     let link = network.connect(0, 1);
