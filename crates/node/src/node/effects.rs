@@ -43,13 +43,7 @@ impl Node {
             }
         }
         while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
-            if let Step::Attempt(SearchSubject::Payment(id), ..) | Step::Part(id, ..) = step {
-                let payment = self.engine.get_payment(store, id).ok().flatten();
-                self.message_sender.urgency.is_paying_invoice =
-                    payment.is_some_and(|it| it.order.invoice_id.is_some());
-            }
             self.take_step(now, store, step);
-            self.message_sender.urgency.is_paying_invoice = false;
         }
     }
 
@@ -94,6 +88,11 @@ impl Node {
                 self.abandon_step(now.monotonic, step);
             }
             return;
+        }
+        if let Step::Attempt(SearchSubject::Payment(id), ..) | Step::Part(id, ..) = step {
+            let payment = self.engine.get_payment(store, id).ok().flatten();
+            self.message_sender.urgency.is_paying_invoice =
+                payment.is_some_and(|it| it.order.invoice_id.is_some());
         }
         match step {
             Step::Attempt(SearchSubject::Reservation(id), _) => {
@@ -151,6 +150,7 @@ impl Node {
                 relays,
             ),
         }
+        self.message_sender.urgency.is_paying_invoice = false;
     }
 
     /// Fails the payment `id`, unless a concurrent payment has taken the balance that it counted on and
