@@ -126,6 +126,7 @@ impl Completeness {
         record.boot.0 += 1;
         if is_wiped {
             record.losses.insert(HistoryScope::All, record.boot);
+            outbox.put(Key::LossSequence, &0_u64);
         }
         outbox.put(Key::Completeness, &record);
         let mut restored_boot = None;
