@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_runtime::model::{Funds, format_amount, get_variant_name};
 
 use super::output::{format_field, format_table};
-use super::overview::describe_locks;
+use super::overview::{describe_locks, describe_warnings};
 use super::payee::Payees;
 use super::reservation::describe_reservation;
 use super::{Context, NoArgs, Outcome};
@@ -18,21 +18,17 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
     let funds = client.get_funds().await?;
     let mut lines = Vec::new();
     if !context.printer.is_json {
-        let (channels, reservations, takings) = tokio::try_join!(
-            client.list_channels(),
-            client.list_reservations(),
-            client.get_takings(0..0)
-        )?;
+        let (channels, reservations) =
+            tokio::try_join!(client.list_channels(), client.list_reservations())?;
         let payees = Payees::load(context)?;
         let own = reservations.iter().filter(|it| it.is_outgoing && it.failure.is_none());
-        let warnings = funds.warnings.iter().chain(&takings.warnings);
         let sections = [
             describe_limits(&funds, &payees),
             describe_parts(&funds),
             describe_peers(&funds, &payees),
             limit_lines(own.map(|it| describe_reservation(it, &payees)), "reservation list"),
             limit_lines(channels.iter().flat_map(describe_locks), "channel list"),
-            warnings.map(|warning| format!("warning: {warning}")).collect(),
+            describe_warnings(&funds.warnings).collect(),
         ];
         let sections = sections.iter().filter(|it| !it.is_empty()).map(|it| it.join("\n"));
         lines.push(Vec::from_iter(sections).join("\n\n"));

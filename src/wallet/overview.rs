@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_daemon::{ClientError, qr};
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::Contact;
-use meshpay_runtime::model::{Channel, Info, format_amount, get_variant_name};
+use meshpay_runtime::model::{Channel, format_amount, get_variant_name};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
@@ -51,8 +51,8 @@ pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow
     Ok(Outcome::Success)
 }
 
-fn describe_warnings(info: &Info) -> impl Iterator<Item = String> {
-    info.warnings.iter().map(|warning| format!("warning: {warning}"))
+pub fn describe_warnings(warnings: &[String]) -> impl Iterator<Item = String> {
+    warnings.iter().map(|warning| format!("warning: {warning}"))
 }
 
 /// Returns one line per open lock of `channel`.
@@ -70,6 +70,10 @@ pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
 pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
     let (info, payments) = tokio::try_join!(client.get_info(), client.list_active_payments())?;
+    let warnings = match context.printer.is_json {
+        true => Vec::new(),
+        false => client.get_funds().await?.warnings,
+    };
     let payees = Payees::load(context)?;
     context.printer.print_result(&json!({ "node": info, "active_payments": payments }), || {
         let last_visit = Some(info.ledger_time).filter(|&time| time > 0).map(format_local_time);
@@ -114,7 +118,7 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
                 format_table(["PAYMENT", "STATUS", "AMOUNT", "PAYEE"], &[2], rows),
             ]);
         }
-        lines.into_iter().chain(describe_warnings(&info)).collect()
+        lines.into_iter().chain(describe_warnings(&warnings)).collect()
     })?;
     Ok(Outcome::Success)
 }

@@ -151,7 +151,10 @@ fn reserved_funds_are_no_room_for_other_customers() {
     assert!(!vendor.run(&["balance"]).stdout.contains("are filling"));
     payer.run_json(&["reservation", "open", &vendor.get_address(), "65.00"]);
     vendor.run(&["takings"]).expect_error(0, "can receive 5.00 more");
-    assert_contains(&vendor.run(&["balance"]).stdout, "besides the 65.00 that customers have");
+    for arguments in [&["balance"][..], &["balance", "--json"], &["status"]] {
+        let text = vendor.run(arguments).stdout;
+        assert_eq!(text.matches("besides the 65.00 that customers have").count(), 1, "{text}");
+    }
 }
 
 #[tokio::test]

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use meshpay_base::Address;
-use meshpay_node::api::{Contact, InvoiceQuery, Request, Response};
+use meshpay_node::api::{Contact, InvoiceQuery, NodeInfo, Request, Response};
 
+use super::takings::describe_filling;
 use super::{Answer, Wallet, call_node};
 use crate::model::Funds;
 
@@ -24,14 +25,22 @@ impl Wallet {
         let peers = funds.peers.iter().take(MAX_PROBED_PEER_COUNT);
         let addresses = peers.map(|peer| peer.short_address).collect();
         self.probe_peers(addresses, None, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT).await?;
-        self.read_funds().await
+        let index = self.update_history_index().await?;
+        let info = call_node!(self, Request::GetInfo, Response::Info);
+        let warning = describe_filling(&index, &info.funds, self.handle.clock.get_now().wall.0);
+        let mut funds = self.describe_funds(*info);
+        funds.warnings.extend(warning);
+        Ok(funds)
     }
 
     /// Returns the funds by what the node knows of its peers already.
     pub(super) async fn read_funds(&self) -> Answer<Funds> {
-        let info = call_node!(self, Request::GetInfo, Response::Info);
+        Ok(self.describe_funds(*call_node!(self, Request::GetInfo, Response::Info)))
+    }
+
+    fn describe_funds(&self, info: NodeInfo) -> Funds {
         let funds = info.funds.clone();
-        Ok(Funds::describe(&funds, self.describe_info(*info)))
+        Funds::describe(&funds, self.describe_info(info))
     }
 
     /// Returns whether each of `peers` answers, or has within `max_age`. After `timeout` it waits only

@@ -1,6 +1,6 @@
 //! Sums this node's sales and its refunds of them.
 
-use meshpay_node::api::{Request, Response};
+use meshpay_node::api::{self, Request, Response};
 
 use super::history_index::HistoryIndex;
 use super::{Answer, Wallet, call_node};
@@ -30,9 +30,14 @@ fn sum_span(index: &HistoryIndex, times: std::ops::Range<u64>) -> Takings {
 }
 
 /// Warns once the channels have room for less than half of the last day's sales. What reservations
-/// hold, `reserved_cents`, is no room for any other customer.
-fn describe_filling(last_day: &Takings, room_cents: u64, reserved_cents: u64) -> Option<String> {
-    let Takings { count, amount_cents, .. } = *last_day;
+/// hold is no room for any other customer.
+pub(super) fn describe_filling(
+    index: &HistoryIndex,
+    funds: &api::Funds,
+    time: u64,
+) -> Option<String> {
+    let (room_cents, reserved_cents) = (funds.room.0, funds.reserved.receivable.0);
+    let Takings { count, amount_cents, .. } = sum_span(index, time.saturating_sub(DAY_S)..time + 1);
     let is_selling = count >= MIN_WARNING_PAYMENT_COUNT;
     let demand_cents = reserved_cents + if is_selling { amount_cents } else { 0 };
     (room_cents < demand_cents / 2).then(|| {
@@ -56,13 +61,11 @@ impl Wallet {
     /// Returns this node's sales, refunds and net takings, and warns if its channels are filling.
     pub async fn get_takings(&self, query: TakingsQuery) -> Answer<Takings> {
         let info = call_node!(self, Request::GetInfo, Response::Info);
-        let (room_cents, reserved_cents) = (info.funds.room.0, info.funds.reserved.receivable.0);
         let index = self.update_history_index().await?;
         let time = self.handle.clock.get_now().wall.0;
-        let last_day = sum_span(&index, time.saturating_sub(DAY_S)..time + 1);
         let times = query.since.unwrap_or(0)..query.until.unwrap_or(u64::MAX);
         let mut takings = sum_span(&index, times.clone());
-        takings.warnings.extend(describe_filling(&last_day, room_cents, reserved_cents));
+        takings.warnings.extend(describe_filling(&index, &info.funds, time));
         if let Some(sequence) = info.loss_sequence {
             let request = Request::ListHistory { before: sequence.checked_add(1), limit: 1 };
             let entries = call_node!(self, request, Response::History);
