@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
 
-use self::forecast::forecast_payments;
+use self::forecast::{Failures, forecast_payments};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
@@ -62,10 +62,13 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     }
     let summary = Summary::count(&recipients, &statuses);
     let doubt = doubt.filter(|_| !args.force && summary.get_due_cents() > 0);
-    if args.dry_run {
-        results::print_plan(context, &recipients, &statuses, &summary)?;
-    }
+    let print_plan = |failures: &Failures| {
+        results::print_plan(context, &recipients, &statuses, &summary, failures)
+    };
     if let Some(cause) = doubt {
+        if args.dry_run {
+            print_plan(&Failures::new())?;
+        }
         anyhow::bail!("nothing was paid: {cause}");
     }
     ensure!(
@@ -78,7 +81,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let forecast = forecast_payments(&context.create_client(Duration::ZERO)?, &args, &due).await;
     let failures = forecast.context("nothing was paid")?;
     if args.dry_run {
-        context.printer.print_warnings(&failures);
+        print_plan(&failures)?;
         return Ok(if failures.is_empty() { Outcome::Success } else { Outcome::Negative });
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::network::{Network, Node, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::{Exit, wait_until};
+use crate::process::{Exit, Process, wait_until};
 use crate::reservations::{start_town_of, trigger_automatic_reservation};
 
 /// Expects the quote and the payment of `invoice` to fail with the same cause.
@@ -84,13 +84,15 @@ fn quote_refuses_an_invoice_that_is_checking() {
 }
 
 /// Runs `pay-all` on node 0. Each row is the index of a node and its amount.
-fn run_batch(network: &Network, rows: &[(usize, &str)], option: &str) -> Exit {
+fn run_batch(network: &Network, rows: &[(usize, &str)], options: &str) -> Exit {
     let path = network.directory.path().join("list.csv");
     let lines = rows
         .iter()
         .map(|&(index, amount)| format!("{},{amount}\n", network.nodes[index].get_address()));
     fs::write(&path, "address,amount\n".to_owned() + &String::from_iter(lines)).unwrap();
-    network.nodes[0].run(&["pay-all", path.to_str().unwrap(), "--batch=wages", option])
+    let mut arguments = vec!["pay-all", path.to_str().unwrap(), "--batch=wages"];
+    arguments.extend(options.split(' '));
+    network.nodes[0].run(&arguments)
 }
 
 /// Starts a network of `channels` in which node 1 can send only 40.00 to node 2.
@@ -110,6 +112,9 @@ fn dry_run_fails_rows_that_together_exhaust_a_channel() {
         let network = start_with_bottleneck(&TREE);
         let exit = run_batch(&network, &rows, "--dry-run").expect_code(3);
         assert_eq!(exit.stderr.matches("would not be paid").count(), 1, "{}", exit.stderr);
+        let plan = run_batch(&network, &rows, "--dry-run --json").expect_code(3).parse_json();
+        assert_eq!(plan["failures"].as_array().unwrap().len(), 1, "{plan}");
+        assert_eq!(plan["failures"][0]["failure"]["reason"], "no_liquidity");
         run_batch(&network, &rows, "--timeout=5").expect_code(3);
     }
 }
@@ -134,12 +139,52 @@ fn dry_run_takes_another_route_when_one_is_exhausted() {
 fn batch_counts_all_fees_and_the_reservations_that_it_closes() {
     let network = start_town_of(3);
     assert!(trigger_automatic_reservation(&network) > 0);
-    // The balance and the unspent capacity of the reservation add up to 93.96.
+    // The reservation's unspent fee returns with its capacity.
     for option in ["--dry-run", "--timeout=30"] {
-        run_batch(&network, &[(1, "50.00"), (2, "43.95")], option)
-            .expect_error(1, "in fees, and you have 93.96");
+        run_batch(&network, &[(1, "50.00"), (2, "43.97")], option)
+            .expect_error(1, "in fees, and you have 93.98");
     }
     for option in ["--dry-run", "--timeout=30"] {
-        run_batch(&network, &[(1, "50.00"), (2, "43.94")], option).expect_code(0);
+        run_batch(&network, &[(1, "50.00"), (2, "43.96")], option).expect_code(0);
     }
+}
+
+#[test]
+fn dry_run_counts_a_release_for_a_quote_that_a_later_one_overtakes() {
+    let network = Network::start(5, &TREE);
+    assert!(trigger_automatic_reservation(&network) > 0);
+    // The first two rows need no release. The last needs no probe, so its quote finishes first.
+    for option in ["--dry-run", "--dry-run", "--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(3, "10.00"), (4, "10.00"), (1, "73.90")], option).expect_code(0);
+    }
+    assert_eq!(network.get_idle_balances()[0], 0);
+}
+
+#[test]
+fn batch_counts_a_reservation_once_if_it_pays_from_it_and_closes_it() {
+    let network = start_town_of(3);
+    assert!(trigger_automatic_reservation(&network) > 500);
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(2, "5.00"), (1, "90.00")], option)
+            .expect_error(1, "needs 95.00 and the relays' fees, and you have 93.98");
+    }
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(2, "5.00"), (1, "88.96")], option).expect_code(0);
+    }
+}
+
+#[test]
+fn payment_names_a_channel_that_opened_after_its_start() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    network.start_ledger();
+    let (payer, payee) = (&network.nodes[0], network.nodes[2].get_address());
+    let arguments = ["pay", &payee, "20.00", "--timeout=40"];
+    let mut payment = Process::spawn(payer.create_command(&arguments));
+    wait_until("the payment is pending", || {
+        payer.run_json(&["status"])["active_payments"][0]["status"] == "pending"
+    });
+    network.open_channel([0, 2]);
+    assert_eq!(payment.wait_for_exit(), Some(3));
+    payment.wait_for_log("opened after this payment began");
+    payer.run(&arguments).expect_code(0);
 }

@@ -230,7 +230,7 @@ fn quote_and_batch_count_the_reservations_that_a_payment_releases() {
     run_batch(releasable_cents + 100).expect_error(1, "nothing was paid");
     assert_eq!(get_cents(payer, "releasable_cents"), releasable_cents);
     run_batch(releasable_cents).expect_code(0);
-    assert_eq!(network.get_idle_balances()[0], FEE_CENTS);
+    assert_eq!(network.get_idle_balances()[0], 0);
 }
 
 #[tokio::test]

@@ -63,6 +63,8 @@ pub struct PeerFunds {
     pub balance: Amount,
     /// The most that one payment to the peer can take from reservations.
     pub reserved: Amount,
+    /// The part of [`Funds::releasable`] that is reserved at the peer.
+    pub releasable: Amount,
     /// Whether the peer has restarted, and takes no voucher on some reservation yet (V3).
     pub is_suspended: bool,
 }
@@ -96,6 +98,7 @@ impl Node {
             silence,
             balance: Amount::ZERO,
             reserved: Amount::ZERO,
+            releasable: Amount::ZERO,
             is_suspended: false,
         }
     }
@@ -152,7 +155,12 @@ impl Node {
         let all_channels = Vec::from_iter(self.engine.iter_channels());
         let is_closed = |it: &ChannelView| matches!(it.phase, ChannelPhase::Closed { .. });
         let channels = Vec::from_iter(all_channels.iter().filter(|it| !is_closed(it)));
-        let peers = self.list_peers(now.monotonic, &channels);
+        let mut peers = self.list_peers(now.monotonic, &channels);
+        let mut releasable = Amount::ZERO;
+        for (payee, amount) in self.get_release_estimator().list_releasable_funds(now) {
+            releasable.0 += amount.0;
+            peers.entry(payee).and_modify(|peer| peer.releasable.0 += amount.0);
+        }
         let sum_balances = |filter: &dyn Fn(&ChannelView) -> bool| -> Amount {
             channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
         };
@@ -163,7 +171,6 @@ impl Node {
         let mut outbound =
             BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
         let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
-        let releasable = self.get_release_estimator().sum_releasable_funds(now);
         let total = [sum_balances(&|it| is_usable(it)), releasable].into_iter().sum();
         for ([sender, receiver], amount) in self.get_release_estimator().predict_release(now, total)
         {

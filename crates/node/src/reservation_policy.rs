@@ -341,11 +341,11 @@ impl ReservationPolicy {
             return ids;
         }
         let mut views = Vec::from_iter(funds.iter_automatic());
-        views.retain(|view| get_unspent(view) > Amount::ZERO && is_releasable(view));
+        views.retain(|view| view.compute_unspent() > Amount::ZERO && is_releasable(view));
         views.sort_by_key(|view| self.record.history.get_rank(view.peer.to_address()));
         for view in views {
             if expected < needed {
-                expected = [expected, get_unspent(view)].into_iter().sum();
+                expected = [expected, view.compute_unspent()].into_iter().sum();
                 ids.push(view.id);
             }
         }

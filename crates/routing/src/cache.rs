@@ -22,6 +22,15 @@ const MAX_ENTRY_COUNT: usize = 32;
 /// What some parts lock on each hop.
 pub type Loads = BTreeMap<[Address; 2], Amount>;
 
+/// What the quotes of one batch share. They run concurrently and finish in any order.
+#[derive(Default)]
+pub struct Batch {
+    /// What the finished quotes take of each hop.
+    pub loads: Loads,
+    /// What the batch's payments would first return to each hop.
+    pub released: Loads,
+}
+
 #[derive(Default)]
 pub struct Cache {
     graph: Graph,
@@ -29,8 +38,8 @@ pub struct Cache {
     accepts: VecDeque<(Address, Instant)>,
     /// The payee, the time and the parts of recent quotes, oldest first.
     quotes: VecDeque<(Address, Instant, Vec<Part>)>,
-    /// The ids of recent batches with the loads of their quotes, newest first.
-    batches: VecDeque<(u64, Loads)>,
+    /// Recent batches with their ids, newest first.
+    batches: VecDeque<(u64, Batch)>,
 }
 
 impl Cache {
@@ -87,17 +96,16 @@ impl Cache {
         (quoted == amount && now - *time < QUOTE_LIFETIME).then_some(parts)
     }
 
-    pub fn get_or_insert_batch(&mut self, id: u64) -> &mut Loads {
+    pub fn get_or_insert_batch(&mut self, id: u64) -> &mut Batch {
         let index = self.batches.iter().position(|(other, _)| *other == id);
         let batch = index.and_then(|index| self.batches.remove(index));
         self.batches.truncate(MAX_ENTRY_COUNT - 1);
-        self.batches.push_front(batch.unwrap_or((id, Loads::new())));
+        self.batches.push_front(batch.unwrap_or_else(|| (id, Batch::default())));
         &mut self.batches[0].1
     }
 
-    pub fn get_batch_load(&self, id: Option<u64>, hop: [Address; 2]) -> Amount {
-        let batch = self.batches.iter().find(|(other, _)| Some(*other) == id);
-        batch.and_then(|(_, loads)| loads.get(&hop).copied()).unwrap_or_default()
+    pub fn find_batch(&self, id: u64) -> Option<&Batch> {
+        self.batches.iter().find(|(other, _)| *other == id).map(|(_, batch)| batch)
     }
 
     pub fn get_edge_count(&self) -> usize {

@@ -362,6 +362,13 @@ impl Router {
         options: QuoteOptions,
         radio: &dyn Radio,
     ) {
+        if let Some(batch_id) = options.batch_id {
+            let batch = self.shared.cache.get_or_insert_batch(batch_id);
+            for (&hop, &amount) in &options.released {
+                let released = batch.released.entry(hop).or_default();
+                *released = amount.max(*released);
+            }
+        }
         let search = Search::new(id, request, None, now).into_quote(options);
         self.searches.insert(id, Box::new(search));
         self.update_search(now, id, radio, Event::Timeout);

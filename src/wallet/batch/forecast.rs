@@ -5,40 +5,48 @@ use std::collections::HashMap;
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::Client;
-use meshpay_runtime::model::{FundsState, PayRequest, QuoteRequest, format_amount};
+use meshpay_protocol::NodeKey;
+use meshpay_runtime::model::{Failure, FundsState, PayRequest, QuoteRequest, format_amount};
 
 use super::BatchArgs;
 use super::recipients::Recipient;
-use crate::wallet::output::escape_text;
 
 /// A quote that fails takes seconds, so the forecast stops after this many.
-const MAX_FAILURE_COUNT: usize = 20;
+pub const MAX_FAILURE_COUNT: usize = 20;
 
-/// Returns an error if the wallet cannot pay all of `due` with the fees. Otherwise returns a line on
-/// each payment that would fail beside the others; outside a dry run, that list may be incomplete.
+/// Why each payment would fail, by its recipient's key.
+pub type Failures = HashMap<NodeKey, Failure>;
+
+/// Returns an error if the wallet cannot pay all of `due` with the fees. Otherwise returns the
+/// payments that would fail beside the others; outside a dry run, it may omit some.
 pub async fn forecast_payments(
     client: &Client,
     args: &BatchArgs,
     due: &[&Recipient],
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<Failures> {
     let funds = client.get_funds().await?;
-    let reserved: HashMap<_, _> =
-        funds.peers.iter().map(|it| (it.key, it.reserved_cents)).collect();
-    let is_routed =
-        |it: &Recipient| reserved.get(&it.key).is_none_or(|&cents| cents < it.amount_cents);
-    let routed = due.iter().filter(|it| is_routed(it)).map(|it| it.amount_cents);
+    let peers: HashMap<_, _> = funds.peers.iter().map(|peer| (peer.key, peer)).collect();
+    // A voucher takes from the spendable funds only what closing its reservations would return.
+    let compute_cost = |recipient: &Recipient, fee_cents: u64| {
+        let peer =
+            peers.get(&recipient.key).filter(|it| it.reserved_cents >= recipient.amount_cents);
+        let max_cents = peer.map_or(u64::MAX, |peer| peer.releasable_cents);
+        recipient.amount_cents.saturating_add(fee_cents).min(max_cents)
+    };
     // A payment with a long timeout can be carried to a peer that is out of reach.
     let total_cents = funds.sum_spendable_cents() + funds.get_part_cents(FundsState::OutOfReach);
-    let due_cents: u64 = routed.clone().sum();
+    let due_cents: u64 = due.iter().map(|it| compute_cost(it, 0)).sum();
     let [needed, total] = [due_cents, total_cents].map(format_amount);
     let held = funds.describe_held_funds();
     ensure!(
         due_cents <= total_cents,
         "the batch needs {needed} and the relays' fees, and you have {total}.{held}"
     );
-    let limits = routed.map(|cents| PayRequest::compute_fee_limit(cents, args.limits.max_fee));
+    let limits = due.iter().map(|it| {
+        compute_cost(it, PayRequest::compute_fee_limit(it.amount_cents, args.limits.max_fee))
+    });
     if !args.dry_run && limits.fold(due_cents, u64::saturating_add) <= total_cents {
-        return Ok(Vec::new());
+        return Ok(Failures::new());
     }
     let batch_id = Some(rand::random());
     let mut quotes = stream::iter(due)
@@ -52,21 +60,12 @@ pub async fn forecast_payments(
             (recipient, client.create_quote(&request).await)
         })
         .buffer_unordered(args.parallel.into());
-    let (mut fee_cents, mut failures) = (0, Vec::new());
+    let (mut fee_cents, mut failures) = (0, Failures::new());
     while let Some((recipient, quote)) = quotes.next().await {
         let quote = quote?;
-        if is_routed(recipient) {
-            fee_cents += quote.fee_cents;
-        }
-        failures.extend(quote.failure.map(|failure| {
-            let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
-            format!(
-                "{address} ({name:?}) would not be paid: {} ({})",
-                failure.message, failure.reason
-            )
-        }));
+        fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
+        failures.extend(quote.failure.map(|failure| (recipient.key, failure)));
         if failures.len() == MAX_FAILURE_COUNT {
-            failures.push(format!("the check stops after {MAX_FAILURE_COUNT} failures"));
             break;
         }
     }

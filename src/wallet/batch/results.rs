@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
+use super::forecast::{Failures, MAX_FAILURE_COUNT};
 use super::recipients::Recipient;
 use super::status::Status;
 use crate::wallet::output::{escape_cell, escape_text, format_field, format_table};
@@ -176,10 +177,16 @@ pub fn print_plan(
     recipients: &[Recipient],
     statuses: &[Status],
     summary: &Summary,
+    failures: &Failures,
 ) -> anyhow::Result<()> {
+    let failed = recipients.iter().filter_map(|it| Some((it, failures.get(&it.key)?)));
+    let causes = Vec::from_iter(failed.clone().map(|(recipient, failure)| {
+        json!({ "name": recipient.name, "address": recipient.address, "failure": failure })
+    }));
     let rows: Vec<Row> =
         recipients.iter().zip(statuses).map(|(it, status)| Row::describe(it, status)).collect();
-    context.printer.print_result(&json!({ "recipients": rows, "summary": summary }), || {
+    let plan = json!({ "recipients": rows, "summary": summary, "failures": causes });
+    context.printer.print_result(&plan, || {
         let cells = recipients.iter().zip(&rows).map(|(recipient, row)| {
             let (name, node) =
                 (escape_text(&recipient.name), recipient.key.to_address().to_string());
@@ -189,7 +196,16 @@ pub fn print_plan(
         let due = format_amount(summary.get_due_cents());
         let conclusion = format!("Without --dry-run, this would pay {due} and the relays' fees.");
         [vec![table, String::new()], summary.describe(), vec![conclusion]].concat()
-    })
+    })?;
+    let mut warnings = Vec::from_iter(failed.map(|(recipient, failure)| {
+        let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
+        format!("{address} ({name:?}) would not be paid: {} ({})", failure.message, failure.reason)
+    }));
+    if failures.len() == MAX_FAILURE_COUNT {
+        warnings.push(format!("the check stops after {MAX_FAILURE_COUNT} failures"));
+    }
+    context.printer.print_warnings(&warnings);
+    Ok(())
 }
 
 pub fn print_summary(context: &Context, summary: &Summary, path: &Path) -> anyhow::Result<()> {

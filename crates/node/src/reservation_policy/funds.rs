@@ -69,7 +69,7 @@ impl Funds {
     /// The balance once the closing reservations have returned their money.
     pub fn sum_expected_balance(&self) -> Amount {
         let closing = self.reservations.iter().filter(|it| it.phase == ReservationPhase::Closing);
-        closing.map(get_unspent).chain([self.balance]).sum()
+        closing.map(ReservationView::compute_unspent).chain([self.balance]).sum()
     }
 
     /// The wallet's money in channels. A reservation without a committed lock is still part of the
@@ -92,7 +92,7 @@ pub(super) fn get_remainder(view: &ReservationView) -> Amount {
     }
 }
 
-/// What the wallet gets back when `view` is closed.
+/// The capacity that `view` has left, without the relays' fees for it.
 pub(super) fn get_unspent(view: &ReservationView) -> Amount {
     view.capacity.saturating_sub(view.paid)
 }

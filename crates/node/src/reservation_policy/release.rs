@@ -286,21 +286,29 @@ impl ReleaseEstimator<'_> {
             {
                 let senders = std::iter::once(self.own_address).chain(path.nodes.clone());
                 for (sender, receiver) in senders.zip(&path.nodes) {
-                    released.entry([sender, *receiver]).or_insert(Amount::ZERO).0 +=
-                        get_unspent(view).0;
+                    // The funder does not keep how the fee is divided among the relays.
+                    let amount = match sender == self.own_address {
+                        true => view.compute_unspent(),
+                        false => get_unspent(view),
+                    };
+                    released.entry([sender, *receiver]).or_insert(Amount::ZERO).0 += amount.0;
                 }
             }
         }
         released
     }
 
-    /// What a payment can take back from the policy's reservations now.
-    pub fn sum_releasable_funds(&self, now: Now) -> Amount {
+    /// The payee of each reservation that a payment can close now, and what that would return.
+    pub fn list_releasable_funds(&self, now: Now) -> Vec<(NodeKey, Amount)> {
         let funds = measure_funds(self.engine, self.reservations, now);
         let views = funds
             .iter_automatic()
             .filter(|it| may_return_money(self.mesh, self.contacts, now.monotonic, it));
-        views.map(get_unspent).sum()
+        views.map(|view| (view.peer, view.compute_unspent())).collect()
+    }
+
+    pub fn sum_releasable_funds(&self, now: Now) -> Amount {
+        self.list_releasable_funds(now).into_iter().map(|(_, amount)| amount).sum()
     }
 }
 

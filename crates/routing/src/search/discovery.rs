@@ -94,7 +94,7 @@ impl Discovery {
         step: &mut Step<'_>,
         question: &Question<'_>,
     ) -> Option<Instant> {
-        let is_funded = !step.order.quote.released.is_empty()
+        let is_funded = !step.get_released().is_empty()
             || step.iter_open_channels().any(|channel| channel.outbound >= question.amount);
         if !is_funded || self.round_count >= MAX_ROUND_COUNT {
             return None;

@@ -54,7 +54,7 @@ impl Plan {
         }
         for channel in step.shared.table.get_own_channels().values() {
             let is_refunded =
-                channel.is_usable && step.order.quote.released.contains_key(&[payer, channel.peer]);
+                channel.is_usable && step.get_released().contains_key(&[payer, channel.peer]);
             if !is_refunded
                 && !channel.can_send(amount)
                 && let Some((edge, side)) = graph.find_edge(payer, channel.peer)

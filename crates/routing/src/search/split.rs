@@ -221,21 +221,17 @@ impl Split {
             let ends = plan.graph.get_edge_vertices(edge).map(|vertex| vertex.address);
             [0, 1].map(|side| {
                 let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
-                let released = step.order.quote.released.get(&hop).copied().unwrap_or_default();
-                let adjust = |balance: Amount| {
-                    balance.saturating_add(released).saturating_sub(step.get_batch_load(hop))
-                };
                 if hop[0] == step.get_payer() {
                     let own = step.shared.table.get_own_channels().get(&hop[1]);
                     let own = own.filter(|own| own.is_usable);
-                    return own.map_or(Amount::ZERO, |own| adjust(own.outbound));
+                    return own.map_or(Amount::ZERO, |own| step.adjust_balance(hop, own.outbound));
                 }
                 let balance = self.reported.get(&hop).copied().unwrap_or(match estimate {
                     Estimate::Low => liquidity[side].get_min(),
                     Estimate::High => liquidity[side].get_max(),
                     Estimate::Total => liquidity.iter().map(|class| class.get_max()).sum(),
                 });
-                adjust(balance).saturating_sub(self.sum_locked(hop))
+                step.adjust_balance(hop, balance).saturating_sub(self.sum_locked(hop))
             })
         });
         let division = Division { step, plan, open_parts: &self.open_parts, amount };
@@ -335,7 +331,8 @@ impl Split {
             step.shared.outputs.push_back(Output::Quote { search, quote });
             if let Some(batch_id) = step.order.quote.batch_id {
                 let payer = step.get_payer();
-                add_loads(step.shared.cache.get_or_insert_batch(batch_id), payer, &parts);
+                let batch = step.shared.cache.get_or_insert_batch(batch_id);
+                add_loads(&mut batch.loads, payer, &parts);
             }
             step.shared.cache.record_quote(step.now, step.order.payee, parts);
             return Ok(None);

@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
 
 use super::schedule::Schedule;
+use crate::cache::{Batch, Loads};
 use crate::context::Shared;
 use crate::{ChannelInfo, QuoteOptions, Radio, SearchId};
 
@@ -90,14 +91,25 @@ impl Step<'_> {
         self.shared.table.get_own_channels().values().filter(|channel| channel.is_open())
     }
 
-    /// What the earlier quotes of the batch take of `hop`.
-    pub fn get_batch_load(&self, hop: [Address; 2]) -> Amount {
-        self.shared.cache.get_batch_load(self.order.quote.batch_id, hop)
+    fn find_batch(&self) -> Option<&Batch> {
+        self.shared.cache.find_batch(self.order.quote.batch_id?)
+    }
+
+    /// What the payment of a quote, or its whole batch, would first return to each hop.
+    pub fn get_released(&self) -> &Loads {
+        self.find_batch().map_or(&self.order.quote.released, |batch| &batch.released)
+    }
+
+    /// The `balance` of `hop` after the release that a quote assumes, and its batch's finished quotes.
+    pub fn adjust_balance(&self, hop: [Address; 2], balance: Amount) -> Amount {
+        let get_amount = |loads: &Loads| loads.get(&hop).copied().unwrap_or_default();
+        let load = self.find_batch().map_or(Amount::ZERO, |batch| get_amount(&batch.loads));
+        balance.saturating_add(get_amount(self.get_released())).saturating_sub(load)
     }
 
     pub fn sum_balances(&self) -> Amount {
-        let get_load = |peer| self.get_batch_load([self.get_payer(), peer]);
-        self.iter_open_channels().map(|own| own.outbound.saturating_sub(get_load(own.peer))).sum()
+        let channels = self.iter_open_channels();
+        channels.map(|own| self.adjust_balance([self.get_payer(), own.peer], own.outbound)).sum()
     }
 
     /// Whether an open lock may still raise the balance of an own channel.

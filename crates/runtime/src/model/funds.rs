@@ -88,7 +88,7 @@ pub struct Funds {
     /// pay from the reservations that lead through them.
     #[schema(value_type = Vec<String>)]
     pub voucher_waits: Vec<Address>,
-    /// The warnings of the node's info.
+    /// The warnings of the node's info, and one if a vendor's channels are filling.
     pub warnings: Vec<String>,
 }
 
@@ -148,7 +148,9 @@ pub struct Peer {
     pub balance_cents: u64,
     /// The most that one payment to this peer can take from reservations, with no relay in reach.
     pub reserved_cents: u64,
-    /// Whether those reservations pay now: the peer is in reach, and is not waiting for its own
+    /// The part of the wallet's `releasable_cents` that is reserved at this peer.
+    pub releasable_cents: u64,
+    /// Whether the reservations pay now: the peer is in reach, and is not waiting for its own
     /// channel peer after a restart.
     pub takes_vouchers: bool,
 }
@@ -177,6 +179,7 @@ impl Peer {
             contact,
             balance_cents: peer.balance.0,
             reserved_cents: peer.reserved.0,
+            releasable_cents: peer.releasable.0,
             takes_vouchers: peer.is_in_reach && !peer.is_suspended,
         }
     }
