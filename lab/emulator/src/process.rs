@@ -1,4 +1,5 @@
-//! The emulator process: one thread that applies the link model to UDP sessions in real time.
+//! The emulator process: applies the link model to UDP sessions in real time. One thread runs the
+//! model, one reads the socket, and several run the sessions' streams.
 //!
 //! A node may talk to the emulator directly. In a cluster, [`Gateway`] threads on the nodes'
 //! machines make the per-node system calls and exchange batches with the emulator.
@@ -8,29 +9,37 @@ mod hub;
 mod lag;
 mod peers;
 mod session;
+mod shard;
 mod socket;
 #[cfg(test)]
 mod tests;
 
+use std::hash::BuildHasher;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender, TryRecvError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use meshpay_base::Instant;
 use meshpay_emulator_client::MAX_DATAGRAM_BYTES;
 use meshpay_history::Traffic;
 use meshpay_scenario::{NodeId, Scenario};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 pub use self::gateway::Gateway;
 use self::hub::Hub;
 pub use self::lag::{LATE_FRAME_LAG_US, LagWindow};
+use self::shard::{Instruction, Report, Shard};
 
 /// The longest that a command waits.
 const MAX_SLEEP: Duration = Duration::from_millis(20);
-/// The datagrams that are read before due events are served again.
-const MAX_DATAGRAMS_PER_TURN: usize = 32;
+/// The least time between two turns of the hub, each of which may wake every shard.
+const MIN_TURN_INTERVAL: Duration = Duration::from_micros(500);
+const SHARD_COUNT: usize = 4;
+/// The inputs that wait for a shard, and the most that it handles before it sends.
+const MAX_SHARD_INPUT_COUNT: usize = 256;
 
 /// An instruction from whoever runs the emulator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,12 +113,22 @@ pub fn get_unix_us() -> i64 {
 /// The emulator's socket.
 pub struct Emulator {
     socket: UdpSocket,
+    origin: std::time::Instant,
+}
+
+enum ShardInput {
+    Datagram(SocketAddr, Vec<u8>),
+    Instructions(Vec<Instruction>),
+}
+
+fn get_shard_index(address: SocketAddr) -> usize {
+    FxBuildHasher.hash_one(address.port()) as usize % SHARD_COUNT
 }
 
 impl Emulator {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        Ok(Self { socket: socket::bind_socket(address)? })
+        Ok(Self { socket: socket::bind_socket(address)?, origin: std::time::Instant::now() })
     }
 
     /// Returns the address that nodes and gateways send to.
@@ -124,32 +143,118 @@ impl Emulator {
         seed: u64,
         commands: &Receiver<Command>,
     ) -> io::Result<Summary> {
+        // The threads below inherit it.
         socket::raise_thread_priority();
-        let mut hub = Hub::new(scenario, seed);
-        let origin = std::time::Instant::now();
-        let get_now = || Instant(0) + origin.elapsed();
-        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+        let is_stopped = &AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let (report_sender, reports) = mpsc::channel();
+            let spawn_shard = |_| {
+                let (sender, inputs) = mpsc::sync_channel(MAX_SHARD_INPUT_COUNT);
+                let report_sender = report_sender.clone();
+                (sender, scope.spawn(move || self.run_shard(&inputs, &report_sender)))
+            };
+            let (shards, threads): (Vec<_>, Vec<_>) = (0..SHARD_COUNT).map(spawn_shard).unzip();
+            let senders = shards.clone();
+            let reader = scope.spawn(move || self.read_datagrams(&senders, is_stopped));
+            let run_hub = || self.run_hub(Hub::new(scenario, seed), commands, &reports, shards);
+            let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run_hub));
+            is_stopped.store(true, Ordering::Relaxed);
+            let mut summary = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            for thread in threads {
+                let shard = thread.join().expect("a shard does not panic");
+                summary.performance.retransmission_count += shard.retransmission_count;
+                summary.performance.overflow_frame_count += shard.overflow_frame_count;
+            }
+            reader.join().expect("the reader does not panic").map(|()| summary)
+        })
+    }
+
+    fn get_now(&self) -> Instant {
+        Instant(0) + self.origin.elapsed()
+    }
+
+    fn run_hub(
+        &self,
+        mut hub: Hub,
+        commands: &Receiver<Command>,
+        reports: &Receiver<Vec<Report>>,
+        shards: Vec<SyncSender<ShardInput>>,
+    ) -> Summary {
         loop {
+            let timeout = MAX_SLEEP.min(hub.get_next_deadline() - self.get_now());
+            let first_list = reports.recv_timeout(timeout).into_iter();
+            let lists: Vec<_> = first_list.chain(reports.try_iter()).collect();
+            let now = self.get_now();
             match commands.try_recv() {
                 Ok(Command::Start { storm_start_unix_us }) => {
-                    hub.start_clock(get_now(), get_unix_us().saturating_sub(storm_start_unix_us));
+                    hub.start_clock(now, get_unix_us().saturating_sub(storm_start_unix_us));
                 }
-                Ok(Command::PowerOff { node }) => hub.end_session(get_now(), node),
-                Ok(Command::AddContacts { pairs }) => hub.add_contacts(get_now(), &pairs),
+                Ok(Command::PowerOff { node }) => hub.end_session(now, node),
+                Ok(Command::AddContacts { pairs }) => hub.add_contacts(now, &pairs),
                 Ok(Command::Stop) | Err(TryRecvError::Disconnected) => {
-                    return Ok(hub.into_summary(get_now()));
+                    return hub.into_summary(now);
                 }
                 Err(TryRecvError::Empty) => {}
             }
-            for _ in 0..MAX_DATAGRAMS_PER_TURN {
-                let Ok((length, source)) = self.socket.recv_from(&mut buffer) else { break };
-                hub.handle_datagram(get_now(), source, &buffer[..length]);
+            lists.into_iter().flatten().for_each(|report| hub.handle_report(now, report));
+            hub.handle_timeout(self.get_now());
+            let mut lists: [_; SHARD_COUNT] =
+                std::array::from_fn(|_| Vec::with_capacity(hub.instructions.len()));
+            for (address, instruction) in hub.instructions.drain(..) {
+                lists[get_shard_index(address)].push(instruction);
             }
-            hub.handle_timeout(get_now());
+            for (shard, list) in shards.iter().zip(lists).filter(|(_, list)| !list.is_empty()) {
+                shard.send(ShardInput::Instructions(list)).expect("a shard outlives its senders");
+            }
+            std::thread::sleep(now + MIN_TURN_INTERVAL - self.get_now());
+        }
+    }
+
+    fn read_datagrams(
+        &self,
+        shards: &[SyncSender<ShardInput>],
+        is_stopped: &AtomicBool,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+        while !is_stopped.load(Ordering::Relaxed) {
+            match self.socket.recv_from(&mut buffer) {
+                Ok((length, source)) => shards[get_shard_index(source)]
+                    .send(ShardInput::Datagram(source, buffer[..length].to_vec()))
+                    .expect("a shard outlives its senders"),
+                Err(_) => socket::wait_for_datagram([&self.socket], MAX_SLEEP)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the shard once `inputs` has closed.
+    fn run_shard(&self, inputs: &Receiver<ShardInput>, reports: &Sender<Vec<Report>>) -> Shard {
+        let mut shard = Shard::default();
+        loop {
+            let timeout = shard.get_next_deadline().map_or(Duration::MAX, |at| at - self.get_now());
+            let first_input = match inputs.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Disconnected) => return shard,
+                result => result.into_iter(),
+            };
+            for input in first_input.chain(inputs.try_iter()).take(MAX_SHARD_INPUT_COUNT) {
+                let now = self.get_now();
+                match input {
+                    ShardInput::Datagram(source, bytes) => {
+                        shard.handle_datagram(now, source, &bytes)
+                    }
+                    ShardInput::Instructions(list) => {
+                        list.into_iter().for_each(|it| shard.handle_instruction(now, it))
+                    }
+                }
+            }
             // The sessions retransmit what a failed send loses.
-            hub.flush_datagrams(get_now(), |to, datagram| drop(self.socket.send_to(datagram, to)));
-            let timeout = hub.get_next_deadline().map_or(MAX_SLEEP, |at| at - get_now());
-            socket::wait_for_datagram([&self.socket], timeout.min(MAX_SLEEP))?;
+            shard.flush_datagrams(self.get_now(), |to, datagram| {
+                drop(self.socket.send_to(datagram, to))
+            });
+            if !shard.reports.is_empty() {
+                // The hub stops first.
+                let _ = reports.send(std::mem::take(&mut shard.reports));
+            }
         }
     }
 }

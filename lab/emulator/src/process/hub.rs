@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 
 use meshpay_base::{Instant, LinkId};
-use meshpay_emulator_client::wire::{self, Envelope, Notice, Packet, Request};
+use meshpay_emulator_client::wire::{self, Notice, Packet, Request};
 use meshpay_scenario::{FaultKind, FaultTimeline, NodeId, SECOND_US, Scenario};
 use rustc_hash::FxHashMap;
 
-use super::peers::{PROBE_INTERVAL, PROBE_NODE, Peers};
+use super::peers::{PROBE_INTERVAL, Peers, Probe};
 use super::session::{NodeSlot, Session};
+use super::shard::{Instruction, Opening, Report};
 use super::{Outage, Performance, Summary};
 use crate::model::{LinkEvent, LinkEventKind, LinkModel};
 use crate::time_queue::TimeQueue;
@@ -29,14 +30,11 @@ pub(super) struct Hub<'a> {
     nodes: Vec<NodeSlot>,
     peers: Peers,
     power_losses: TimeQueue<i64, NodeId>,
-    timers: TimeQueue<Instant, NodeId>,
     next_probe: Instant,
-    /// The nodes whose sessions may have something to send.
-    dirty_nodes: Vec<NodeId>,
-    resets: Vec<(SocketAddr, Vec<u8>)>,
+    /// What the shard of each address must do, in order.
+    pub instructions: Vec<(SocketAddr, Instruction)>,
     outages: Vec<Outage>,
     frame_counts_by_second: FxHashMap<u64, u64>,
-    performance: Performance,
 }
 
 impl<'a> Hub<'a> {
@@ -62,13 +60,10 @@ impl<'a> Hub<'a> {
             nodes: scenario.nodes.iter().map(|_| NodeSlot::default()).collect(),
             peers: Peers::new(),
             power_losses,
-            timers: TimeQueue::default(),
             next_probe: Instant(0),
-            dirty_nodes: Vec::new(),
-            resets: Vec::new(),
+            instructions: Vec::new(),
             outages: Vec::new(),
             frame_counts_by_second: FxHashMap::default(),
-            performance: Performance::default(),
         }
     }
 
@@ -115,7 +110,8 @@ impl<'a> Hub<'a> {
     /// Powers `node` off in the model. It is on again when it opens another session.
     pub fn end_session(&mut self, now: Instant, node: NodeId) {
         if let Some(slot) = self.nodes.get_mut(node as usize) {
-            slot.retire_session();
+            let address = slot.retire_session();
+            self.instructions.extend(address.map(|it| (it, Instruction::EndSession { node })));
             self.set_node_running(now, node, false);
         }
     }
@@ -126,22 +122,32 @@ impl<'a> Hub<'a> {
         self.deliver_events(now);
     }
 
-    /// Handles a datagram. What is malformed or names no node of the scenario is ignored.
-    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
-        for envelope in wire::split_envelopes(datagram).flatten() {
-            if envelope.node == PROBE_NODE {
-                self.handle_probe(now, source, envelope);
-            } else if (envelope.node as usize) < self.nodes.len()
-                && !self.peers.is_cut_off(source)
-                && let Ok(packet) = envelope.decode_body()
-            {
-                self.handle_packet(now, source, envelope.node, packet);
+    pub fn handle_report(&mut self, now: Instant, report: Report) {
+        match report {
+            Report::Probe { source, probe } => self.handle_probe(now, source, probe),
+            Report::UnknownSession { node, opening } => self.open_session(now, node, opening),
+            Report::Request {
+                node,
+                session_id,
+                request: Request::Frame { link, payment_byte_count, bytes },
+            } if self.has_session(node, session_id) => {
+                // The model counts a refused frame, and the sender is not told.
+                let (time_us, payment_bytes) = (self.get_time_us(now), payment_byte_count as usize);
+                let _ = self.model.send_frame(time_us, node, LinkId(link), bytes, payment_bytes);
             }
+            Report::Overflow { node, session_id } if self.has_session(node, session_id) => {
+                self.end_session(now, node);
+            }
+            Report::Request { .. } | Report::Overflow { .. } => {}
         }
     }
 
-    fn handle_probe(&mut self, now: Instant, source: SocketAddr, envelope: Envelope<'_>) {
-        if envelope.decode_body().is_ok_and(|probe| self.peers.handle_probe(now, source, probe)) {
+    fn has_session(&self, node: NodeId, session_id: u64) -> bool {
+        self.nodes[node as usize].session.as_ref().is_some_and(|it| it.id == session_id)
+    }
+
+    fn handle_probe(&mut self, now: Instant, source: SocketAddr, probe: Probe) {
+        if self.peers.handle_probe(now, source, probe) {
             for node in self.list_nodes_behind(source) {
                 if self.nodes[node as usize].session.is_some() {
                     self.connect_node(now, node);
@@ -163,56 +169,37 @@ impl<'a> Hub<'a> {
         (0..).zip(&self.nodes).filter(|(_, slot)| is_behind(slot)).map(|(node, _)| node).collect()
     }
 
-    fn handle_packet(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        node: NodeId,
-        packet: Packet<Request>,
-    ) {
-        let Some(segment) = packet.segment else { return };
-        let time_us = self.get_time_us(now);
-        let slot = &self.nodes[node as usize];
-        if slot.session.as_ref().is_none_or(|session| session.id != packet.session) {
-            let is_first = segment.first_sequence == 0 && segment.received_count == 0;
-            if !is_first || slot.is_retired(packet.session) {
-                let reset = Packet::<Notice> { session: packet.session, segment: None };
-                return self.resets.push((source, wire::encode_envelope(node, &reset)));
-            }
-            if self.get_storm_time_us(time_us).is_some_and(|at| self.faults.is_down(node, at)) {
-                return;
-            }
-            self.end_session(now, node);
-            self.nodes[node as usize].session = Some(Session::new(packet.session, source));
-            self.nodes[node as usize].last_address = Some(source);
-            self.connect_node(now, node);
+    fn open_session(&mut self, now: Instant, node: NodeId, opening: Box<Opening>) {
+        let Opening { source, session_id, ref segment } = *opening;
+        let Some(slot) = self.nodes.get(node as usize) else { return };
+        if self.peers.is_cut_off(source) || self.has_session(node, session_id) {
+            return;
         }
-        let Some(session) = &mut self.nodes[node as usize].session else { return };
-        for request in session.stream.handle_segment(now, segment) {
-            if let Request::Frame { link, payment_byte_count, bytes } = request {
-                // The model counts a refused frame, and the sender is not told.
-                let payment_bytes = payment_byte_count as usize;
-                let _ = self.model.send_frame(time_us, node, LinkId(link), bytes, payment_bytes);
-            }
+        let is_first = segment.first_sequence == 0 && segment.received_count == 0;
+        if !is_first || slot.is_retired(session_id) {
+            let reset = Packet::<Notice> { session: session_id, segment: None };
+            let (destination, envelope) = (source, wire::encode_envelope(node, &reset));
+            return self
+                .instructions
+                .push((source, Instruction::SendEnvelope { destination, envelope }));
         }
-        self.dirty_nodes.push(node);
+        let time_us = self.get_storm_time_us(self.get_time_us(now));
+        if time_us.is_some_and(|at| self.faults.is_down(node, at)) {
+            return;
+        }
+        self.end_session(now, node);
+        self.nodes[node as usize].session = Some(Session::new(session_id, source));
+        self.nodes[node as usize].last_address = Some(source);
+        self.instructions.push((source, Instruction::OpenSession { node, opening }));
+        self.connect_node(now, node);
     }
 
-    pub fn get_next_deadline(&mut self) -> Option<Instant> {
+    pub fn get_next_deadline(&mut self) -> Instant {
         let model_us =
             self.model.get_next_deadline().into_iter().chain(self.power_losses.peek_key());
-        let model_deadline = model_us
-            .min()
-            .map(|at| Instant(at.saturating_sub(self.origin_us).max(0).cast_unsigned()));
-        [
-            model_deadline,
-            self.timers.peek_key(),
-            self.peers.get_next_deadline(),
-            Some(self.next_probe),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        model_us
+            .map(|at| Instant(at.saturating_sub(self.origin_us).max(0).cast_unsigned()))
+            .fold(self.next_probe, Instant::min)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -220,21 +207,14 @@ impl<'a> Hub<'a> {
             self.end_session(now, node);
         }
         self.deliver_events(now);
-        while let Some((deadline, node)) = self.timers.pop_until(now) {
-            if let Some(session) = &mut self.nodes[node as usize].session
-                && session.timer.take_if(|timer| *timer == deadline).is_some()
-            {
-                self.performance.retransmission_count +=
-                    u64::from(session.stream.handle_timeout(now));
-                self.dirty_nodes.push(node);
-                if session.is_overflowing() {
-                    self.end_session(now, node);
-                }
-            }
-        }
         if self.next_probe <= now {
+            self.next_probe = now + PROBE_INTERVAL;
             for (gateway, last_heard) in self.peers.detect_outages(now) {
                 self.start_outage(now, gateway, last_heard);
+            }
+            for (destination, envelope) in self.peers.build_probes(now) {
+                self.instructions
+                    .push((destination, Instruction::SendEnvelope { destination, envelope }));
             }
         }
     }
@@ -244,8 +224,10 @@ impl<'a> Hub<'a> {
         for node in self.list_nodes_behind(gateway) {
             self.nodes[node as usize].outage_start_us.get_or_insert(start_us);
             self.set_node_running(now, node, false);
-            self.nodes[node as usize].session.iter_mut().for_each(Session::end_links);
-            self.dirty_nodes.push(node);
+            for notice in self.nodes[node as usize].session.iter_mut().flat_map(Session::end_links)
+            {
+                self.instructions.push((gateway, Instruction::SendNotice { node, notice }));
+            }
         }
     }
 
@@ -255,10 +237,9 @@ impl<'a> Hub<'a> {
             let frame_time_us =
                 self.get_storm_time_us(time_us).filter(|_| matches!(kind, LinkEventKind::Frame(_)));
             let Some(session) = &mut self.nodes[node as usize].session else { continue };
-            self.dirty_nodes.push(node);
-            if !session.push_event(link, kind) {
-                self.performance.overflow_frame_count += 1;
-            } else if let Some(frame_time_us) = frame_time_us {
+            let notice = session.record_event(link, kind);
+            self.instructions.push((session.address, Instruction::SendNotice { node, notice }));
+            if let Some(frame_time_us) = frame_time_us {
                 let lateness_us = (now_us - time_us).cast_unsigned();
                 self.peers.record_lateness(session.address, frame_time_us, lateness_us);
                 *self.frame_counts_by_second.entry(frame_time_us / SECOND_US).or_default() += 1;
@@ -266,35 +247,7 @@ impl<'a> Hub<'a> {
         }
     }
 
-    /// Passes every pending datagram to `send`.
-    pub fn flush_datagrams(&mut self, now: Instant, send: impl Fn(SocketAddr, &[u8])) {
-        for (destination, envelope) in self.resets.drain(..) {
-            self.peers.send_envelope(destination, &envelope, &send);
-        }
-        for node in self.dirty_nodes.drain(..) {
-            let Some(session) = &mut self.nodes[node as usize].session else { continue };
-            while let Some(segment) = session.stream.poll_segment(now) {
-                let packet = Packet { session: session.id, segment: Some(segment) };
-                self.peers.send_envelope(
-                    session.address,
-                    &wire::encode_envelope(node, &packet),
-                    &send,
-                );
-            }
-            if let Some(deadline) = session.stream.get_next_deadline()
-                && session.timer.is_none_or(|timer| deadline < timer)
-            {
-                session.timer = Some(deadline);
-                self.timers.push(deadline, node);
-            }
-        }
-        let is_probe_due = self.next_probe <= now;
-        if is_probe_due {
-            self.next_probe = now + PROBE_INTERVAL;
-        }
-        self.peers.flush_batches(now, is_probe_due, &send);
-    }
-
+    /// The result lacks the shards' counters.
     pub fn into_summary(self, now: Instant) -> Summary {
         let lag_us = &self.peers.lag.histogram_us;
         let frame_counts = self.frame_counts_by_second.values();
@@ -306,7 +259,7 @@ impl<'a> Hub<'a> {
             lag_max_us: lag_us.max(),
             model_lag_p99_us: self.peers.lag.lateness_histogram_us.value_at_quantile(0.99),
             lag_windows: self.peers.lag.windows.clone(),
-            ..self.performance
+            ..Performance::default()
         };
         let traffic = self.model.summarize_traffic(self.get_time_us(now));
         Summary { traffic, performance, outages: self.outages }

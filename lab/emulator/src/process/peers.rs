@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::lag::LagRecorder;
-use super::socket::Batch;
 
 /// The node index in the envelope of a [`Probe`].
 pub(super) const PROBE_NODE: u32 = u32::MAX;
@@ -17,7 +16,7 @@ pub(super) const PROBE_NODE: u32 = u32::MAX;
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// A gateway that is silent for this long is cut off.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_GATEWAY_COUNT: usize = 4096;
+pub(super) const MAX_GATEWAY_COUNT: usize = 4096;
 
 /// Travels from the emulator through a gateway and back.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,7 +28,6 @@ pub(super) struct Probe {
 }
 
 struct GatewayState {
-    batch: Batch,
     last_heard: Instant,
     is_cut_off: bool,
     round_trip_us: u64,
@@ -37,7 +35,6 @@ struct GatewayState {
     lateness_us: Vec<(u64, u64)>,
 }
 
-/// Sends envelopes, in batches where the destination is a gateway.
 pub(super) struct Peers {
     gateways: FxHashMap<SocketAddr, GatewayState>,
     pub lag: LagRecorder,
@@ -54,7 +51,6 @@ impl Peers {
             return false;
         }
         let gateway = self.gateways.entry(source).or_insert_with(|| GatewayState {
-            batch: Batch::default(),
             last_heard: now,
             is_cut_off: false,
             round_trip_us: 0,
@@ -96,37 +92,11 @@ impl Peers {
         }
     }
 
-    pub fn send_envelope(
-        &mut self,
-        destination: SocketAddr,
-        envelope: &[u8],
-        send: &impl Fn(SocketAddr, &[u8]),
-    ) {
-        match self.gateways.get_mut(&destination) {
-            Some(gateway) => gateway.batch.append_envelopes(envelope, |all| send(destination, all)),
-            None => send(destination, envelope),
-        }
-    }
-
-    /// Returns when the next batch is due.
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.gateways.values().filter_map(|gateway| gateway.batch.get_next_deadline()).min()
-    }
-
-    /// Sends every batch that is due, with a probe at its end if `is_probe_due`.
-    pub fn flush_batches(
-        &mut self,
-        now: Instant,
-        is_probe_due: bool,
-        send: &impl Fn(SocketAddr, &[u8]),
-    ) {
-        for (address, gateway) in &mut self.gateways {
-            let send = |datagram: &[u8]| send(*address, datagram);
-            if is_probe_due {
-                let probe = Probe { sent_us: Some(now.0), round_trip_us: gateway.round_trip_us };
-                gateway.batch.append_envelopes(&wire::encode_envelope(PROBE_NODE, &probe), send);
-            }
-            gateway.batch.flush_datagram(now, send);
-        }
+    /// Returns the envelope of a probe for each gateway.
+    pub fn build_probes(&self, now: Instant) -> impl Iterator<Item = (SocketAddr, Vec<u8>)> {
+        self.gateways.iter().map(move |(address, gateway)| {
+            let probe = Probe { sent_us: Some(now.0), round_trip_us: gateway.round_trip_us };
+            (*address, wire::encode_envelope(PROBE_NODE, &probe))
+        })
     }
 }

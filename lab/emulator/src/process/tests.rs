@@ -10,6 +10,7 @@ use meshpay_scenario::{
 
 use super::hub::Hub;
 use super::peers::{PROBE_NODE, Probe};
+use super::shard::Shard;
 use super::{Gateway, Outage};
 
 /// Two nodes that are in range for the whole minute, on a lossless radio.
@@ -25,6 +26,7 @@ fn build_scenario() -> Scenario {
 /// A hub and two clients on a virtual clock. Each client has its own gateway.
 struct Network<'a> {
     hub: Hub<'a>,
+    shard: Shard,
     now: Instant,
     clients: [Client; 2],
     events: [Vec<Event>; 2],
@@ -39,14 +41,14 @@ fn get_address(index: usize) -> SocketAddr {
 impl<'a> Network<'a> {
     fn new(scenario: &'a Scenario) -> Self {
         let now = Instant(0);
-        let mut hub = Hub::new(scenario, 1);
+        let (hub, mut shard) = (Hub::new(scenario, 1), Shard::default());
         for index in 0..2 {
             let announcement = wire::encode_envelope(PROBE_NODE, &Probe::default());
-            hub.handle_datagram(now, get_address(index), &announcement);
+            shard.handle_datagram(now, get_address(index), &announcement);
         }
         let clients = [0, 1].map(|node| Client::new(node, 10, now));
         let (is_paused, is_partitioned) = Default::default();
-        Self { hub, now, clients, events: Default::default(), is_paused, is_partitioned }
+        Self { hub, shard, now, clients, events: Default::default(), is_paused, is_partitioned }
     }
 
     /// Returns the network at time 1 s, and the link between the nodes.
@@ -63,8 +65,9 @@ impl<'a> Network<'a> {
         for _ in 0..duration_ms {
             self.now = self.now + Duration::from_millis(1);
             self.hub.handle_timeout(self.now);
+            self.exchange_messages();
             let datagrams = RefCell::new(Vec::new());
-            self.hub.flush_datagrams(self.now, |to, bytes| {
+            self.shard.flush_datagrams(self.now, |to, bytes| {
                 datagrams.borrow_mut().push((usize::from(to.port()), bytes.to_vec()));
             });
             for (index, datagram) in datagrams.into_inner() {
@@ -74,12 +77,24 @@ impl<'a> Network<'a> {
         }
     }
 
+    fn receive_datagram(&mut self, source: SocketAddr, datagram: &[u8]) {
+        self.shard.handle_datagram(self.now, source, datagram);
+        self.exchange_messages();
+    }
+
+    fn exchange_messages(&mut self) {
+        self.shard.reports.drain(..).for_each(|report| self.hub.handle_report(self.now, report));
+        for (_, instruction) in self.hub.instructions.drain(..) {
+            self.shard.handle_instruction(self.now, instruction);
+        }
+    }
+
     fn deliver_datagram(&mut self, index: usize, datagram: &[u8]) {
         for envelope in wire::split_envelopes(datagram).map(Result::unwrap) {
             if self.is_partitioned[index] {
                 return;
             } else if envelope.node == PROBE_NODE {
-                self.hub.handle_datagram(self.now, get_address(index), envelope.bytes);
+                self.receive_datagram(get_address(index), envelope.bytes);
             } else if !self.is_paused[index] {
                 self.clients[index].handle_datagram(self.now, envelope.bytes).unwrap();
             }
@@ -90,9 +105,9 @@ impl<'a> Network<'a> {
         let client = &mut self.clients[index];
         client.handle_timeout(self.now);
         self.events[index].extend(std::iter::from_fn(|| client.poll_event()));
-        while let Some(datagram) = client.poll_datagram(self.now) {
+        while let Some(datagram) = self.clients[index].poll_datagram(self.now) {
             if !self.is_paused[index] && !self.is_partitioned[index] {
-                self.hub.handle_datagram(self.now, get_address(index), &datagram);
+                self.receive_datagram(get_address(index), &datagram);
             }
         }
     }
@@ -111,7 +126,7 @@ fn frame_is_delivered_once_and_returns_its_credit() {
     assert_eq!(network.take_events(0), [Event::Drained { link, frame_count: 1 }]);
     assert_eq!(network.take_events(1), [Event::Frame { link, bytes: vec![7; 100] }]);
     let performance = network.hub.into_summary(network.now).performance;
-    assert_eq!((performance.frame_count, performance.retransmission_count), (1, 0));
+    assert_eq!((performance.frame_count, network.shard.retransmission_count), (1, 0));
     assert!((1..=1000).contains(&performance.lag_max_us), "the clock advances in steps of 1 ms");
 }
 
@@ -177,7 +192,7 @@ fn new_session_ends_the_link_and_sets_up_another() {
     assert!(matches!(network.take_events(1)[..], [Event::LinkUp { .. }]));
 
     let delayed_hello = Client::new(1, 10, network.now).poll_datagram(network.now).unwrap();
-    network.hub.handle_datagram(network.now, get_address(1), &delayed_hello);
+    network.receive_datagram(get_address(1), &delayed_hello);
     network.advance_ms(3000);
     assert_eq!(network.events, [[], []]);
 }
@@ -239,7 +254,7 @@ fn outage_of_a_lost_gateway_ends_with_a_session_through_another() {
     network.is_partitioned[1] = true;
     network.advance_ms(10_000);
     let hello = Client::new(1, 20, network.now).poll_datagram(network.now).unwrap();
-    network.hub.handle_datagram(network.now, get_address(2), &hello);
+    network.receive_datagram(get_address(2), &hello);
     let outages = network.hub.into_summary(network.now).outages;
     assert!(matches!(outages[..], [Outage { node: 1, end_us: 11_000_000, .. }]), "{outages:?}");
 }
