@@ -103,3 +103,39 @@ timer.
 176,000 frames were late in the first 10 s, when every radio link of the town comes up in the same
 millisecond, and none after that. The burst is not staggered, since the simulator has it too.
 Between virtual machines, 0.5% to 5% of the later frames are late as well, depending on the machines.
+
+## A scattered town at full size
+
+An hour of `scattered` with 6,300 processes on 8 machines had a p99 lag of 177 ms and 500 missed time
+limits. Its outputs were lost. **No shorter run reproduced a violation**, so the causes below are inferred.
+In the simulator that town sends about 41,000 frames a second after 500 s and 100,000 after 1,200 s.
+
+6,300 processes on two 8-vCPU machines, with six times the payment rate, one run each:
+
+| code | storm | lag p50 / p99 | the drain's contacts took | violations |
+| --- | --- | --- | --- | --- |
+| e78eebd | 180 s | 2.1 / 5.8 ms | 145 s | 0 |
+| delayed acknowledgements, bounded vicinity records | 180 s | 2.1 / 7.9 ms | 155 s | 0 |
+| also twice the gateways with batches 2 ms apart, and a drain that links kiosks first and waits for lag | 300 s | 3.5 / 8.6 ms | 190 s | 0 |
+
+So these runs show no gain of any of those changes; the machines' speed varied by 40% between them.
+
+The first quarter of an hour on 8 workers showed the likely limit. They were 80% idle, while the emulator's
+one thread took 50 to 75% of a core, and the traffic was still to double. The link model was under a third
+of its profile. The sessions' streams, their encoding and the system calls therefore moved to four shard
+threads and a reader. Probes still pass through the model's thread, so the lag includes its backlog. The
+drain used to wait only for the workers' run queues, which stay empty when the emulator is the limit.
+
+| also tried | result |
+| --- | --- |
+| setting a node's `timerfd` again whenever its deadline moves later | 16% fewer wake-ups of phones and the same CPU time, on two different machines; not kept |
+| pinning the emulator to one core | no change |
+
+In the simulator's drain, where all contacts start at once, the town sends 2.5 million frames a second:
+537,000 replicas, 211,000 vicinity records and 99,000 map updates among them. Channel peers form an expander,
+in which five hops reach every kiosk, and each vicinity record made each kiosk recompute its routes and retry
+all its packets. Both are now bounded. On four seeds of another generator's `patchy`, the on-time shares were
+20.2% at the counter before and after, and 58.8% and 58.1% for remote payments.
+
+With 3,150 nodes on one address, the close waited 45 s for the ledger while 13,000 connections to it were in
+TIME-WAIT, probably for lack of ports.

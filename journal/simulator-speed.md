@@ -76,3 +76,18 @@ profiled.
 - I expected link-time optimization to save a tenth. A run that waits for memory gains nothing from it.
 - I expected the serial link model to limit the threads. The slowest node of each window costs three times
   as much.
+
+## A scattered town
+
+The target of half of cdf1f41's CPU time is missed. The first 900 s of another generator's `scattered`, on one
+thread of a busy machine, three runs each, side by side:
+
+| code | user time, s | frames |
+| --- | --- | --- |
+| cdf1f41 | 42.9, 48.2, 48.5 | 7.4 million |
+| e78eebd | 86.0, 86.2, 89.4 | 9.8 million |
+| f6daa69: no reallocation for a frame's tag, shorter scans of the store, the ages and the edges | 73.4, 78.5, 82.6 | 9.8 million |
+| also inline vectors in the link table and the pacer; not kept | 80.5, 84.3, 90.9 | 9.8 million |
+
+No function has 5%. Only fewer frames would halve the time: at 6,300 nodes, 43% are bare acknowledgements, and
+10 replicas come with 5.5 inventories, 2.5 requests, 2.1 age reports and 1.7 purges.
