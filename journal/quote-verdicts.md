@@ -11,4 +11,8 @@ still run in parallel. Adding up routes in the command was rejected: it would fa
 so neither closed the reservation. A search that ends for lack of funds now gets one more release. Counting every running search against the balance was rejected: a payment
 without a route would delay all others.
 
-**Still open.** The releasable amount omits the fee that a closed reservation returns, so a quote can refuse the last few cents.
+**Quotes that overtake each other.** Each quote assumed the release that its batch needed at its start, but the loads of all finished quotes. A dry run of ten rows of 10.00
+therefore failed with 100.00, and the batch paid. The router now keeps the release with the batch's loads. The release also omitted the reservation's unspent fee (93.96 of 93.98),
+and a row that a voucher paid left that reservation's money to the other rows.
+
+**Still open.** A funder keeps only a reservation's total fee, so beyond its own hop a quote counts the released capacity alone. Where a relay is the bottleneck, it can refuse the last few cents.
