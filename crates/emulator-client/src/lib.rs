@@ -2,7 +2,7 @@
 //!
 //! Each boot of a node is one session with a reliable, ordered stream in each direction. The
 //! emulator's link model is therefore the only source of frame loss, and no link event or drain
-//! credit is ever lost. `docs/planning.md` describes the wire format.
+//! credit is ever lost. [`wire`] describes the format.
 
 mod client;
 pub mod stream;
