@@ -138,6 +138,7 @@ mod tests {
             uptime: Ticks(0),
             min_receiver_uptime: Ticks(0),
             times_left: Vec::new(),
+            ranks: Vec::new(),
             urgency_bits: 0,
         };
         let update = Update {

@@ -13,6 +13,7 @@ use meshpay_base::{Address, Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 use transit::TransitEstimator;
 
+use crate::channel::LockAdvice;
 use crate::limits::{CLOCK_TOLERANCE, MAX_TIMEOUT, OFF_LEDGER_MARGIN};
 use crate::lock::ReleaseCause;
 use crate::state::BootNonce;
@@ -70,6 +71,8 @@ pub struct LockTiming {
     pub min_receiver_uptime: Ticks,
     /// For each lock that the update's lists add, in their order.
     pub times_left: Vec<Ticks>,
+    /// Their ranks, which decide who gets the last slots. Zeros at the end are omitted.
+    pub ranks: Vec<u8>,
     /// Which of them a person waits for. Only the transport sets and reads it.
     pub urgency_bits: u64,
 }
@@ -218,15 +221,17 @@ impl Clock {
         }
     }
 
-    /// The timing of an update to the boot `nonce` of `peer` that adds locks with `deadlines`; `None`
+    /// The timing of an update to the boot `nonce` of `peer` that adds locks with `advice`; `None`
     /// if it adds none.
     pub fn make_timing(
         &self,
         now: Instant,
         (peer, nonce): (Address, BootNonce),
-        deadlines: impl Iterator<Item = Instant>,
+        advice: impl Iterator<Item = LockAdvice>,
     ) -> Option<LockTiming> {
-        let times_left = Vec::from_iter(deadlines.map(|deadline| Ticks::new(deadline - now)));
+        let (times_left, mut ranks): (Vec<_>, Vec<_>) =
+            advice.map(|it| (Ticks::new(it.deadline - now), it.rank)).unzip();
+        while ranks.pop_if(|rank| *rank == 0).is_some() {}
         (!times_left.is_empty()).then(|| {
             let uptime = self.transits.get(&peer).map(|it| it.get_min_uptime(nonce, now));
             let min_receiver_uptime = Ticks::new(uptime.unwrap_or_default());
@@ -234,6 +239,7 @@ impl Clock {
                 uptime: self.get_uptime(now),
                 min_receiver_uptime,
                 times_left,
+                ranks,
                 urgency_bits: 0,
             }
         })
@@ -359,6 +365,7 @@ mod tests {
         let timing = LockTiming {
             uptime: Ticks(0),
             min_receiver_uptime: Ticks::new(Duration::from_secs(50)),
+            ranks: Vec::new(),
             times_left: vec![Ticks::new(Duration::from_secs(sent_left_s))],
             urgency_bits: 0,
         };

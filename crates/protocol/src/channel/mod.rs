@@ -27,6 +27,7 @@ pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
 use meshpay_base::{Address, Instant, Timestamp};
 pub use queue::exceeds_share;
+pub(crate) use queue::has_slot;
 pub use replica::UpdateError;
 pub(crate) use replica::{Merge, Replica, ReplicaRecord};
 use serde::{Deserialize, Serialize};
@@ -64,8 +65,16 @@ pub(crate) enum Resolution {
 pub(crate) struct QueuedLock {
     pub lock: Arc<Lock>,
     pub expires_at: Instant,
-    /// When the payer stops waiting.
+    pub advice: LockAdvice,
+}
+
+/// What travels with a lock and is not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct LockAdvice {
+    /// When the payer stops waiting, on this node's monotonic clock.
     pub deadline: Instant,
+    /// The most open locks that were ahead of this one on a channel of its path.
+    pub rank: u8,
 }
 
 /// What this end owes its peer at the next flush.
@@ -114,8 +123,8 @@ pub(crate) struct Channel {
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
-    /// The [`QueuedLock::deadline`] of each lock that this boot signed and may still transmit.
-    pub signed_deadlines: BTreeMap<SecretHash, Instant>,
+    /// The [`QueuedLock::advice`] of each lock that this boot signed and may still transmit.
+    pub signed_advice: BTreeMap<SecretHash, LockAdvice>,
     /// By index of the incoming lock. An entry applies only to a lock with the same condition.
     pub resolutions: BTreeMap<u64, (Condition, Resolution)>,
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
@@ -163,7 +172,7 @@ impl Channel {
             has_requested_list: false,
             pending_since: None,
             queued_locks: Vec::new(),
-            signed_deadlines: BTreeMap::new(),
+            signed_advice: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
             repeats_fence: false,

@@ -1,6 +1,6 @@
 //! Turns the waiting locks and resolutions of a channel end into its next list.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Instant;
@@ -8,7 +8,7 @@ use meshpay_base::Instant;
 use super::{Channel, Resolution};
 use crate::amount::Amount;
 use crate::limits::MAX_LOCK_COUNT;
-use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::lock::{Lock, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::state::{BootNonce, Operation, OperationList};
 
@@ -47,7 +47,7 @@ impl Channel {
     }
 
     /// Removes the queued locks that get a slot. A settled lock keeps its slot until it is in
-    /// `droppable` (C4), and the locks from one incoming channel get only a share of the slots.
+    /// `droppable` (C4).
     fn take_addable_locks(
         &mut self,
         droppable: &BTreeSet<u64>,
@@ -56,26 +56,16 @@ impl Channel {
         if self.queued_locks.is_empty() {
             return Vec::new();
         }
-        let locks = &self.own_state().locks;
-        let used_count = locks.len() - droppable.len();
-        let mut free_count = slot_count.min(MAX_LOCK_COUNT).saturating_sub(used_count) as u64;
-        let mut held_counts = BTreeMap::<Option<ChannelId>, u64>::new();
-        for (_, entry) in locks.iter().filter(|(index, _)| !droppable.contains(index)) {
-            *held_counts.entry(entry.lock.get_source(&self.identity)).or_default() += 1;
-        }
+        let slot_count = slot_count.min(MAX_LOCK_COUNT);
+        let mut used_count = self.own_state().locks.len() - droppable.len();
         let addable = self.queued_locks.extract_if(.., |queued| {
-            let source = queued.lock.get_source(&self.identity);
-            let held_count = held_counts.entry(source).or_default();
-            let has_slot =
-                free_count > 0 && (source.is_none() || !exceeds_share(*held_count, 1, free_count));
-            if has_slot {
-                (*held_count, free_count) = (*held_count + 1, free_count - 1);
-            }
-            has_slot
+            let rank = if queued.lock.is_own(&self.identity) { 0 } else { queued.advice.rank };
+            let is_addable = has_slot(rank, used_count, slot_count);
+            used_count += usize::from(is_addable);
+            is_addable
         });
         let addable: Vec<_> = addable.collect();
-        let deadlines = addable.iter().map(|queued| (queued.lock.condition.hash, queued.deadline));
-        self.signed_deadlines.extend(deadlines);
+        self.signed_advice.extend(addable.iter().map(|it| (it.lock.condition.hash, it.advice)));
         addable.into_iter().map(|queued| queued.lock).collect()
     }
 
@@ -110,6 +100,13 @@ impl Channel {
             Ok(())
         }
     }
+}
+
+/// Whether a lock of `rank` gets one of `slot_count` slots, of which `used_count` are taken. The last
+/// quarter is for low ranks, and one payer's locks get at most half of it.
+pub(crate) fn has_slot(rank: u8, used_count: usize, slot_count: usize) -> bool {
+    let free_count = slot_count.saturating_sub(used_count);
+    free_count > (slot_count / 4).min(2 * usize::from(rank))
 }
 
 /// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets

@@ -23,7 +23,7 @@ use meshpay_base::{Address, Deadlines};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
-pub(super) use timing::{LockDeadlines, MessageTimes, find_deadline};
+pub(super) use timing::{AdviceByHash, MessageTimes, find_advice};
 
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};

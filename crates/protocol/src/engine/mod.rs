@@ -164,12 +164,12 @@ impl Engine {
                 roles.payee.handle_returned_receipt(scope, receipt)?;
             }
         }
-        let deadlines = times.map(|times| {
+        let advice = times.map(|times| {
             let (clock, now) = (&mut scope.services.clock, context.now);
             scope.channels.read_times(clock, now, (sender, nonce), times)
         });
-        let deadlines = deadlines.unwrap_or_default();
-        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &deadlines))
+        let advice = advice.unwrap_or_default();
+        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &advice))
     }
 
     /// Ends the payments, invoices and accepted locks whose time has come. Queued locks expire in

@@ -17,12 +17,12 @@ mod funding;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::Address;
 
 use super::channel_set::{Absence, ChannelSet};
 use super::{Scope, Services, Topic};
 use crate::amount::Amount;
-use crate::channel::Resolution;
+use crate::channel::{LockAdvice, Resolution};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::terms::Condition;
@@ -35,6 +35,8 @@ pub(super) struct Relay {
     /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
     /// would freeze one amount on several of its channels.
     forwarded: BTreeMap<Condition, LockReference>,
+    /// The rank with which each of those arrived, by its channel and index.
+    incoming_ranks: BTreeMap<(ChannelId, u64), u8>,
 }
 
 impl Relay {
@@ -44,16 +46,18 @@ impl Relay {
         scope: &mut Scope<'_>,
         reference: LockReference,
         incoming: &Lock,
-        deadline: Instant,
+        advice: LockAdvice,
     ) {
-        let result = scope.check_deadline(incoming, deadline).and_then(|()| {
+        let result = scope.check_deadline(incoming, advice.deadline).and_then(|()| {
             let forward = incoming.to_forward(&scope.services.identity, Some(reference));
             let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
             check_forward(scope, reference.channel, hop, outgoing.amount)?;
             if self.forwarded.contains_key(&incoming.condition) {
                 return Err(ReleaseCause::InvalidTerms);
             }
-            scope.offer_lock(hop.node, Arc::new(outgoing), deadline)?;
+            let rank = self.raise_rank(reference.channel, advice.rank);
+            scope.offer_lock(hop.node, Arc::new(outgoing), LockAdvice { rank, ..advice })?;
+            self.incoming_ranks.insert((reference.channel, reference.index), advice.rank);
             self.forwarded.insert(incoming.condition, reference);
             Ok(())
         });
@@ -62,10 +66,18 @@ impl Relay {
         }
     }
 
+    /// Raises `rank` to the number of forwarded locks from `channel` whose rank was no higher. So
+    /// a peer gains nothing by false ranks, and its further locks raise no other payer's.
+    fn raise_rank(&self, channel: ChannelId, rank: u8) -> u8 {
+        let others = self.incoming_ranks.range((channel, 0)..=(channel, u64::MAX));
+        rank.max(u8::try_from(others.filter(|other| *other.1 <= rank).count()).unwrap_or(u8::MAX))
+    }
+
     /// Notes that the incoming `lock` at `reference` is resolved.
     pub fn forget_lock(&mut self, reference: LockReference, lock: &Lock) {
         if self.forwarded.get(&lock.condition) == Some(&reference) {
             self.forwarded.remove(&lock.condition);
+            self.incoming_ranks.remove(&(reference.channel, reference.index));
         }
     }
 
@@ -73,10 +85,12 @@ impl Relay {
     /// where no event told of it: after a boot, a resume or a close of the channels `ids`. It never
     /// forwards one (S4).
     pub fn reconcile_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
-        self.forwarded.retain(|_, reference| {
-            let channel = &scope.channels[reference.channel];
-            !channel.is_closed() && channel.peer_state().get_open_lock(reference.index).is_some()
-        });
+        let is_open = |id, index| {
+            let channel = &scope.channels[id];
+            !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()
+        };
+        self.forwarded.retain(|_, reference| is_open(reference.channel, reference.index));
+        self.incoming_ranks.retain(|&(id, index), _| is_open(id, index));
         let is_known = |peer: &Address| {
             !matches!(scope.channels.classify_absence(*peer), Absence::NeedsChannel)
         };

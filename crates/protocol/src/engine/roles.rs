@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::beneficiary::Beneficiary;
-use super::channel_set::{ChannelChange, LockDeadlines, find_deadline};
+use super::channel_set::{AdviceByHash, ChannelChange, find_advice};
 use super::completeness::Source;
 use super::funder::Funder;
 use super::payee::Payee;
@@ -33,7 +33,7 @@ impl Roles {
         &mut self,
         scope: &mut Scope<'_>,
         change: ChannelChange,
-        deadlines: &LockDeadlines,
+        advice_by_hash: &AdviceByHash,
     ) -> Result<(), StoreError> {
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
@@ -46,7 +46,7 @@ impl Roles {
             }
         }
         for event in events {
-            self.handle_lock_event(scope, id, event, is_recovery, deadlines)?;
+            self.handle_lock_event(scope, id, event, is_recovery, advice_by_hash)?;
         }
         let identity = scope.services.identity.clone();
         let is_own_end = |event: &&FundingEvent| {
@@ -98,7 +98,7 @@ impl Roles {
         channel: ChannelId,
         event: LockEvent,
         is_recovery: bool,
-        deadlines: &LockDeadlines,
+        advice_by_hash: &AdviceByHash,
     ) -> Result<(), StoreError> {
         scope.services.trace_lock_event(&scope.channels[channel], &event);
         let LockEvent { is_outgoing, index, lock, step } = event;
@@ -125,10 +125,12 @@ impl Roles {
                 scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
             }
             (false, LockStep::Added) if !is_recovery => {
-                let deadline = find_deadline(deadlines, &scope.services.clock, scope.now, &lock);
+                let advice = find_advice(advice_by_hash, &scope.services.clock, scope.now, &lock);
                 match lock.get_next_hop(&scope.services.identity) {
-                    Some(_) => self.relay.forward_lock(scope, reference, &lock, deadline),
-                    None => self.payee.track_lock(scope, reference, &lock, Some(deadline))?,
+                    Some(_) => self.relay.forward_lock(scope, reference, &lock, advice),
+                    None => {
+                        self.payee.track_lock(scope, reference, &lock, Some(advice.deadline))?
+                    }
                 }
             }
             (false, LockStep::Settled(_)) => {

@@ -9,6 +9,7 @@ use super::channel_set::ChannelSet;
 use super::completeness::Completeness;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
+use crate::channel::LockAdvice;
 use crate::clock::Clock;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingCondition, FundingLock};
@@ -137,20 +138,21 @@ impl<'a> Scope<'a> {
         self.services.append_history(self.now, activity);
     }
 
-    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until `deadline`.
+    /// Queues `lock` for the next list on the channel with `peer`.
     pub fn offer_lock(
         &mut self,
         peer: Address,
         lock: Arc<Lock>,
-        deadline: Instant,
+        advice: LockAdvice,
     ) -> Result<(), ReleaseCause> {
-        let max_expiry = self.services.clock.limit_queue_time(self.now, lock.deadline, deadline);
+        let max_expiry =
+            self.services.clock.limit_queue_time(self.now, lock.deadline, advice.deadline);
         self.channels.offer_lock(
             self.to_context(),
             self.services.config.kind,
             peer,
             lock,
-            [deadline, max_expiry],
+            (advice, max_expiry),
         )
     }
 

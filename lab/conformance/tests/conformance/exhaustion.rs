@@ -62,6 +62,26 @@ fn unresolved_locks_on_two_routes_do_not_take_all_slots() {
     assert_resident_can_pay(&mut world);
 }
 
+/// The payer's locks all claim rank 0, and reach the vendor's kiosk on the same channel as the resident's.
+#[test]
+fn unresolved_locks_leave_slots_and_funds_to_a_payment_on_their_route() {
+    for (cents, lock_count) in [(1, MAX_LOCK_COUNT), (DEPOSIT / 20 - 2, 20)] {
+        let edges = [
+            [PAYER, SECOND_KIOSK],
+            [RESIDENT, SECOND_KIOSK],
+            [SECOND_KIOSK, KIOSK],
+            [KIOSK, VENDOR],
+        ];
+        let mut world = World::new(&Setup::build_graph(&edges));
+        offer_locks(&mut world, &[PAYER, SECOND_KIOSK, KIOSK, VENDOR], cents, 0..lock_count);
+        assert!(count_locks(&world, KIOSK, VENDOR) >= lock_count / 2);
+        let payment = world.pay(&[RESIDENT, SECOND_KIOSK, KIOSK, VENDOR], AMOUNT);
+        deliver_without(&mut world, PAYER);
+        assert_eq!(world.get_status(payment), Some(Status::Saved), "locks of {cents} cents");
+        world.assert_heals();
+    }
+}
+
 /// A settled lock keeps its slot until the upstream peer countersigns (C4).
 #[test]
 fn settlements_without_a_countersignature_do_not_take_all_slots() {

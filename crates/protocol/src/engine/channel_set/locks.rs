@@ -5,12 +5,16 @@ use std::sync::Arc;
 use meshpay_base::{Address, Instant, NodeKind};
 
 use super::ChannelSet;
-use crate::channel::{Channel, QueuedLock, Resolution, exceeds_share};
+use crate::channel::{Channel, LockAdvice, QueuedLock, Resolution, exceeds_share, has_slot};
 use crate::engine::{Context, LockOffer, Services};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::terms::SecretHash;
+
+/// A lock of a lower rank is not held to the share of the funds that its incoming channel gets,
+/// which other payers' locks may have used.
+const MIN_LIMITED_RANK: u8 = 4;
 
 /// Whether a lock that this node does not see on its channels with a peer can still exist.
 pub(crate) enum Absence {
@@ -23,32 +27,37 @@ pub(crate) enum Absence {
 }
 
 impl ChannelSet {
-    /// Queues `lock` for the next list on the channel with `peer`. Its payer waits until
-    /// `deadline`, and it stays unsigned until `max_expiry` at most.
+    /// Queues `lock` for the next list on the channel with `peer`. It stays unsigned until
+    /// `max_expiry` at most.
     pub fn offer_lock(
         &mut self,
         context: Context<'_>,
         kind: NodeKind,
         peer: Address,
         lock: Arc<Lock>,
-        [deadline, max_expiry]: [Instant; 2],
+        (mut advice, max_expiry): (LockAdvice, Instant),
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        check_capacity(channel, kind, &lock)?;
+        check_capacity(channel, kind, &lock, advice.rank)?;
+        let is_own = lock.is_own(&channel.identity);
+        if is_own {
+            let own = channel.iter_unresolved_locks().filter(|it| it.is_own(&channel.identity));
+            advice.rank = u8::try_from(own.count()).unwrap_or(u8::MAX);
+        }
         let now = context.now;
-        let time_left = deadline - now.monotonic;
+        let time_left = advice.deadline - now.monotonic;
         let wait = context.admission.admit(&LockOffer {
             peer,
             hash: lock.condition.hash,
             amount: lock.amount,
-            is_own: lock.is_own(&channel.identity),
+            is_own,
             time_left,
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
         })?;
         let expires_at = max_expiry.min(now.monotonic + wait);
-        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at, deadline });
+        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at, advice });
         Ok(())
     }
 
@@ -127,9 +136,14 @@ impl ChannelSet {
     }
 }
 
-/// Checks the funds and the queue of `channel`, and the share of each that the incoming channel
-/// of `lock` holds. The lock then waits in the queue for a slot.
-fn check_capacity(channel: &Channel, kind: NodeKind, lock: &Lock) -> Result<(), ReleaseCause> {
+/// Checks that `lock` of `rank` may take its share of the funds and the queue of `channel`. It then
+/// waits in the queue for a slot.
+fn check_capacity(
+    channel: &Channel,
+    kind: NodeKind,
+    lock: &Lock,
+    rank: u8,
+) -> Result<(), ReleaseCause> {
     let spendable = channel.get_spendable();
     if spendable < lock.amount {
         return Err(ReleaseCause::NoLiquidity);
@@ -137,15 +151,14 @@ fn check_capacity(channel: &Channel, kind: NodeKind, lock: &Lock) -> Result<(), 
     let source = lock.get_source(&channel.identity);
     let is_from_source =
         |other: &&Arc<Lock>| source.is_some() && other.get_source(&channel.identity) == source;
-    let queued = channel.queued_locks.iter().map(|queued| &queued.lock);
-    let free_count = MAX_QUEUED_LOCK_COUNT.saturating_sub(queued.len()) as u64;
     let unresolved = channel.iter_unresolved_locks();
     let held_cents = unresolved.filter(is_from_source).map(|open| open.amount.0).sum();
     // A phone has so few channels that the rest of its funds would stay unused.
     let is_kiosk = kind == NodeKind::Kiosk;
-    if free_count == 0
-        || exceeds_share(queued.filter(is_from_source).count() as u64, 1, free_count)
-        || (is_kiosk && exceeds_share(held_cents, lock.amount.0, spendable.0))
+    if !has_slot(rank, channel.queued_locks.len(), MAX_QUEUED_LOCK_COUNT)
+        || (is_kiosk
+            && rank >= MIN_LIMITED_RANK
+            && exceeds_share(held_cents, lock.amount.0, spendable.0))
     {
         return Err(ReleaseCause::TooManyLocks);
     }

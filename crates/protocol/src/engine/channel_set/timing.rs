@@ -1,11 +1,11 @@
-//! Carries clock readings and the time left to each lock across a channel (P3, L5).
+//! Carries clock readings and the advice for each lock across a channel (P3, L5).
 
 use std::collections::BTreeMap;
 
-use meshpay_base::{Instant, Now, Timestamp};
+use meshpay_base::{Now, Timestamp};
 
 use super::ChannelSet;
-use crate::channel::Channel;
+use crate::channel::{Channel, LockAdvice};
 use crate::clock::{Clock, ClockReading, LockTiming};
 use crate::keys::NodeKey;
 use crate::lock::Lock;
@@ -13,18 +13,17 @@ use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation};
 use crate::terms::SecretHash;
 
-/// When the payers of some locks stop waiting, on this node's monotonic clock.
-pub(crate) type LockDeadlines = BTreeMap<SecretHash, Instant>;
+pub(crate) type AdviceByHash = BTreeMap<SecretHash, LockAdvice>;
 
-/// The deadline of `lock` in `deadlines`. An earlier boot or a dishonest peer leaves none there.
-pub(crate) fn find_deadline(
-    deadlines: &LockDeadlines,
+/// The advice for `lock` in `known`. An earlier boot or a dishonest peer leaves none there.
+pub(crate) fn find_advice(
+    known: &AdviceByHash,
     clock: &Clock,
     now: Now,
     lock: &Lock,
-) -> Instant {
-    let known = deadlines.get(&lock.condition.hash).copied();
-    known.unwrap_or_else(|| clock.estimate_instant(now, lock.deadline))
+) -> LockAdvice {
+    let estimate = || LockAdvice { deadline: clock.estimate_instant(now, lock.deadline), rank: 0 };
+    known.get(&lock.condition.hash).copied().unwrap_or_else(estimate)
 }
 
 /// Adds the times to a `message` that `channel` sends `now`.
@@ -37,44 +36,48 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
         }
         _ => return,
     };
-    let known = &channel.signed_deadlines;
-    let deadlines = update.iter_added_locks().map(|lock| find_deadline(known, clock, now, lock));
+    let known = &channel.signed_advice;
+    let advice = update.iter_added_locks().map(|lock| find_advice(known, clock, now, lock));
     let (nonce, _) = channel.session.get_expected_echo().expect("an update has a session");
-    let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), deadlines);
+    let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), advice);
     let hashes =
         channel.replica.iter_unconfirmed_operations().filter_map(|operation| match operation {
             Operation::Add(lock) => Some(lock.condition.hash),
             _ => None,
         });
-    channel.signed_deadlines = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
+    channel.signed_advice = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
     update.timing = timing;
 }
 
 impl ChannelSet {
     /// Gives `clock` the times in a `message` from the boot `nonce` of `sender`, if that is the
-    /// current boot of a channel peer. Returns the deadlines of the locks that the message adds.
+    /// current boot of a channel peer. Returns the advice for the locks that the message adds.
     pub fn read_times(
         &self,
         clock: &mut Clock,
         now: Now,
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
-    ) -> LockDeadlines {
+    ) -> AdviceByHash {
         let channel = self.get_newest(sender.to_address());
         let is_current = channel.is_some_and(|channel| {
             channel.peer().key == sender
                 && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
         });
         if !is_current {
-            return LockDeadlines::new();
+            return AdviceByHash::new();
         }
         let peer = (sender.to_address(), nonce);
         if let Some(reading) = times.reading {
             clock.handle_reading(now.monotonic, peer, reading);
         }
         let dates = times.locks.iter().map(|(_, date)| *date);
-        let deadlines = times.timing.map(|timing| clock.handle_timing(now, peer, &timing, dates));
-        times.locks.into_iter().map(|(hash, _)| hash).zip(deadlines.unwrap_or_default()).collect()
+        let Some(timing) = times.timing else { return AdviceByHash::new() };
+        let deadlines = clock.handle_timing(now, peer, &timing, dates);
+        let ranks = timing.ranks.into_iter().chain(std::iter::repeat(0));
+        let advice =
+            deadlines.into_iter().zip(ranks).map(|(deadline, rank)| LockAdvice { deadline, rank });
+        times.locks.into_iter().map(|(hash, _)| hash).zip(advice).collect()
     }
 }
 

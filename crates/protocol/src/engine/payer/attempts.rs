@@ -6,6 +6,7 @@ use meshpay_base::Address;
 
 use super::{Attempt, Payer};
 use crate::amount::Amount;
+use crate::channel::LockAdvice;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
@@ -75,9 +76,11 @@ impl Payer {
             _ if part.is_some_and(|part| part.0 == 0 || part > self.get_unassigned_amount(id)) => {
                 Err(ReleaseCause::InvalidTerms)
             }
-            Some(lock) if is_channel_usable => {
-                scope.offer_lock(first.key.to_address(), Arc::new(lock), deadline)
-            }
+            Some(lock) if is_channel_usable => scope.offer_lock(
+                first.key.to_address(),
+                Arc::new(lock),
+                LockAdvice { deadline, rank: 0 },
+            ),
             _ => Err(ReleaseCause::UnknownPeer),
         };
         let (hash, attempt) = (
