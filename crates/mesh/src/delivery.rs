@@ -89,6 +89,7 @@ impl DeliveryTracker {
         let (record, deadline) = (self.get_or_insert(egress.sent_at, commitment), egress.deadline);
         // Copies of copies would flood the town with each packet that nobody confirms.
         let may_copy = !packet.detour.is_copy
+            && !packet.is_excess()
             && record.bypassed.is_none()
             && packet.payload.len() <= MAX_COPY_BYTES;
         egress.copy = may_copy.then(|| Box::new(packet.clone()));

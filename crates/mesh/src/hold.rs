@@ -34,14 +34,17 @@ impl HoldBuffer {
         let was_full = self.byte_count >= MAX_HOLD_BYTES;
         let size_bytes = packet.get_size_bytes();
         let packets = self.entries.iter().map(|entry| &entry.0).enumerate().rev();
-        let evictable = packets.filter(|(_, held)| held.priority >= packet.priority);
+        let evictable = packets.filter(|(_, held)| {
+            (held.is_excess(), held.priority) >= (packet.is_excess(), packet.priority)
+        });
         let mut evicted = None;
         if was_full {
             // The victim must free as much space as `packet` takes, or the buffer would keep growing.
             let large = evictable.filter(|(_, held)| {
                 self.byte_count - held.get_size_bytes() + size_bytes <= 2 * MAX_HOLD_BYTES
             });
-            let Some((index, _)) = large.max_by_key(|(_, held)| held.priority) else {
+            let Some((index, _)) = large.max_by_key(|(_, held)| (held.is_excess(), held.priority))
+            else {
                 return Some(packet);
             };
             let victim = self.entries.remove(index).0;

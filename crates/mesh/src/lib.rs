@@ -14,6 +14,7 @@ mod hold;
 mod id;
 mod link;
 mod mesh;
+mod meter;
 mod peers;
 mod registrant;
 mod replication;

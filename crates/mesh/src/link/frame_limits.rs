@@ -35,6 +35,10 @@ impl FrameLimits {
         }
     }
 
+    pub fn compute_airtime_ms(self, byte_count: usize) -> usize {
+        (1000 * byte_count).div_ceil(self.bytes_per_s.max(1))
+    }
+
     /// How many of `remaining_bytes` of `stream` follow `used_bytes` in a frame.
     pub fn fit_fragment(self, stream: Stream, used_bytes: usize, remaining_bytes: usize) -> usize {
         let capacity = self.get_capacity(stream);

@@ -5,6 +5,7 @@ pub(crate) mod estimator;
 mod frame_limits;
 mod pacer;
 mod queue;
+mod quota;
 mod receiver;
 mod scheduler;
 mod sender;
@@ -21,6 +22,7 @@ use self::estimator::{RadioEstimator, RttEstimator};
 use self::frame_limits::FrameLimits;
 use self::pacer::{Pacer, Tier};
 pub(crate) use self::queue::Flow;
+use self::quota::{Aggregate, LinkQuotas};
 pub use self::receiver::Received;
 use self::receiver::Receiver;
 use self::scheduler::{FrameBody, Scheduler};
@@ -63,6 +65,7 @@ struct Link {
     sender: Sender,
     receiver: Receiver,
     pacer: Pacer,
+    quotas: LinkQuotas,
     max_resolve_wait_frame_count: u32,
 }
 
@@ -77,6 +80,7 @@ impl Link {
             sender: Sender::new(rtt),
             receiver: Receiver::default(),
             pacer: Pacer::default(),
+            quotas: LinkQuotas::default(),
             max_resolve_wait_frame_count: 0,
         }
     }
@@ -148,6 +152,13 @@ impl Link {
         mut packet: Packet,
         radio: &RadioEstimator,
     ) {
+        // Two peers in contact must agree under any load.
+        if !(flow.is_direct() && packet.priority.is_payment()) {
+            if !matches!(flow, Flow::Link(_)) {
+                self.quotas.label_packet(now, Aggregate::Originated, &mut packet, radio);
+            }
+            self.quotas.label_packet(now, Aggregate::Sent, &mut packet, radio);
+        }
         packet.earlier_bulk_frame_count =
             self.scheduler.bulk_frame_count.wrapping_sub(self.pacer.has_queued_bulk().into());
         self.scheduler.push_packet(now, flow, packet, radio.get_bytes_per_s());
@@ -199,7 +210,7 @@ impl Link {
         // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
         let may_duplicate = radio.is_lossy()
             && !self.scheduler.has_urgent_backlog()
-            && self.scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY
+            && self.scheduler.get_queue_delay(now, false) < CONGESTED_QUEUE_DELAY
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
         if (self.has_data() || may_duplicate)
             && self.pacer.has_data_credit(tier, self.receiver.pending_ack.is_some(), radio)

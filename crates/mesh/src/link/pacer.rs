@@ -11,7 +11,7 @@ use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT};
 
 use super::estimator::RadioEstimator;
 use crate::Priority;
-use crate::wire::frame::{RECORD_HEADER_BYTES, Record, Stream};
+use crate::wire::frame::{RECORD_HEADER_BYTES, Record};
 
 /// A driver that drops a frame instead of queueing it never returns its credit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -115,7 +115,7 @@ impl Pacer {
     pub fn count_load(&mut self, now: Instant, records: &[u8], radio: &RadioEstimator) {
         let byte_count = Record::decode_all(records)
             .flatten()
-            .filter(|record| record.stream != Stream::Packets(Priority::Replica))
+            .filter(|record| record.stream.get_priority() != Some(Priority::Replica))
             .map(|record| RECORD_HEADER_BYTES + record.bytes.len())
             .sum();
         let virtual_time = radio.compute_airtime(byte_count) * 100 / SPARE_UTILIZATION_PERCENT;

@@ -47,7 +47,8 @@ struct Entry {
 }
 
 /// A start-time fair queue with one flow per ingress link. Flows are not keyed by source address,
-/// because a sender can invent addresses but not links.
+/// because a sender can invent addresses but not links. A queue of excess packets is ordered by their
+/// labels instead.
 #[derive(Debug, Default)]
 pub(crate) struct FairQueue {
     /// Sorted by `start_tag`.
@@ -55,8 +56,6 @@ pub(crate) struct FairQueue {
     virtual_time: u64,
     direct_count: u32,
     byte_count: usize,
-    /// The packets that were dropped for lack of space or time. The owner resets it.
-    pub drop_count: u32,
 }
 
 impl FairQueue {
@@ -78,12 +77,16 @@ impl FairQueue {
     }
 
     /// Adds `packet`. If the queue exceeds `limit_bytes`, it drops the newest packets of
-    /// the longest flow.
-    pub fn push(&mut self, now: Instant, flow: Flow, packet: Packet, limit_bytes: usize) {
-        let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
-        let start_tag = predecessor.map_or(self.virtual_time, |last| {
-            last.start_tag + last.packet.get_size_bytes().div_ceil(flow.get_weight()) as u64
-        });
+    /// the longest flow, and returns their number.
+    pub fn push(&mut self, now: Instant, flow: Flow, packet: Packet, limit_bytes: usize) -> u32 {
+        let start_tag = if packet.is_excess() {
+            packet.progress.rate_label.0.into()
+        } else {
+            let predecessor = self.entries.iter().rev().find(|entry| entry.flow == flow);
+            predecessor.map_or(self.virtual_time, |last| {
+                last.start_tag + last.packet.get_size_bytes().div_ceil(flow.get_weight()) as u64
+            })
+        };
         let index = self.entries.partition_point(|entry| entry.start_tag <= start_tag);
         self.byte_count += packet.get_size_bytes();
         self.direct_count += u32::from(flow.is_direct());
@@ -91,17 +94,19 @@ impl FairQueue {
             self.entries.reserve_exact(1);
         }
         self.entries.insert(index, Entry { start_tag, flow, queued_at: now, packet });
+        let mut drop_count = 0;
         while let Some(entry) = self
             .entries
             .pop_back_if(|last| self.byte_count - last.packet.get_size_bytes() >= limit_bytes)
         {
             self.subtract_entry(&entry);
-            self.drop_count += 1;
+            drop_count += 1;
         }
+        drop_count
     }
 
     /// Removes the next packet that is still of use, and returns it with its flow and its wait.
-    pub fn pop(&mut self, now: Instant) -> Option<(Packet, Flow, Duration)> {
+    pub fn pop(&mut self, now: Instant, drop_count: &mut u32) -> Option<(Packet, Flow, Duration)> {
         loop {
             let entry = self.entries.pop_front()?;
             self.subtract_entry(&entry);
@@ -113,7 +118,7 @@ impl FairQueue {
             if entry.packet.expires_at > now && (wait < MAX_QUEUE_TIME || entry.packet.is_local) {
                 return Some((entry.packet, entry.flow, wait));
             }
-            self.drop_count += 1;
+            *drop_count += 1;
         }
     }
 

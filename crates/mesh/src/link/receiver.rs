@@ -183,8 +183,8 @@ impl Reassembler {
 }
 
 fn decode(now: Instant, stream: Stream, bytes: &[u8]) -> Result<Received, WireError> {
-    match stream {
-        Stream::Link => wire::decode(bytes).map(Received::Link),
-        Stream::Packets(priority) => Packet::decode(now, priority, bytes).map(Received::Packet),
+    match stream.get_priority() {
+        None => wire::decode(bytes).map(Received::Link),
+        Some(priority) => Packet::decode(now, priority, bytes).map(Received::Packet),
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! Link messages go first, then packets by their [`Priority`]. The classes below `Lock` are *bulk*:
 //! they have a small guaranteed share, and never share a frame with a more urgent packet. Link
-//! messages get a limited share while urgent packets wait.
+//! messages get a limited share while urgent packets wait. Excess packets go last, in bulk frames,
+//! the lowest label first.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use meshpay_base::Instant;
+use meshpay_base::{Instant, Rate, TokenBucket};
 
 use super::cut_through::{CUT_THROUGH_STREAM, MAX_CUT_THROUGH_BYTES, SentPrefix};
 use super::frame_limits::FrameLimits;
@@ -31,6 +33,9 @@ const UPKEEP_FRAME_PERIOD: u32 = 4;
 /// payment queue holds what its link sends in a second, and any other an eighth of that.
 const MIN_QUEUE_BYTES: usize = 24 * 1024;
 const MAX_QUEUE_BYTES: usize = 384 * 1024;
+/// The airtime, in milliseconds, for which excess `Resolve` packets still go before the bulk classes.
+/// It covers an honest burst, and a flood soon uses it up.
+const EXCESS_RESOLVE_RATE: Rate = Rate::per_second(50, 10_000);
 const BULK_PRIORITIES: [Priority; 5] = [
     Priority::Discovery,
     Priority::RemoteLock,
@@ -53,6 +58,13 @@ pub(crate) struct FrameBody {
     pub is_interactive: bool,
 }
 
+impl FrameBody {
+    /// Whether another record fits within `capacity` bytes.
+    fn has_space(&self, capacity: usize) -> bool {
+        self.records.len() + RECORD_HEADER_BYTES < capacity
+    }
+}
+
 /// An encoded message of which `offset` bytes are already in frames.
 #[derive(Debug)]
 struct PartialMessage {
@@ -71,12 +83,16 @@ pub(crate) struct Scheduler {
     payment_bytes_since_bulk: usize,
     /// The bytes by which link messages exceed their share.
     excess_link_bytes: usize,
-    /// How long the least urgent packets of payments and their searches wait.
-    pub queue_delay: QueueDelay,
-    /// The bulk frames built so far.
+    /// How long the least urgent packets of payments and their searches wait. The second is that of
+    /// other nodes' excess packets, so that a flood makes nobody else slow down.
+    queue_delays: [QueueDelay; 2],
+    excess_resolve_bucket: TokenBucket,
+    /// The packets that were dropped for lack of space or time. The owner resets it.
+    pub drop_count: u32,
+    /// The frames of the bulk classes built so far.
     pub bulk_frame_count: u32,
     /// Bit `i` is set if stream `i` may have data.
-    backlog_bits: u8,
+    backlog_bits: u16,
 }
 
 impl Scheduler {
@@ -91,15 +107,19 @@ impl Scheduler {
     }
 
     pub fn push_packet(&mut self, now: Instant, flow: Flow, packet: Packet, bytes_per_s: usize) {
-        self.backlog_bits |= 1 << packet.priority as usize;
+        let index = Stream::new(packet.priority, packet.is_excess()).get_index();
+        self.backlog_bits |= 1 << index;
+        // An open prefix is probably this packet's, and would block the bulk frames until its timeout.
+        if packet.is_excess() && packet.priority == Priority::Lock {
+            self.sent_prefix.close_prefix(now, &[]);
+        }
         let divisor = if packet.priority.is_payment() { 1 } else { 8 };
         let limit_bytes = (bytes_per_s / divisor).clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES);
-        self.queues[packet.priority as usize].push(now, flow, packet, limit_bytes);
+        self.drop_count += self.queues[index].push(now, flow, packet, limit_bytes);
     }
 
-    /// The packets that were dropped since the last call.
-    pub fn take_drop_count(&mut self) -> u32 {
-        self.queues.iter_mut().map(|queue| std::mem::take(&mut queue.drop_count)).sum()
+    pub fn get_queue_delay(&self, now: Instant, is_excess: bool) -> Duration {
+        self.queue_delays[usize::from(is_excess)].get(now)
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {
@@ -137,12 +157,12 @@ impl Scheduler {
         self.backlog_bits & 1 << priority as usize != 0
     }
 
-    /// The bytes that a new packet of `priority` would wait for.
-    pub fn count_bytes_ahead(&self, priority: Priority) -> usize {
+    /// The bytes that a new packet of `stream` would wait for.
+    pub fn count_bytes_ahead(&self, stream: Stream) -> usize {
         if self.backlog_bits == 0 {
             return 0;
         }
-        self.queues[..=priority as usize].iter().map(FairQueue::get_byte_count).sum()
+        self.queues[..=stream.get_index()].iter().map(FairQueue::get_byte_count).sum()
     }
 
     /// Whether bulk traffic goes before payments in the next frame. It never goes before a `Resolve`
@@ -151,15 +171,12 @@ impl Scheduler {
         if !self.has_backlog(Priority::Resolve) {
             return self.payment_bytes_since_bulk >= LOCK_BYTES_PER_BULK_FRAME;
         }
-        let index = Priority::Resolve as usize;
-        let partial =
-            self.partial_messages[index].as_ref().and_then(|partial| partial.packet.as_ref());
-        let mut waiting = self.queues[index].iter().chain(partial);
+        let mut waiting = self.iter_waiting(Stream::Packets(Priority::Resolve));
         self.payment_bytes_since_bulk >= RESOLVE_BYTES_PER_BULK_FRAME
             && waiting.all(|packet| packet.earlier_bulk_frame_count == self.bulk_frame_count)
     }
 
-    /// Fills a frame. Without `has_spare_time`, `Background` gets only the guaranteed share.
+    /// Fills a frame. Without `has_spare_time`, `Background` gets only its quota.
     pub fn build_frame(
         &mut self,
         now: Instant,
@@ -171,8 +188,11 @@ impl Scheduler {
             return None;
         }
         let mut body = FrameBody::default();
-        if may_send_bulk && self.is_bulk_share_due() {
-            self.fill_bulk(now, limits, true, &mut body);
+        let is_resolving = self.backlog_bits & 1 << Stream::Excess(Priority::Resolve).get_index()
+            != 0
+            && self.excess_resolve_bucket.get_ready_time(EXCESS_RESOLVE_RATE) <= now;
+        if may_send_bulk && !is_resolving && self.is_bulk_share_due() {
+            self.fill_bulk(now, limits, self.iter_bulk_streams(), &mut body);
         }
         if !body.is_bulk {
             self.fill_urgent(now, limits, &mut body);
@@ -180,7 +200,20 @@ impl Scheduler {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
             if may_send_bulk && body.payment_byte_count == 0 {
-                self.fill_bulk(now, limits, has_spare_time, &mut body);
+                if is_resolving {
+                    self.fill_bulk(now, limits, [Stream::Excess(Priority::Resolve)], &mut body);
+                    let airtime_ms = limits.compute_airtime_ms(body.payment_byte_count);
+                    self.excess_resolve_bucket.consume(now, EXCESS_RESOLVE_RATE, airtime_ms);
+                }
+                if !body.is_bulk {
+                    self.fill_bulk(now, limits, self.iter_bulk_streams(), &mut body);
+                }
+                while !body.is_bulk
+                    && let Some(stream) = self.select_excess_stream(has_spare_time)
+                    && body.has_space(limits.get_capacity(stream))
+                {
+                    self.fill_bulk(now, limits, [stream], &mut body);
+                }
             }
         }
         (!body.records.is_empty()).then_some(body)
@@ -205,25 +238,48 @@ impl Scheduler {
         self.fill(now, Stream::Link, limits, body);
     }
 
+    fn iter_bulk_streams(&self) -> impl Iterator<Item = Stream> + use<> {
+        let is_upkeep_first = self.bulk_frame_count.is_multiple_of(UPKEEP_FRAME_PERIOD);
+        let first = is_upkeep_first.then_some(Priority::Upkeep);
+        first.into_iter().chain(BULK_PRIORITIES).map(Stream::Packets)
+    }
+
+    /// The stream of the excess packet with the lowest label.
+    fn select_excess_stream(&self, has_spare_time: bool) -> Option<Stream> {
+        let candidates = Stream::ALL.into_iter().filter_map(|stream| match stream {
+            Stream::Excess(priority) if has_spare_time || priority != Priority::Background => {
+                let first_packets = self.iter_waiting(stream).take(2);
+                Some((first_packets.map(|packet| packet.progress.rate_label).min()?, priority))
+            }
+            _ => None,
+        });
+        candidates.min().map(|(_, priority)| Stream::Excess(priority))
+    }
+
+    /// The packet of `stream` that is partly sent, then the queued ones.
+    fn iter_waiting(&self, stream: Stream) -> impl Iterator<Item = &Packet> {
+        let index = Some(stream.get_index()).filter(|index| self.backlog_bits & 1 << index != 0);
+        index.into_iter().flat_map(|index| {
+            let partial = self.partial_messages[index].as_ref().and_then(|it| it.packet.as_ref());
+            partial.into_iter().chain(self.queues[index].iter())
+        })
+    }
+
     fn fill_bulk(
         &mut self,
         now: Instant,
         limits: FrameLimits,
-        has_spare_time: bool,
+        streams: impl IntoIterator<Item = Stream>,
         body: &mut FrameBody,
     ) {
-        let is_upkeep_first = self.bulk_frame_count.is_multiple_of(UPKEEP_FRAME_PERIOD);
-        for priority in
-            is_upkeep_first.then_some(Priority::Upkeep).into_iter().chain(BULK_PRIORITIES)
-        {
-            if !has_spare_time && priority == Priority::Background {
-                continue;
-            }
-            let byte_count = self.fill(now, Stream::Packets(priority), limits, body);
-            body.payment_byte_count += if priority.is_payment() { byte_count } else { 0 };
+        let mut has_bulk_class = false;
+        for stream in streams {
+            let byte_count = self.fill(now, stream, limits, body);
+            body.payment_byte_count += if stream.is_payment() { byte_count } else { 0 };
             body.is_bulk |= byte_count > 0;
+            has_bulk_class |= byte_count > 0 && stream.get_priority() > Some(Priority::Lock);
         }
-        if body.is_bulk {
+        if has_bulk_class {
             self.bulk_frame_count = self.bulk_frame_count.wrapping_add(1);
             self.payment_bytes_since_bulk = 0;
         }
@@ -238,9 +294,7 @@ impl Scheduler {
         body: &mut FrameBody,
     ) -> usize {
         let (index, initial_length) = (stream.get_index(), body.records.len());
-        while self.backlog_bits & 1 << index != 0
-            && body.records.len() + RECORD_HEADER_BYTES < limits.get_capacity(stream)
-        {
+        while self.backlog_bits & 1 << index != 0 && body.has_space(limits.get_capacity(stream)) {
             if let Some(mut message) = self.take_message(now, stream) {
                 let mut length = message.bytes.len() - message.offset;
                 if stream == CUT_THROUGH_STREAM
@@ -284,16 +338,18 @@ impl Scheduler {
         if let Some(partial) = self.partial_messages[stream.get_index()].take() {
             return Some(*partial);
         }
-        let Stream::Packets(priority) = stream else {
+        let Some(priority) = stream.get_priority() else {
             let bytes = self.link_messages.pop_front()?;
             return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct: false });
         };
-        let (mut packet, flow, wait) = self.queues[priority as usize].pop(now)?;
+        let (mut packet, flow, wait) =
+            self.queues[stream.get_index()].pop(now, &mut self.drop_count)?;
+        let queue_delay = &mut self.queue_delays[usize::from(packet.is_relayed_excess())];
         // Replicas and upkeep fill what is left by design, so their wait shows no congestion.
-        if priority <= Priority::Background && wait > self.queue_delay.get(now) {
-            self.queue_delay.add_sample(now, wait);
+        if priority <= Priority::Background && wait > queue_delay.get(now) {
+            queue_delay.add_sample(now, wait);
         }
-        packet.progress.mark_queue_delay(self.queue_delay.get(now));
+        packet.progress.mark_queue_delay(queue_delay.get(now));
         let (bytes, is_direct) = (packet.encode(now), flow.is_direct());
         let offset = if stream == CUT_THROUGH_STREAM {
             self.sent_prefix.close_prefix(now, &bytes)

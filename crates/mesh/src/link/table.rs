@@ -7,12 +7,14 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, Rate, TokenBuck
 
 use super::estimator::RadioEstimator;
 use super::pacer::Tier;
+use super::quota::Aggregate;
 use super::{Flow, Link, Received, SessionError};
 use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::wire::control::{Advertisement, LinkMessage};
 use crate::wire::encode;
+use crate::wire::frame::Stream;
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Frame, Priority};
 
@@ -36,8 +38,6 @@ pub(crate) struct Neighbor {
     pub advertisement: Advertisement,
     /// Whether a registration came from this neighbor since this node's path last changed.
     pub is_child: bool,
-    /// Limits the bytes that are relayed for this neighbor in the lowest class, unless it is certified.
-    pub demoted_bucket: TokenBucket,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -251,7 +251,7 @@ impl LinkTable {
                 self.deadlines.retain(|entry| entry.0 != id);
                 self.deadlines.extend(link.get_next_deadline(now, tier).map(|at| (id, at)));
                 self.direct_links.extend((tier == Tier::Direct).then_some(id));
-                self.drop_count += u64::from(link.scheduler.take_drop_count());
+                self.drop_count += u64::from(std::mem::take(&mut link.scheduler.drop_count));
             }
             self.dirty_links.pop();
         }
@@ -269,7 +269,6 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             authentication: Authentication::Claimed,
             is_child: false,
-            demoted_bucket: TokenBucket::default(),
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;
@@ -348,28 +347,42 @@ impl LinkTable {
         }
     }
 
+    /// Counts `packet`, which has arrived on link `id`, and raises its label.
+    pub fn label_received_packet(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
+        if let Some(index) = self.find_index(id) {
+            let Slot { radio_index, ref mut link, .. } = self.slots[index];
+            link.quotas.label_packet(now, Aggregate::Received, packet, &self.radios[radio_index].1);
+        }
+    }
+
     /// Notes the congestion that `packet` has met, and adds that of the way back over link `id`.
     pub fn record_arrival(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
         if let Some(slot) = self.find_slot(id) {
-            packet.progress.mark_queue_delay(slot.link.scheduler.queue_delay.get(now));
+            packet
+                .progress
+                .mark_queue_delay(slot.link.scheduler.get_queue_delay(now, packet.is_excess()));
         }
-        self.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+        if !packet.is_excess() {
+            self.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+        }
     }
 
     /// Whether link `id` and the radios at its ends have time left for optional traffic.
-    pub fn is_idle(&self, now: Instant, id: LinkId) -> bool {
+    pub fn is_idle(&self, now: Instant, id: LinkId, is_excess: bool) -> bool {
         self.find_index(id).is_some_and(|index| {
             let Link { scheduler, pacer, .. } = &*self.slots[index].link;
-            scheduler.count_bytes_ahead(Priority::Replica) < MAX_IDLE_BACKLOG_BYTES
-                && scheduler.queue_delay.get(now) < CONGESTED_QUEUE_DELAY
+            scheduler.count_bytes_ahead(Stream::new(Priority::Replica, is_excess))
+                < MAX_IDLE_BACKLOG_BYTES
+                && scheduler.get_queue_delay(now, is_excess) < CONGESTED_QUEUE_DELAY
                 && pacer.find_pause_end(now, Tier::Bulk).is_none()
         })
     }
 
     /// The bytes that a new packet of `priority` would wait for on link `id`.
     pub fn count_bytes_ahead(&self, id: LinkId, priority: Priority) -> usize {
-        self.find_index(id)
-            .map_or(0, |index| self.slots[index].link.scheduler.count_bytes_ahead(priority))
+        self.find_index(id).map_or(0, |index| {
+            self.slots[index].link.scheduler.count_bytes_ahead(Stream::Packets(priority))
+        })
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {

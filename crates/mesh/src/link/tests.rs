@@ -77,7 +77,7 @@ fn direct_flow_outweighs_a_transit_flow() {
             queue.push(START, flow, Packet { is_local, ..create_packet() }, usize::MAX);
         }
     }
-    let packets = std::iter::from_fn(|| queue.pop(START)).take(11);
+    let packets = std::iter::from_fn(|| queue.pop(START, &mut 0)).take(11);
     assert_eq!(packets.filter(|(packet, ..)| packet.is_local).count(), 10);
 }
 

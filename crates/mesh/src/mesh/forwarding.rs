@@ -322,6 +322,7 @@ impl Mesh {
             }
         } else if (packet.held_since.is_none() || packet.priority.is_payment())
             && !packet.is_control
+            && !packet.is_relayed_excess()
             && (packet.priority < Priority::Upkeep || self.search.admit_upkeep_search(now))
         {
             dispatch!(self.search.start_search(now, destination, None));
@@ -388,7 +389,9 @@ impl Mesh {
 
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
-        if let (Some(commitment), None) = (packet.commitment, packet.held_since) {
+        if let (Some(commitment), None) = (packet.commitment, packet.held_since)
+            && !packet.is_relayed_excess()
+        {
             self.report_hold(now, commitment, None);
         }
         let held_since = *packet.held_since.get_or_insert(now);
@@ -412,7 +415,7 @@ impl Mesh {
 
     /// Tells the source of `packet` that it has found no route, unless a node has done so.
     pub(super) fn report_failure_once(&mut self, now: Instant, packet: &mut Packet) {
-        if std::mem::replace(&mut packet.progress.is_reported, true) {
+        if std::mem::replace(&mut packet.progress.is_reported, true) || packet.is_relayed_excess() {
             return;
         }
         let Some(destination) = packet.destination.address else {
@@ -434,7 +437,12 @@ impl Mesh {
         } else if packet.source.address.is_some() {
             let control =
                 Control::Unreachable { destination, payload_hash: hash_payload(&packet.payload) };
+            // The report inherits the label, so that those of a flood do not displace other reports.
+            let report_index = self.unrouted.len();
             self.send_control(now, packet.source, Priority::Discovery, &control);
+            if let Some(report) = self.unrouted.get_mut(report_index) {
+                report.progress.rate_label = packet.progress.rate_label;
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use crate::Locator;
 pub use crate::id::{Boot, KioskId, ShortId};
 use crate::link::Flow;
 pub use crate::link::Received;
+pub use crate::meter::RateLabel;
 pub use crate::signature::PublicIdentity;
 pub use crate::wire::control::*;
 pub use crate::wire::packet::{Endpoint, Packet};

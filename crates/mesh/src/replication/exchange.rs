@@ -119,7 +119,13 @@ impl Replicator {
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
         };
-        while !session.requested_ids.is_empty() && links.is_idle(now, link) {
+        while let Some(&id) = session.requested_ids.last()
+            && links.is_idle(
+                now,
+                link,
+                self.store.get_mut(id).is_some_and(|it| it.excess_level > 0),
+            )
+        {
             if let Some(replica) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
             {
                 let is_exempt = replica.is_origin || replica.destination == session.neighbor;
@@ -290,7 +296,12 @@ impl Replicator {
         session.requested_ids.sort_by_cached_key(|id| {
             self.store.get_mut(*id).map(|replica| {
                 let is_delivery = replica.destination == session.neighbor;
-                (is_delivery, !replica.is_excess, Reverse(replica.priority), replica.created_at)
+                (
+                    is_delivery,
+                    Reverse(replica.excess_level),
+                    Reverse(replica.priority),
+                    replica.created_at,
+                )
             })
         });
         for id in select_ids(&ids, deferred_bits) {
@@ -313,7 +324,7 @@ impl Replicator {
             let interval =
                 if has_inventory { batch_delay } else { BATCHES_PER_PURGE * batch_delay };
             let mut due_at = session.flushed_at.map_or(now, |at| at + interval);
-            if due_at <= now && !links.is_idle(now, session.link) {
+            if due_at <= now && !links.is_idle(now, session.link, false) {
                 due_at = now + batch_delay;
             }
             if due_at > now && !std::mem::take(&mut session.is_urgent) {

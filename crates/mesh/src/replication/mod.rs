@@ -24,7 +24,6 @@ use self::ages::{AgeTable, LINK_AGE_S};
 use self::budget::{Budget, Demand};
 use self::clock::{Seconds, to_seconds};
 use self::quota::Quotas;
-pub(crate) use self::quota::compute_cost_bytes;
 pub(crate) use self::replica::ReplicaId;
 use self::replica::{PhoneLocation, Replica};
 use self::session::Session;
@@ -174,13 +173,17 @@ impl Replicator {
     pub fn replicate(&mut self, now: Instant, packet: &mut Packet, is_looked_up: bool) {
         let Some(id) = ReplicaId::from_packet(packet) else { return };
         if let Some(replica) = self.store.get_mut(id) {
-            (replica.is_routed, replica.is_origin) = (false, true);
+            replica.is_routed = false;
+            replica.is_origin |= packet.is_local || replica.excess_level == 0;
             self.new_ids.push(id);
         } else if self.store.get_record(id).is_none() {
             let superseded = self.replace_own_topic(now, packet);
+            if !packet.is_local {
+                self.quotas.label_replica(now, None, packet);
+            }
             let mut copy = packet.clone();
             copy.replica.get_or_insert(ReplicaTag { superseded, ..ReplicaTag::INITIAL });
-            self.insert(now, id, copy, true);
+            self.insert(now, id, copy, !packet.is_relayed_excess());
         }
         let is_absent = is_looked_up && self.is_covered(now);
         let tag = self.store.get_mut(id).map(|replica| {
@@ -205,7 +208,7 @@ impl Replicator {
         self.record_source(now, packet.source, tag.age_s);
         let sender = self.sessions.iter().find(|session| session.link == link);
         let sender_bit = sender.map_or(0, |session| session.bit);
-        self.quotas.mark_excess(now, sender.map(|session| session.neighbor), &mut packet);
+        self.quotas.label_replica(now, sender.map(|session| session.neighbor), &mut packet);
         self.insert(now, id, packet, false);
         let batch_delay = self.get_batch_delay();
         let replica = self.store.get_mut(id)?;
@@ -269,14 +272,12 @@ impl Replicator {
     ) -> Vec<Packet> {
         let now_s = to_seconds(now);
         let is_covered = self.is_covered(now);
-        let quotas = &mut self.quotas;
-        let mut take = |replica: &mut Replica, is_destination_local: bool| {
+        let take = |replica: &mut Replica, is_destination_local: bool| {
             // The directory reports an absent phone's return, so no other copy needs to ask it.
             let is_due = replica.may_route(now_s, is_destination_local)
                 && (is_destination_local || !(replica.is_absent && is_covered))
                 && replica.expires_at > now
-                && has_route(&replica.packet)
-                && quotas.admit_routed_copy(now, replica);
+                && has_route(&replica.packet);
             let copy = is_due.then(|| replica.take_routed_copy(now_s));
             replica.is_at_kiosk = true;
             copy
@@ -326,7 +327,7 @@ impl Replicator {
             self.locate_destination(now, &mut replica);
         }
         // A hedge must not count as demand, or hedging would sustain itself. Nor must a flood.
-        if !replica.packet.is_urgent && !replica.is_excess {
+        if !replica.packet.is_urgent && replica.excess_level == 0 {
             self.demand.add_replica(now);
             // A district looks like the whole town until a report of the others arrives.
             if self.demand.is_steady(now) || !self.is_covered(now) {

@@ -1,68 +1,55 @@
 //! Bounds what one neighbor's replicas can displace.
 //!
-//! A replica does not prove its source, so the limit is per neighbor. What exceeds it is marked, not
-//! refused, and keeps the mark on its way: an honest carrier may bring a whole store at once.
+//! A replica does not prove its source, so the quota is per neighbor. What exceeds it gets a higher
+//! label, and is not refused: an honest carrier may bring a whole store at once.
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Instant};
 
 use super::replica::Replica;
 use crate::Spread;
 use crate::expiring_map::ExpiringMap;
+use crate::meter::{Meter, RateLabel};
 use crate::wire::packet::Packet;
 
-/// The bytes of new, narrowly spread replicas from one neighbor.
-const QUOTA: Rate = Rate::per_second(200, 24 * 1024);
-/// The bytes of marked replicas that a kiosk sends on live routes.
-const ROUTED_EXCESS_RATE: Rate = Rate::per_second(250, 32 * 1024);
-const QUOTA_MEMORY: Duration = Duration::from_secs(120);
-/// The share of a node's byte budget that marked replicas leave unspent.
-const RESERVED_BUDGET_SHARE: f32 = 0.6;
+const WINDOW: Duration = Duration::from_secs(120);
+/// Of each neighbor, class and window.
+const QUOTA_BYTES: f32 = 48.0 * 1024.0;
+/// A replica costs about this much in a store and in inventories, whatever its payload.
+const MIN_COST_BYTES: usize = 256;
+/// How far a replica spreads if it is narrow, wide, without a target, or an epidemic. Each of these
+/// classes has its own meters.
+const COPY_FACTORS: [usize; 4] = [1, 3, 4, 16];
 
 #[derive(Debug, Default)]
 pub(super) struct Quotas {
-    by_neighbor: ExpiringMap<Option<Address>, TokenBucket, 512>,
-    routed_bucket: TokenBucket,
+    by_neighbor: ExpiringMap<(Option<Address>, usize), Meter, 512>,
 }
 
 impl Quotas {
-    /// Whether a kiosk may send a copy of `replica` on a live route now.
-    pub fn admit_routed_copy(&mut self, now: Instant, replica: &Replica) -> bool {
-        !replica.is_excess
-            || self.routed_bucket.try_consume(
-                now,
-                ROUTED_EXCESS_RATE,
-                replica.packet.get_size_bytes(),
-            )
-    }
-
-    /// Marks the replica `packet` if it exceeds the quota of `neighbor`.
-    pub fn mark_excess(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
-        let cost_bytes = compute_cost_bytes(packet);
-        let Some(tag) = packet.replica.as_mut().filter(|tag| !tag.is_excess) else { return };
-        let mut bucket = self.by_neighbor.get(now, &neighbor).copied().unwrap_or_default();
-        tag.is_excess = (bucket.count_tokens(now, QUOTA) as usize) < cost_bytes;
-        if !tag.is_excess {
-            bucket.consume(now, QUOTA, cost_bytes);
-            self.by_neighbor.insert(now, neighbor, bucket, now + QUOTA_MEMORY);
-        }
+    /// Counts the new replica `packet` against `neighbor`, and raises its label. Without a
+    /// `neighbor`, it is a relayed packet that this node replicates.
+    pub fn label_replica(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
+        let class = match packet.spread {
+            Spread::Epidemic => 3,
+            _ if packet.destination.kiosk.is_none() => 2,
+            Spread::Wide => 1,
+            Spread::Narrow => 0,
+        };
+        let cost_bytes = COPY_FACTORS[class] * packet.get_size_bytes().max(MIN_COST_BYTES);
+        let quota_share = cost_bytes as f32 / QUOTA_BYTES;
+        let label = &mut packet.progress.rate_label;
+        let mut meter = self.by_neighbor.get(now, &(neighbor, class)).copied().unwrap_or_default();
+        meter.raise_label(now, WINDOW, quota_share, label);
+        self.by_neighbor.insert(now, (neighbor, class), meter, now + WINDOW);
     }
 }
 
-/// What `replica` may use of the unspent `budget_share`, scaled to at most 1.
+/// What `replica` may use of the unspent `budget_share`, scaled to at most 1. Each excess level
+/// leaves more of the budget to the lower ones.
 pub(super) fn limit_budget_share(replica: &Replica, budget_share: f32) -> f32 {
-    let reserved_share = if replica.is_excess { RESERVED_BUDGET_SHARE } else { 0.0 };
-    (budget_share - reserved_share) / (1.0 - reserved_share)
-}
-
-/// The size of `packet`, weighted by how far its replicas would spread.
-pub(crate) fn compute_cost_bytes(packet: &Packet) -> usize {
-    let copy_factor = match packet.spread {
-        Spread::Epidemic => 16,
-        _ if packet.destination.kiosk.is_none() => 4,
-        Spread::Wide => 3,
-        Spread::Narrow => 1,
-    };
-    copy_factor * packet.get_size_bytes()
+    let usable_share =
+        1.0 - f32::from(replica.excess_level) / f32::from(RateLabel::MAX.get_excess_level());
+    if usable_share > 0.0 { 1.0 - (1.0 - budget_share) / usable_share } else { 0.0 }
 }

@@ -134,8 +134,8 @@ pub(crate) struct Replica {
     is_marked_urgent: bool,
     /// Whether the replication began at this node, which keeps the replica longest.
     pub is_origin: bool,
-    /// See [`ReplicaTag::is_excess`].
-    pub is_excess: bool,
+    /// How far the packet's label is beyond the quota.
+    pub excess_level: u8,
     /// Whether a neighbor has been given a copy.
     pub is_copied: bool,
     /// Whether a copy has left on a live route, and is stored wherever that route ends.
@@ -184,7 +184,7 @@ impl Replica {
             spread: packet.spread,
             is_marked_urgent: packet.is_urgent,
             is_origin: false,
-            is_excess: tag.is_excess,
+            excess_level: packet.progress.rate_label.get_excess_level(),
             is_copied: false,
             is_routed: false,
             is_at_kiosk: tag.is_at_kiosk,
@@ -239,7 +239,7 @@ impl Replica {
     /// neighbor is to be offered the replica.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
         let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age } = holder;
-        if is_covered && (self.spread != Spread::Epidemic || self.is_excess) {
+        if is_covered && (self.spread != Spread::Epidemic || self.excess_level > 0) {
             self.best_age_s = self.best_age_s.min(age_s);
             let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
             if !self.is_origin && now - self.active_at > COVERED_RETENTION_S {
@@ -347,8 +347,7 @@ impl Replica {
     pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
         let mut packet = (*self.packet).clone();
         packet.restart();
-        packet.priority =
-            if is_routed && !self.is_excess { self.priority } else { Priority::Replica };
+        packet.priority = if is_routed { self.priority } else { Priority::Replica };
         packet.replica = Some(self.build_tag(now, is_routed));
         packet
     }
@@ -358,7 +357,6 @@ impl Replica {
             is_routed,
             is_at_kiosk: self.is_at_kiosk,
             is_absent: self.is_absent,
-            is_excess: self.is_excess,
             is_resolution: self.priority == Priority::Resolve,
             is_for_hub: self.target.is_some_and(|target| !target.is_kiosk()),
             age_s: u16::try_from(now - self.created_at).unwrap_or(u16::MAX),

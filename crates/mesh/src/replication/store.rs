@@ -220,7 +220,7 @@ impl Store {
     fn evict_inactive(&mut self) {
         let get_rank = |replica: &Replica| {
             (
-                !replica.is_excess,
+                std::cmp::Reverse(replica.excess_level),
                 replica.is_origin,
                 replica.active_at,
                 replica.created_at,

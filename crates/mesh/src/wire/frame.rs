@@ -18,7 +18,9 @@ const IS_RTT_SAMPLE: u8 = 16;
 
 pub(crate) const MAX_HEADER_BYTES: usize = 6;
 pub(crate) const RECORD_HEADER_BYTES: usize = 2;
-pub(crate) const MAX_RECORD_BYTES: usize = 0x7ff;
+pub(crate) const MAX_RECORD_BYTES: usize = 0x3ff;
+/// In a record header, this value follows those of the priorities.
+const LINK_CLASS: u16 = 7;
 
 /// What a node has received on a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,12 +107,14 @@ impl FrameHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stream {
     Packets(Priority),
+    /// The packets beyond a quota, which must not block the others of their class.
+    Excess(Priority),
     /// Messages for the neighbor itself.
     Link,
 }
 
 impl Stream {
-    pub const ALL: [Stream; 8] = [
+    pub const ALL: [Stream; 15] = [
         Stream::Packets(Priority::Resolve),
         Stream::Packets(Priority::Lock),
         Stream::Packets(Priority::Discovery),
@@ -118,18 +122,37 @@ impl Stream {
         Stream::Packets(Priority::Background),
         Stream::Packets(Priority::Replica),
         Stream::Packets(Priority::Upkeep),
+        Stream::Excess(Priority::Resolve),
+        Stream::Excess(Priority::Lock),
+        Stream::Excess(Priority::Discovery),
+        Stream::Excess(Priority::RemoteLock),
+        Stream::Excess(Priority::Background),
+        Stream::Excess(Priority::Replica),
+        Stream::Excess(Priority::Upkeep),
         Stream::Link,
     ];
+
+    pub fn new(priority: Priority, is_excess: bool) -> Self {
+        if is_excess { Self::Excess(priority) } else { Self::Packets(priority) }
+    }
 
     pub fn get_index(self) -> usize {
         match self {
             Stream::Packets(priority) => priority as usize,
+            Stream::Excess(priority) => Self::ALL.len() / 2 + priority as usize,
             Stream::Link => Self::ALL.len() - 1,
         }
     }
 
     pub fn is_payment(self) -> bool {
-        matches!(self, Stream::Packets(priority) if priority.is_payment())
+        self.get_priority().is_some_and(Priority::is_payment)
+    }
+
+    pub fn get_priority(self) -> Option<Priority> {
+        match self {
+            Stream::Packets(priority) | Stream::Excess(priority) => Some(priority),
+            Stream::Link => None,
+        }
     }
 }
 
@@ -147,9 +170,10 @@ impl<'a> Record<'a> {
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.reserve(RECORD_HEADER_BYTES + self.bytes.len());
         output.put_u16(
-            (self.stream.get_index() as u16) << 13
+            self.stream.get_priority().map_or(LINK_CLASS, |priority| priority as u16) << 13
                 | u16::from(self.is_first) << 12
                 | u16::from(self.is_last) << 11
+                | u16::from(matches!(self.stream, Stream::Excess(_))) << 10
                 | self.bytes.len() as u16,
         );
         output.extend_from_slice(self.bytes);
@@ -167,7 +191,10 @@ impl<'a> Record<'a> {
         let header = input.try_get_u16()?;
         let length = usize::from(header) & MAX_RECORD_BYTES;
         Ok(Self {
-            stream: Stream::ALL[usize::from(header >> 13)],
+            stream: match header >> 13 {
+                LINK_CLASS => Stream::Link,
+                class => Stream::ALL[usize::from(class + (header >> 10 & 1) * LINK_CLASS)],
+            },
             is_first: header & 1 << 12 != 0,
             is_last: header & 1 << 11 != 0,
             bytes: input.split_off(..length).ok_or(WireError::Truncated)?,

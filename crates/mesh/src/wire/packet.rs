@@ -10,6 +10,7 @@ use super::control::Control;
 use super::replication::{Commitment, ReplicaTag};
 use super::{WireError, check_length, decode_prefix, encode, encode_flag};
 use crate::id::{Edge, KioskId, ShortId};
+use crate::meter::RateLabel;
 use crate::{MAX_PAYLOAD_BYTES, Priority, PurgeToken, Spread};
 
 pub(crate) const MAX_FAILED_EDGE_COUNT: usize = 16;
@@ -19,6 +20,11 @@ pub(crate) const MAX_REDIRECT_COUNT: u8 = 3;
 /// The largest encoded packet.
 pub(crate) const MAX_PACKET_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 const QUEUE_DELAY_UNIT: Duration = Duration::from_millis(32);
+/// The rate label shares a byte with the code of the queueing delay.
+const RATE_LABEL_SHIFT: u8 = 4;
+/// The [`QUEUE_DELAY_UNIT`]s of each code.
+pub(crate) const QUEUE_DELAY_STEPS: [u8; 1 << RATE_LABEL_SHIFT] =
+    [0, 1, 2, 3, 4, 5, 7, 10, 14, 20, 28, 40, 58, 88, 144, 255];
 const TYPICAL_HEADER_BYTES: usize = 32;
 /// The fields that depend on when a packet leaves follow its payload, which may leave earlier.
 const TRAILER_BYTES: usize = 2;
@@ -109,6 +115,8 @@ pub struct Progress {
     pub distance: u8,
     /// The longest queueing delay of the links crossed, in [`QUEUE_DELAY_UNIT`]s.
     pub queue_delay: u8,
+    /// The highest load that the packet has been part of.
+    pub rate_label: RateLabel,
     /// How many resolvers the packet was sent to.
     pub lookup_count: u8,
     /// How many location records it followed since the last resolver.
@@ -241,6 +249,16 @@ impl Packet {
         self.replica.is_some_and(|tag| !tag.is_routed)
     }
 
+    /// Whether the packet has exceeded a quota. It then uses only spare time and space.
+    pub fn is_excess(&self) -> bool {
+        self.progress.rate_label.get_excess_level() > 0
+    }
+
+    /// Whether it is another node's excess packet, on which this node spends no search or report.
+    pub fn is_relayed_excess(&self) -> bool {
+        self.is_excess() && !self.is_local
+    }
+
     /// The size that queues and stores account for.
     pub fn get_size_bytes(&self) -> usize {
         TYPICAL_HEADER_BYTES + self.payload.len()
@@ -256,8 +274,13 @@ impl Packet {
     /// Forgets the routing state of earlier attempts.
     pub fn restart(&mut self) {
         let hop_count = self.progress.hop_count.min(u8::MAX / 2);
-        self.progress =
-            Progress { hop_count, distance: u8::MAX, is_reported: true, ..Progress::default() };
+        self.progress = Progress {
+            hop_count,
+            rate_label: self.progress.rate_label,
+            distance: u8::MAX,
+            is_reported: true,
+            ..Progress::default()
+        };
         self.detour = Detour::default();
         (self.held_since, self.is_local, self.is_replicated_here) = (None, false, false);
     }
@@ -301,7 +324,10 @@ impl Packet {
             tag.encode(&mut bytes);
         }
         bytes.extend_from_slice(&self.payload);
-        bytes.extend([progress.queue_delay, encode_lifetime(self.expires_at - now)]);
+        bytes.extend([
+            progress.rate_label.0 << RATE_LABEL_SHIFT | encode_queue_delay(progress.queue_delay),
+            encode_lifetime(self.expires_at - now),
+        ]);
         bytes
     }
 
@@ -321,7 +347,7 @@ impl Packet {
     }
 
     pub fn decode(now: Instant, priority: Priority, input: &[u8]) -> Result<Self, WireError> {
-        let (mut input, &[queue_delay, lifetime]) =
+        let (mut input, &[load, lifetime]) =
             input.split_last_chunk::<TRAILER_BYTES>().ok_or(WireError::Truncated)?;
         let mut fixed = [0; 4];
         input.try_copy_to_slice(&mut fixed)?;
@@ -351,7 +377,8 @@ impl Packet {
             progress: Progress {
                 hop_count,
                 distance,
-                queue_delay,
+                queue_delay: QUEUE_DELAY_STEPS[usize::from(load) % QUEUE_DELAY_STEPS.len()],
+                rate_label: RateLabel(load >> RATE_LABEL_SHIFT),
                 lookup_count: state & 3,
                 redirect_count: state >> 2 & 3,
                 is_descending: state & IS_DESCENDING != 0,
@@ -363,6 +390,11 @@ impl Packet {
             ..Self::new(priority, source, destination, expires_at, input.to_vec())
         })
     }
+}
+
+/// The highest code that does not exceed `unit_count`.
+fn encode_queue_delay(unit_count: u8) -> u8 {
+    QUEUE_DELAY_STEPS.partition_point(|step| *step <= unit_count) as u8 - 1
 }
 
 /// The unit of the lifetime field, a float with four bits each of exponent and mantissa. It covers

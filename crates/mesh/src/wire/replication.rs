@@ -143,8 +143,6 @@ pub struct ReplicaTag {
     pub is_absent: bool,
     /// Whether the packet is of the class `Resolve` on a live route.
     pub is_resolution: bool,
-    /// Whether a node got this copy beyond its neighbor's quota. It then uses only spare bytes and space.
-    pub is_excess: bool,
     /// The seconds since the replication began.
     pub age_s: u16,
     /// The freshest report of the target that this copy has passed.
@@ -163,7 +161,6 @@ const IS_AT_KIOSK: u8 = 0x20;
 const HAS_SUPERSEDED: u8 = 0x10;
 const IS_RESOLUTION: u8 = 0x08;
 const IS_ABSENT: u8 = 0x04;
-const IS_EXCESS: u8 = 0x02;
 
 impl ReplicaTag {
     /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
@@ -173,7 +170,6 @@ impl ReplicaTag {
         is_at_kiosk: false,
         is_absent: false,
         is_resolution: false,
-        is_excess: false,
         age_s: 0,
         best_age: AgeCode::UNKNOWN,
         idle_time: AgeCode(0),
@@ -188,7 +184,6 @@ impl ReplicaTag {
                 | encode_flag(self.is_at_kiosk, IS_AT_KIOSK)
                 | encode_flag(self.is_absent, IS_ABSENT)
                 | encode_flag(self.is_resolution, IS_RESOLUTION)
-                | encode_flag(self.is_excess, IS_EXCESS)
                 | encode_flag(self.superseded.is_some(), HAS_SUPERSEDED),
         );
         output.put_u16(self.age_s);
@@ -205,7 +200,6 @@ impl ReplicaTag {
             is_at_kiosk: flags & IS_AT_KIOSK != 0,
             is_absent: flags & IS_ABSENT != 0,
             is_resolution: flags & IS_RESOLUTION != 0,
-            is_excess: flags & IS_EXCESS != 0,
             age_s: input.try_get_u16()?,
             best_age: AgeCode(input.try_get_u8()?),
             idle_time: AgeCode(input.try_get_u8()?),

@@ -7,11 +7,14 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::control::{Control, LinkMessage};
-use super::frame::{Acknowledgement, FrameHeader, MAX_HEADER_BYTES, Record, Stream};
-use super::packet::{Detour, Endpoint, Packet, Progress};
+use super::frame::{
+    Acknowledgement, FrameHeader, MAX_HEADER_BYTES, MAX_RECORD_BYTES, Record, Stream,
+};
+use super::packet::{Detour, Endpoint, Packet, Progress, QUEUE_DELAY_STEPS};
 use super::replication::{AgeCode, Commitment, ReplicaTag};
 use super::{WireError, decode};
 use crate::id::{Edge, KioskId, ShortId};
+use crate::meter::RateLabel;
 use crate::{Priority, PurgeToken, Spread};
 
 fn generate_endpoint() -> impl Strategy<Value = Endpoint> {
@@ -49,7 +52,7 @@ proptest! {
         (next_sequence, selective_bits, is_rtt_sample) in any::<(u8, u8, bool)>(),
         (sequence, session, kind) in (any::<Option<u8>>(), any::<Option<u16>>(), 0..3),
         (stream_index, is_first, is_last) in (0..Stream::ALL.len(), any::<bool>(), any::<bool>()),
-        bytes in vec(any::<u8>(), 0..2048),
+        bytes in vec(any::<u8>(), 0..=MAX_RECORD_BYTES),
     ) {
         let acknowledgement = Acknowledgement { next_sequence, selective_bits, is_rtt_sample };
         let [is_retransmission, defers_ack] = [1, 2].map(|it| sequence.is_some() && it == kind);
@@ -74,7 +77,8 @@ proptest! {
         tag in any::<Option<(bool, u16, u8, Option<[u8; 8]>)>>(),
     ) {
         let progress = Progress {
-            queue_delay: hop_count.reverse_bits(),
+            queue_delay: QUEUE_DELAY_STEPS[usize::from(hop_count % 16)],
+rate_label: RateLabel(hop_count / 16),
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));

@@ -298,7 +298,7 @@ fn flood_from_an_uncertified_neighbor_is_demoted_and_limited() {
     let (mut network, link) = create_network_with_uncertified_phone();
     network.set_filter(
         1,
-        |message| !matches!(message, Received::Packet(it) if it.priority == Priority::Resolve),
+        |message| !matches!(message, Received::Packet(it) if it.priority == Priority::Resolve && !it.is_excess()),
     );
     for _ in 0..300 {
         let packet = create_junk_packet(&network);
@@ -306,28 +306,47 @@ fn flood_from_an_uncertified_neighbor_is_demoted_and_limited() {
         network.drain_outputs(3);
         network.run_for_ms(200);
     }
-    // In 60 s, about 61 packets keep their class, which kiosk 1 drops, and at most 180 are demoted.
+    // At most 8 packets stay within the quota, which kiosk 1 drops, and the later ones are refused.
     let demoted_count = network.iter_deliveries(2).count();
-    assert!((160..=180).contains(&demoted_count), "{demoted_count}");
+    assert!((56..=180).contains(&demoted_count), "{demoted_count}");
+    let refused_count = network.meshes[0].get_statistics().rate_limited_count as usize;
+    assert!(demoted_count + refused_count >= 292, "{refused_count}");
 }
 
+/// Certified phone 4 fills its links to three phones of kiosk 0. From there on, the flood and phone 5
+/// share every link and every ingress.
 #[test]
-fn proof_timeout_fires_before_a_longer_one_that_started_earlier() {
-    let mut network = Network::new("KPPP");
-    let link = network.connect(0, 1);
-    // The proof timeout of node 2 exceeds 9 s, and that of node 3 is below 2 s.
-    for (silent_node, latency_ms) in [(2, 150), (3, 5)] {
-        network.links[link].latency = std::time::Duration::from_millis(latency_ms);
-        for _ in 0..50 {
-            network.send(0, create_message(1, b"round-trip sample"));
-            network.run_for_ms(10 * latency_ms);
+fn flood_of_any_class_and_label_delays_no_other_class() {
+    use Priority::*;
+    let priorities = [Resolve, Lock, Discovery, RemoteLock, Background, Upkeep];
+    for (priority, load_step) in priorities.into_iter().flat_map(|it| [(it, 0.0), (it, 0.3)]) {
+        let mut network = Network::new("KKKKPPPPP");
+        network.connect_path(&[5, 0, 1, 3, 2]);
+        let links = [6, 7, 8].map(|phone| network.connect_path(&[4, phone, 0])[0]);
+        network.run_for_ms(10_000);
+        let flood_for_one_second = |network: &mut Network| {
+            for count in 1..=25 {
+                let mut packet = Packet { priority, ..create_junk_packet(network) };
+                packet.progress.rate_label = RateLabel::from_load(count as f32 * load_step);
+                for link in links {
+                    network.meshes[4].inject_packet(
+                        network.now,
+                        LinkId(link as u32),
+                        packet.clone(),
+                    );
+                }
+                network.drain_outputs(4);
+                network.run_for_ms(40);
+            }
+        };
+        (0..60).for_each(|_| flood_for_one_second(&mut network));
+        for (index, priority) in (1..).zip(priorities) {
+            network.send(5, Message { priority, ..create_message(2, &[index; 200]) });
         }
-        network.meshes[0].add_peer(get_key(silent_node), NodeKind::Phone);
-        network.set_filter(silent_node, |_| false);
-        network.connect(0, silent_node);
-        network.run_for_ms(50);
+        flood_for_one_second(&mut network);
+        let is_delivered = |index| network.find_delivery(2, &[index; 200]).is_some();
+        assert!((1..=6).all(is_delivered), "{priority:?} flood with load_step {load_step}");
+        assert!(network.meshes[0].get_statistics().queue_drop_count > 0);
+        assert!(!network.meshes[5].is_congested(network.now));
     }
-    assert_eq!(network.meshes[0].get_statistics().unproven_neighbor_count, 0);
-    network.run_for_ms(2000);
-    assert_eq!(network.meshes[0].get_statistics().unproven_neighbor_count, 1);
 }
