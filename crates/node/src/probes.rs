@@ -81,7 +81,8 @@ impl Probes {
     pub fn start_probe(&mut self, request: ProbeRequest, route: &[RouteHop]) -> Option<ProbeStep> {
         self.sent_count += 1;
         let blinding = Blinding::derive(&self.identity, &(self.seed, self.sent_count));
-        let (onion, secrets) = Onion::build(&self.identity, blinding, route, b"probe")?;
+        let key = blinding.blind_key(End::Payer, &self.identity.key())?;
+        let (onion, secrets) = Onion::build(&self.identity, (blinding, key), route, b"probe")?;
         // A relay that knew the payee's amount could tell from a lock's how many fees remain.
         let amount =
             add_route_fees(request.terms.amount, route).filter(|_| !request.terms.is_survey);
@@ -89,7 +90,6 @@ impl Probes {
             request.route[0].node,
             ProbeTerms { amount: amount.unwrap_or_default(), ..request.terms },
         );
-        let key = blinding.blind_key(End::Payer, &self.identity.key())?;
         self.sent.insert(key.to_address(), (request, secrets));
         Some(ProbeStep::SendToPeer(first_hop, ProbeMessage::Probe((key, onion), terms)))
     }

@@ -80,10 +80,17 @@ impl KeyOffset {
 
     pub fn blind_identity(self, identity: &Identity) -> OneTimeKey {
         let scalar = *identity.to_scalar() + self.0;
-        let public = VerifyingKey::from(EdwardsPoint::mul_base(&scalar));
-        // Two keys with a known difference must never sign with one nonce.
-        let hash_prefix = identity.derive_private_digest("nonce-prefix", public.as_bytes()).0;
-        OneTimeKey { secret: ExpandedSecretKey { scalar, hash_prefix }, public }
+        OneTimeKey::new(identity, scalar, EdwardsPoint::mul_base(&scalar).into())
+    }
+
+    /// As [`blind_identity`](Self::blind_identity), without a curve multiplication. `one_time_key` must
+    /// be the result of [`blind_key`](Self::blind_key) for `identity`.
+    pub fn restore_key_pair(
+        self,
+        identity: &Identity,
+        one_time_key: &NodeKey,
+    ) -> Option<OneTimeKey> {
+        Some(OneTimeKey::new(identity, *identity.to_scalar() + self.0, one_time_key.decompress()?))
     }
 }
 
@@ -94,6 +101,12 @@ pub struct OneTimeKey {
 }
 
 impl OneTimeKey {
+    fn new(identity: &Identity, scalar: Scalar, public: VerifyingKey) -> Self {
+        // Two keys with a known difference must never sign with one nonce.
+        let hash_prefix = identity.derive_private_digest("nonce-prefix", public.as_bytes()).0;
+        Self { secret: ExpandedSecretKey { scalar, hash_prefix }, public }
+    }
+
     /// The public key.
     pub fn key(&self) -> NodeKey {
         NodeKey(self.public.to_bytes())

@@ -66,17 +66,17 @@ pub enum Layer {
 
 impl Onion {
     /// Builds the onion for `route`, from the first hop to the last node, and returns it with the secret
-    /// of each hop. The one-time key of `blinding` must travel with it, and no other onion may have the
-    /// same `blinding` and `context`.
+    /// of each hop. `key` is the sender's one-time key for `blinding`, and must travel with it. No other
+    /// onion may have the same `blinding` and `context`.
     /// Returns `None` if `route` is empty or too long, or has an invalid key.
     pub fn build(
         sender: &Identity,
-        blinding: Blinding,
+        (blinding, key): (Blinding, NodeKey),
         route: &[RouteHop],
         context: &impl Serialize,
     ) -> Option<(Self, Vec<SharedSecret>)> {
         (route.len() <= MAX_HOP_COUNT).then_some(())?;
-        let one_time_key = blinding.blind_identity(End::Payer, sender);
+        let one_time_key = blinding.to_offset(End::Payer).restore_key_pair(sender, &key)?;
         let secrets =
             route.iter().map(|hop| Some(one_time_key.agree_secret(&hop.key)?.bind_to(context)));
         let secrets = secrets.collect::<Option<Vec<_>>>()?;
@@ -192,7 +192,7 @@ mod tests {
 
     fn build_onion(hop_count: usize, fee: Amount) -> Option<(Onion, Vec<SharedSecret>)> {
         let hops = (1..=hop_count).map(|index| RouteHop { key: create_node(index).key(), fee });
-        Onion::build(&create_node(0), BLINDING, &Vec::from_iter(hops), b"data")
+        Onion::build(&create_node(0), (BLINDING, get_sender_key()), &Vec::from_iter(hops), b"data")
     }
 
     #[test]

@@ -141,10 +141,14 @@ impl Terms {
         })
     }
 
+    /// The key that signs the receipt. `None` if `payee` is invalid.
+    pub(crate) fn derive_payee_key(&self) -> Option<NodeKey> {
+        self.derive_payee_offset().map_or(Some(self.payee), |it| it.blind_key(&self.payee))
+    }
+
     /// What a proof of these terms must match. `None` if a key is invalid.
     pub fn to_condition(&self) -> Option<Condition> {
-        let payee =
-            self.derive_payee_offset().map_or(Some(self.payee), |it| it.blind_key(&self.payee))?;
+        let payee = self.derive_payee_key()?;
         Some(Condition { hash: self.hash, terms_hash: self.derive_signed_field()?, payee })
     }
 
@@ -174,11 +178,24 @@ pub struct Receipt {
 impl Receipt {
     /// Signs `terms` as their payee.
     pub fn sign(payee: &Identity, terms: Terms) -> Self {
-        // With an invalid key of the payer, no signature verifies.
-        let digest =
-            hash_receipt(&terms.hash, &terms.derive_signed_field().unwrap_or(Digest([0; 32])));
+        match terms.to_condition() {
+            Some(condition) => Self::sign_condition(payee, terms, &condition),
+            // With an invalid key in `terms`, no signature verifies.
+            None => Self { terms, signature: Signature([0; 64]) },
+        }
+    }
+
+    /// As [`sign`](Self::sign), without deriving the one-time keys again.
+    ///
+    /// # Panics
+    /// If `condition.payee` is invalid. `condition` must be that of `terms`.
+    pub(crate) fn sign_condition(payee: &Identity, terms: Terms, condition: &Condition) -> Self {
+        let digest = hash_receipt(&condition.hash, &condition.terms_hash);
         let signature = match terms.derive_payee_offset() {
-            Some(offset) => offset.blind_identity(payee).sign(&digest),
+            Some(offset) => {
+                let key_pair = offset.restore_key_pair(payee, &condition.payee);
+                key_pair.expect("condition.payee was derived from a valid key").sign(&digest)
+            }
             None => payee.sign(&digest),
         };
         Self { terms, signature }

@@ -39,7 +39,7 @@ impl Engine {
     pub fn sum_locked_funds(&self, payment: &Payment) -> Amount {
         let is_of_payment = |lock: &Lock| {
             lock.is_own(&self.services.identity)
-                && (lock.open_own_terms(&self.services.identity))
+                && (lock.open_own_terms(&self.services.identity, |_| None))
                     .is_some_and(|terms| terms.payment_id == payment.order.id)
         };
         let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
@@ -75,7 +75,7 @@ impl Engine {
     /// relays'. A lock whose payment cannot be read counts as unspent.
     pub fn sum_spent_locks(&self, store: &dyn Store) -> Amount {
         let is_spent = |lock: &Lock| {
-            let terms = lock.open_own_terms(&self.services.identity)?;
+            let terms = lock.open_own_terms(&self.services.identity, |_| None)?;
             let status = self.get_payment(store, terms.payment_id).ok()??.status;
             let PaymentStatus::Saved { receipt, path } = status else { return None };
             let is_part = path

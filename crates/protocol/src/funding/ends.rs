@@ -124,7 +124,8 @@ impl FundingLock {
         locator: &[u8],
     ) -> Option<(Self, Vec<SharedSecret>)> {
         let blinding = condition.blinding?;
-        let (onion, hop_secrets) = Onion::build(funder, blinding, route, &condition.public)?;
+        let (onion, hop_secrets) =
+            Onion::build(funder, (blinding, condition.public.funder), route, &condition.public)?;
         let relays = route[..route.len() - 1].iter().skip(1).map(|hop| hop.key.to_address());
         let note_bytes =
             size_of::<Blinding>() + 1 + (onion.get_max_hop_count() - 2) * size_of::<Address>();

@@ -13,7 +13,7 @@ use crate::blinding::{Blinding, End};
 use crate::codec::{decode, decode_padded, encode_padded, hash};
 use crate::keys::{Identity, MAC_BYTES, NodeKey, SharedSecret};
 use crate::onion::{Onion, RouteHop, add_route_fees};
-use crate::route::Route;
+use crate::route::{OnionContext, Route};
 use crate::terms::{Condition, InvoiceId, PaymentId, Terms, TermsBlinding};
 
 /// Every usual [`Offer`] is padded to this length, so that it shows neither an invoice nor a split.
@@ -58,7 +58,8 @@ impl Lock {
                 .compute_mac::<MAC_BYTES>("offer", &payload),
         );
         let amount = add_route_fees(part.unwrap_or(amount), route)?;
-        let (onion, hop_secrets) = Onion::build(payer, blinding, route, &condition)?;
+        let (onion, hop_secrets) =
+            Onion::build(payer, (blinding, condition.get_onion_key()), route, &condition)?;
         let route = Route::seal(payer, onion, None);
         Some((Self { condition, amount, deadline, route, payload }, hop_secrets))
     }
@@ -77,18 +78,29 @@ impl Lock {
             .verify_mac("offer", sealed, mac)
             .then_some(())?;
         let (terms, details) = self.decrypt_offer(blinding, [payer, payee.key()])?;
-        (details.part.unwrap_or(terms.amount) == self.amount && self.has_terms(&terms))
-            .then_some((terms, details))
+        // `payer` was derived from the condition's other key, so that one matches.
+        (details.part.unwrap_or(terms.amount) == self.amount
+            && terms.amount <= Amount::MAX
+            && terms.derive_payee_key() == Some(self.condition.payee))
+        .then_some((terms, details))
     }
 
     /// The terms of a lock that `payer` built. A payer that lost its disk reads them from here.
-    pub fn open_own_terms(&self, payer: &Identity) -> Option<Terms> {
+    /// `find_payee` saves two curve multiplications, if the payer remembers this lock of that payment.
+    pub fn open_own_terms(
+        &self,
+        payer: &Identity,
+        find_payee: impl FnOnce(PaymentId) -> Option<NodeKey>,
+    ) -> Option<Terms> {
         if let Route::Clear { hops, .. } = &self.route {
             let (terms, _) = self.open_clear_offer(payer, hops)?;
             return Some(terms).filter(|terms| terms.payer == payer.key());
         }
         let blinding = Blinding::derive(payer, &self.condition.hash);
         let (terms, _) = self.decrypt_offer(blinding, [payer.key(), self.condition.payee])?;
+        if let Some(payee) = find_payee(terms.payment_id) {
+            return Some(Terms { payee, ..terms });
+        }
         let payee = terms.derive_payee_offset()?.unblind_key(&self.condition.payee)?;
         (blinding.blind_key(End::Payer, &payer.key())?.0 == self.condition.terms_hash.0)
             .then_some(Terms { payee, ..terms })
@@ -122,12 +134,9 @@ impl Lock {
         (part == delivered).then_some(())?;
         let part = split.map(|_| part);
         let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
-        Some(self.expand_offer(offer, [payer, payee], None))
-            .filter(|(terms, _)| self.has_terms(terms))
-    }
-
-    fn has_terms(&self, terms: &Terms) -> bool {
-        terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
+        Some(self.expand_offer(offer, [payer, payee], None)).filter(|(terms, _)| {
+            terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
+        })
     }
 
     fn expand_offer(
@@ -207,7 +216,9 @@ mod tests {
     #[test]
     fn each_node_reads_its_part_of_a_lock_with_its_key_alone() {
         let (locks, _) = build_locks();
-        assert_eq!(locks[0].open_own_terms(&create_node(0)), Some(create_terms()));
+        for payee in [None, Some(create_node(3).key())] {
+            assert_eq!(locks[0].open_own_terms(&create_node(0), |_| payee), Some(create_terms()));
+        }
         assert_eq!(locks[0].get_reference(&create_node(0)), None);
         assert_eq!(locks[2].open_terms(&create_node(3)).unwrap().0, create_terms());
         for index in [1, 2] {
@@ -218,7 +229,7 @@ mod tests {
             );
             assert_eq!(locks[index].get_reference(&relay), Some(create_reference(index)));
             assert_eq!(
-                (incoming.open_terms(&relay), incoming.open_own_terms(&relay)),
+                (incoming.open_terms(&relay), incoming.open_own_terms(&relay, |_| None)),
                 (None, None)
             );
         }
@@ -245,6 +256,8 @@ mod tests {
     #[test]
     fn receipt_settles_every_hop_and_proves_no_other_terms() {
         let receipt = Receipt::sign(&create_node(3), create_terms());
+        let condition = build_locks().0[2].condition;
+        assert_eq!(Receipt::sign_condition(&create_node(3), create_terms(), &condition), receipt);
         let proof = Proof { secret: SECRET, receipt: receipt.signature };
         assert!(
             receipt.verify() && build_locks().0.iter().all(|it| it.condition.is_met_by(&proof))

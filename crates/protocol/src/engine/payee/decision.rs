@@ -102,7 +102,7 @@ impl Payee {
             && load_record(scope, key)?.is_none()
         {
             self.invoices.take(scope, &terms)?;
-            let receipt = Receipt::sign(&scope.services.identity, terms);
+            let receipt = Receipt::sign_condition(&scope.services.identity, terms, &lock.condition);
             let proof = Proof { secret, receipt: receipt.signature };
             store_record(
                 scope,

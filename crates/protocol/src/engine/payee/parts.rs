@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
 use crate::limits::MAX_PART_COUNT;
@@ -148,9 +148,9 @@ impl Payee {
         parts: &[(LockReference, Secret)],
     ) -> Result<(), StoreError> {
         for &(reference, secret) in parts {
-            let tracked = &self.locks[&reference];
-            let amount = tracked.part.expect("the lock is a part");
-            let receipt = Receipt::sign(&scope.services.identity, tracked.terms.clone());
+            let IncomingLock { lock, terms, part, .. } = self.locks[&reference].clone();
+            let amount = part.expect("the lock is a part");
+            let receipt = Receipt::sign_condition(&scope.services.identity, terms, &lock.condition);
             let part = SettledPart { reference, amount, secret, receipt, is_countersigned: false };
             scope.services.trace_secret(key, &part.receipt.terms.hash);
             self.set_phase(scope, reference, Phase::Settling(part.to_proof()));

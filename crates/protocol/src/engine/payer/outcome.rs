@@ -37,7 +37,13 @@ impl Payer {
         lock: &Lock,
         proof: &Proof,
     ) -> Result<(), StoreError> {
-        let Some(terms) = lock.open_own_terms(&scope.services.identity) else { return Ok(()) };
+        let find_payee = |id| {
+            let is_committed = self.is_committed_hash(id, lock.condition.hash);
+            is_committed.then(|| self.active[&id].payment.order.payee)
+        };
+        let Some(terms) = lock.open_own_terms(&scope.services.identity, find_payee) else {
+            return Ok(());
+        };
         match self.get_payment(&scope.services.outbox, scope.store, terms.payment_id)? {
             Some(payment) if payment.status == PaymentStatus::Unknown => {
                 self.insert_payment(scope, payment, scope.now.monotonic);

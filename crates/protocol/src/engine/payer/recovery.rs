@@ -187,5 +187,6 @@ fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenanc
 fn list_locked(scope: &Scope<'_>) -> BTreeSet<PaymentId> {
     let locks = scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
     let own = locks.filter(|lock| lock.is_own(&scope.services.identity));
-    own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity)?.payment_id)).collect()
+    own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity, |_| None)?.payment_id))
+        .collect()
 }
