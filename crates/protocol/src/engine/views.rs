@@ -240,11 +240,13 @@ fn describe_funding(channel: &Channel) -> FundingView {
 }
 
 fn describe_lock(channel: &Channel, is_outgoing: bool, index: u64, lock: &Lock) -> LockView {
-    let wait = match lock.get_next_hop(&channel.identity) {
-        _ if channel.is_frozen() => LockWait::Ledger,
-        _ if is_outgoing || channel.get_resolution(index).is_some() => LockWait::Peer,
-        Some(hop) => LockWait::NextHop(hop.node),
-        None => LockWait::Payer,
+    let wait = if channel.is_frozen() {
+        LockWait::Ledger
+    } else if is_outgoing || channel.get_resolution(index).is_some() {
+        LockWait::Peer
+    } else {
+        let next_hop = lock.get_next_hop(&channel.identity);
+        next_hop.map_or(LockWait::Payer, |hop| LockWait::NextHop(hop.node))
     };
     let (hash, amount, deadline) = (lock.condition.hash, lock.amount, lock.deadline);
     LockView { is_outgoing, index, hash, amount, deadline, wait }
