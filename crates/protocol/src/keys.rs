@@ -1,14 +1,16 @@
 //! Identity keys, signatures and pairwise encryption.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit};
 use curve25519_dalek::Scalar;
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signer, SigningKey, Verifier, VerifyingKey};
 use hkdf::Hkdf;
 use hmac::{Hmac, Mac as _};
 use meshpay_base::{Address, define_bytes};
@@ -20,9 +22,19 @@ use crate::codec::{Digest, encode, hash};
 
 /// The number of pairwise keys that an identity caches.
 const PAIR_KEY_CACHE_SIZE: usize = 4096;
+const DECOMPRESSED_KEY_COUNT: usize = 64;
 
 /// The length of a truncated HMAC. Each forgery attempt costs a message.
 pub const MAC_BYTES: usize = 8;
+
+static SMALL_ORDER_ENCODINGS: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().to_bytes()));
+
+thread_local! {
+    /// Direct-mapped. One payment uses its payee's key four times, and a miss costs a square root.
+    static DECOMPRESSED_KEYS: RefCell<Vec<Option<VerifyingKey>>> =
+        RefCell::new(vec![None; DECOMPRESSED_KEY_COUNT]);
+}
 
 define_bytes! {
     /// The Ed25519 public key of a node or of the ledger.
@@ -44,8 +56,9 @@ impl NodeKey {
     #[must_use]
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        // Equals `verify_strict` without decompressing R: only R's canonical encoding can verify.
+        !SMALL_ORDER_ENCODINGS.contains(signature.r_bytes())
+            && self.decompress().is_some_and(|key| key.verify(&digest.0, &signature).is_ok())
     }
 
     /// Whether the bytes are a curve point that can sign and agree on a key.
@@ -54,7 +67,13 @@ impl NodeKey {
     }
 
     pub(crate) fn decompress(&self) -> Option<VerifyingKey> {
-        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+        DECOMPRESSED_KEYS.with_borrow_mut(|cache| {
+            let slot = &mut cache[usize::from(self.0[0]) % DECOMPRESSED_KEY_COUNT];
+            if slot.is_none_or(|key| key.as_bytes() != &self.0) {
+                *slot = VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak());
+            }
+            *slot
+        })
     }
 }
 
@@ -137,11 +156,12 @@ impl Identity {
         if let Some(pair_key) = cache.get(other) {
             return Some(pair_key.clone());
         }
-        let public = x25519_dalek::PublicKey::from(other.decompress()?.to_montgomery().to_bytes());
-        let secret = x25519_dalek::StaticSecret::from(self.secrets.signing_key.to_scalar_bytes());
+        // X25519, computed on the Edwards curve in 60% of the Montgomery ladder's time.
+        let scalar = Zeroizing::new(self.secrets.signing_key.to_scalar_bytes());
+        let shared =
+            Zeroizing::new(other.decompress()?.to_edwards().mul_clamped(*scalar).to_montgomery());
         let salt = hash("pair", &(self.key.min(*other), self.key.max(*other)));
-        let (extracted, _) =
-            Hkdf::<Sha256>::extract(Some(&salt.0), secret.diffie_hellman(&public).as_bytes());
+        let (extracted, _) = Hkdf::<Sha256>::extract(Some(&salt.0), shared.as_bytes());
         let pair_key = Zeroizing::new(<[u8; 32]>::from(extracted));
         if cache.len() >= PAIR_KEY_CACHE_SIZE {
             cache.pop_first();
@@ -245,5 +265,52 @@ impl Cipher {
         let mut nonce = [0; 12];
         nonce[..8].copy_from_slice(&counter.to_le_bytes());
         nonce
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::EdwardsPoint;
+    use sha2::{Digest as _, Sha512};
+
+    use super::*;
+
+    /// Covers every pair of a key and an R of small, mixed or prime order.
+    #[test]
+    fn verification_equals_verify_strict() {
+        let points = [Scalar::ZERO, Scalar::from(7u8)].map(|scalar| {
+            EIGHT_TORSION
+                .map(|torsion| (scalar, (EdwardsPoint::mul_base(&scalar) + torsion).compress().0))
+        });
+        let mut verdicts = std::collections::BTreeSet::new();
+        for (secret, key) in points.as_flattened() {
+            let reference = VerifyingKey::from_bytes(key).unwrap();
+            for (nonce, r) in points.as_flattened() {
+                for message in (0..16).map(|byte| [byte; 32]) {
+                    let challenge = Sha512::digest([*r, *key, message].as_flattened());
+                    let s = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+                    let signature = ed25519_dalek::Signature::from_components(*r, s.to_bytes());
+                    let is_valid =
+                        NodeKey(*key).verify(&Digest(message), &Signature(signature.to_bytes()));
+                    assert_eq!(is_valid, reference.verify_strict(&message, &signature).is_ok());
+                    verdicts.insert((reference.verify(&message, &signature).is_ok(), is_valid));
+                }
+            }
+        }
+        assert_eq!(verdicts, [(false, false), (true, false), (true, true)].into());
+    }
+
+    #[test]
+    fn pair_key_equals_that_of_the_montgomery_ladder() {
+        let [own, other] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]));
+        for torsion in EIGHT_TORSION {
+            let point = other.key.decompress().unwrap().to_edwards() + torsion;
+            let key = NodeKey(point.compress().0);
+            let shared =
+                point.to_montgomery().mul_clamped(own.secrets.signing_key.to_scalar_bytes());
+            let salt = hash("pair", &(own.key.min(key), own.key.max(key)));
+            let (expected, _) = Hkdf::<Sha256>::extract(Some(&salt.0), shared.as_bytes());
+            assert_eq!(own.derive_pair_key(&key).unwrap()[..], expected[..]);
+        }
     }
 }
