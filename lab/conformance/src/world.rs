@@ -248,6 +248,11 @@ impl World {
         self.apply_input(node, Input::SetReachable(is_reachable));
     }
 
+    /// Makes the messages of every node count as carried.
+    pub fn set_all_unreachable(&mut self) {
+        self.iter_nodes().for_each(|node| self.set_reachable(node, false));
+    }
+
     /// Whether the disk of `node` is stalled.
     pub fn is_stalled(&self, node: NodeIndex) -> bool {
         self.hosts[node].node.is_stalled

@@ -45,6 +45,11 @@ impl FundingEvent {
             lock.get_next_hop(identity).is_some()
         }
     }
+
+    /// Whether it ends a lock of which this node is the funder.
+    pub fn ends_own_lock(&self, identity: &Identity) -> bool {
+        self.is_outgoing && !self.is_relayed(identity) && matches!(self.step, FundingStep::Ended(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -83,6 +83,14 @@ impl Channel {
         removed
     }
 
+    /// Whether operations wait for a list, and the channel can still add each queued lock.
+    pub fn is_queue_viable(&self, now: Instant) -> bool {
+        let mut filter = self.create_queue_filter(now, self.get_signed_balance());
+        self.accepts_locks()
+            && !(self.queued_locks.is_empty() && self.resolutions.is_empty())
+            && self.queued_locks.iter().all(|it| filter(it.lock.amount, it.expires_at).is_ok())
+    }
+
     /// A function that admits queued locks, by amount and expiry, while `spendable` covers them.
     pub(super) fn create_queue_filter(
         &self,

@@ -12,13 +12,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::events::{FundingEvent, FundingStep, LockEvent, iter_funding_events, iter_lock_events};
+use super::events::{
+    FundingEvent, FundingStep, LockEvent, LockStep, iter_funding_events, iter_lock_events,
+};
 use crate::codec::Digest;
 use crate::funding::FundingSet;
 use crate::keys::{Identity, Signature};
 use crate::ledger::OfferedLocks;
 use crate::lock::Lock;
 use crate::message::{Snapshot, Update};
+use crate::route::RoutedLock;
 use crate::state::{
     ChannelState, ListError, Opening, Operation, OperationList, Side, SignedState,
     hash_signed_state,
@@ -59,6 +62,15 @@ pub(crate) struct Merge {
     pub is_adopted: bool,
     pub events: Vec<LockEvent>,
     pub funding_events: Vec<FundingEvent>,
+}
+
+impl Merge {
+    /// Whether it resolves a lock of which the node of `identity` is the payer or the funder.
+    pub fn resolves_own_lock(&self, identity: &Identity) -> bool {
+        self.events.iter().any(|it| {
+            it.is_outgoing && matches!(it.step, LockStep::Settled(_)) && it.lock.is_own(identity)
+        }) || self.funding_events.iter().any(|it| it.ends_own_lock(identity))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -162,6 +174,12 @@ impl Replica {
 
     /// Merges `update` completely or not at all. An older update changes nothing.
     pub fn merge_update(&mut self, update: &Update) -> Result<Merge, UpdateError> {
+        let merge = self.begin_merge(update)?;
+        Ok(self.finish_merge(merge))
+    }
+
+    /// Verifies all of `update`, and commits the state that it signs. [`Self::finish_merge`] must follow.
+    pub fn begin_merge(&mut self, update: &Update) -> Result<Merge, UpdateError> {
         let (held, peer) = (self.state.version, self.side.opposite());
         let is_duplicate = update.version == self.record.evidence.state.version
             && update.signature == self.record.evidence.signature
@@ -188,17 +206,10 @@ impl Replica {
         if !update.signature.is_some_and(|signature| peer_key.verify(&digest, &signature)) {
             return Err(UpdateError::InvalidSignature);
         }
+        peer_list.map_or(Ok(()), |list| base.validate(peer, list))?;
         merge.funding_events.extend(self.list_countersigned(update.version));
-        if let Some(peer_list) = peer_list {
-            base.validate(peer, peer_list)?;
-            let list = own_list.unwrap_or_default();
-            self.state = self.advance(&base, &list, peer_list, &mut merge)?;
-            self.state_hash = self.state.to_digest();
-            (self.record.last_list, self.record.pending_list) = (Some(list), None);
-        } else {
-            (self.state, self.state_hash) = (base.clone(), base_hash);
-            (self.record.last_list, self.record.pending_list) = (None, own_list);
-        }
+        (self.state, self.state_hash) = (base.clone(), base_hash);
+        (self.record.last_list, self.record.pending_list) = (None, own_list);
         if self.state.version != held {
             self.record.signature = None;
         }
@@ -206,6 +217,23 @@ impl Replica {
             SignedState { state: base, list: peer_list.cloned(), signature: update.signature };
         merge.is_changed = true;
         Ok(merge)
+    }
+
+    /// Whether [`Self::finish_merge`] has a list of the peer to commit.
+    pub fn has_unmerged_list(&self) -> bool {
+        self.record.evidence.list.is_some() && self.record.last_list.is_none()
+    }
+
+    /// Commits the peer's list together with this end's pending one, or with an empty one.
+    pub fn finish_merge(&mut self, mut merge: Merge) -> Merge {
+        if let (Some(peer_list), None) = (&self.record.evidence.list, &self.record.last_list) {
+            let list = self.record.pending_list.take().unwrap_or_default();
+            let next = self.advance(&self.state, &list, peer_list, &mut merge);
+            self.state = next.expect("two valid lists merge");
+            self.state_hash = self.state.to_digest();
+            (self.record.last_list, self.record.signature) = (Some(list), None);
+        }
+        merge
     }
 
     /// Advances `base` and appends what happened to each lock to `merge`.

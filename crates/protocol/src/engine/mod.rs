@@ -107,7 +107,14 @@ impl Engine {
         let (mut change, times) = (None, MessageTimes::take(&mut message));
         match message {
             Message::Update { echo, update } => {
-                change = scope.channels.handle_update(scope.services, sender, nonce, echo, &update);
+                change = scope.channels.handle_update(
+                    scope.services,
+                    context,
+                    sender,
+                    nonce,
+                    echo,
+                    &update,
+                );
             }
             Message::Handshake(handshake) => {
                 change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);

@@ -49,11 +49,7 @@ impl Roles {
             self.handle_lock_event(scope, id, event, is_recovery, advice_by_hash)?;
         }
         let identity = scope.services.identity.clone();
-        let is_own_end = |event: &&FundingEvent| {
-            event.is_outgoing
-                && !event.is_relayed(&identity)
-                && matches!(event.step, FundingStep::Ended(_))
-        };
+        let is_own_end = |event: &&FundingEvent| event.ends_own_lock(&identity);
         let own_ends = funding_events.iter().filter(is_own_end);
         let ended_indices: BTreeSet<u64> = own_ends.map(|event| event.index).collect();
         for event in funding_events {

@@ -58,6 +58,7 @@ pub fn list_models() -> Vec<Model> {
     [
         list_honest_models(),
         list_disk_models(),
+        list_carried_models(),
         list_payee_models(),
         super::history_catalog::list_history_models(),
         super::series_catalog::list_series_models(),
@@ -90,6 +91,29 @@ fn list_honest_models() -> Vec<Model> {
             Attempt(TWO_HOPS),
         ]),
         Model::new("clocks", 3, 2, &[Clock]).with_script(&[Pay(TWO_HOPS, 10), PassDeadline]),
+    ]
+}
+
+/// Operations that join the version of the peer's list (C1).
+fn list_carried_models() -> Vec<Model> {
+    /// Behind a pending list that node 1 has merged, node 0 has queued a lock and a settlement.
+    fn queue_operations(world: &mut World) {
+        world.set_all_unreachable();
+        world.pay(&[1, 0], 20);
+        world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+        world.pay(ONE_HOP, 10);
+        world.pay(ONE_HOP, 1);
+        world.deliver_one(1, Kind::Secret);
+        world.deliver_one(0, Kind::Update);
+        world.deliver_one(1, Kind::Accept);
+        world.iter_nodes().for_each(|node| world.back_up(node));
+    }
+    vec![
+        Model::new("carried-lists", 2, 1, &[Network, Reboot, DiskLoss(&[0, 1])])
+            .with_preparation(queue_operations),
+        Model::new("carried-close", 2, 0, &[Reboot])
+            .with_preparation(queue_operations)
+            .with_script(&[Close { ends: [1, 0], force: true }, Visit(1), Visit(0)]),
     ]
 }
 

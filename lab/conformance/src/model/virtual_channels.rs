@@ -30,7 +30,7 @@ fn open(world: &mut World) {
 /// As [`open`], with the channel peers out of reach: claims travel only with other operations.
 fn open_scattered(world: &mut World) {
     open(world);
-    world.iter_nodes().for_each(|node| world.set_reachable(node, false));
+    world.set_all_unreachable();
 }
 
 /// The first payment is saved, and not redeemed.

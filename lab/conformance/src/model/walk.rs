@@ -16,10 +16,13 @@ const MAX_STEP_COUNT: usize = 400;
 const CHECK_PROBABILITY: f64 = 0.05;
 
 impl Model {
-    /// Runs one execution per seed, in parallel. Returns the lowest seed that breaks a promise.
+    /// Runs each seed on live and on carried channels, in parallel. Returns the lowest seed that breaks
+    /// a promise.
     pub fn run_walks(&self, seeds: Range<u64>) -> Option<(u64, Counterexample)> {
-        let search = self.build_search();
-        seeds.into_par_iter().find_map_first(|seed| Some((seed, search.run_walk(seed)?)))
+        let (live, mut carried) = (self.build_search(), self.build_search());
+        carried.initial.set_all_unreachable();
+        let run_both = |seed| Some((seed, live.run_walk(seed).or_else(|| carried.run_walk(seed))?));
+        seeds.into_par_iter().find_map_first(run_both)
     }
 }
 

@@ -172,3 +172,25 @@ fn reply_omits_a_crossed_list_and_repeats_it_if_that_was_lost() {
         assert_eq!(world.get_engine(1).rejected_message_count(), 0);
     }
 }
+
+#[test]
+fn waiting_lock_joins_the_version_of_a_carried_list_and_leaves_the_next_one_free() {
+    for is_reachable in [true, false] {
+        let mut world = World::new(&Setup::build_line(2));
+        world.set_reachable(0, is_reachable);
+        world.pay(&[0, 1], 1);
+        world.pay(&[0, 1], 2);
+        world.deliver_one(0, Kind::Update);
+        world.take_packet(1, Kind::Update);
+        world.pay(&[1, 0], 20);
+        world.deliver_one(1, Kind::Update);
+        world.take_packet(0, Kind::Update);
+        world.pay(&[0, 1], 4);
+        let has_update = world.get_packets().iter().any(|packet| packet.get_kind() == Kind::Update);
+        assert_eq!(has_update, !is_reachable);
+        assert_eq!(world.get_state(0, 1).0.version, world.get_state(1, 0).0.version + 1);
+        world.exchange(0, 1);
+        world.deliver_all();
+        assert_eq!(world.assert_heals(), [13, -13]);
+    }
+}

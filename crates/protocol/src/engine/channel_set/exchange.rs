@@ -2,7 +2,7 @@
 
 use super::ChannelSet;
 use crate::channel::{Echo, FundingEvent, LockEvent, Merge, SnapshotMerge, Transmission};
-use crate::engine::{Defect, Effect, Services};
+use crate::engine::{Context, Defect, Effect, Services};
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 use crate::message::{Handshake, IssuedToken, Message, Token, Update};
@@ -25,6 +25,7 @@ impl ChannelSet {
     pub fn handle_update(
         &mut self,
         services: &mut Services,
+        context: Context<'_>,
         sender: NodeKey,
         nonce: BootNonce,
         echo: Token,
@@ -54,13 +55,23 @@ impl ChannelSet {
             channel.request_transmission(Transmission::Update);
             return None;
         }
-        let Ok(merge) = channel.replica.merge_update(update) else {
+        let Ok(merge) = channel.replica.begin_merge(update) else {
             channel.request_transmission(Transmission::Comparison);
             services.reject_message();
             return None;
         };
         channel.has_crossed =
             is_pending && update.version == version && update.pending_list.is_some();
+        // The operations that have waited join the peer's version, which leaves this end its list for
+        // the next one (`journal/stop-and-wait.md`). A payer or funder must see its lock before a list drops it.
+        if channel.replica.has_unmerged_list()
+            && channel.is_queue_viable(context.now.monotonic)
+            && !merge.resolves_own_lock(&channel.identity)
+            && !context.admission.is_reachable(channel.peer_address)
+        {
+            self.propose_list(services, context, id);
+        }
+        let merge = self.touch(id).replica.finish_merge(merge);
         self.answer_update(services, id, update);
         self.apply_merge(services, id, merge, false)
     }

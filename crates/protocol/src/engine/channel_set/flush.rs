@@ -85,7 +85,12 @@ impl ChannelSet {
         }
     }
 
-    fn propose_list(&mut self, services: &mut Services, context: Context<'_>, id: ChannelId) {
+    pub(super) fn propose_list(
+        &mut self,
+        services: &mut Services,
+        context: Context<'_>,
+        id: ChannelId,
+    ) {
         if !self[id].can_propose() {
             return;
         }
