@@ -8,6 +8,7 @@
 //!
 //! Each message has one signature, over the sender's committed state and pending list.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::lock::Lock;
 use crate::message::{Snapshot, Update};
 use crate::route::RoutedLock;
 use crate::state::{
-    ChannelState, ListError, Opening, Operation, OperationList, Side, SignedState,
+    ChannelState, ListError, LockEntry, Opening, Operation, OperationList, Side, SignedState,
     hash_signed_state,
 };
 
@@ -84,6 +85,8 @@ pub(crate) struct Replica {
     pub(super) download: [FundingSet; 2],
     /// The snapshot of the current session that waits for `download`.
     pub incomplete_snapshot: Option<Box<Snapshot>>,
+    /// The peer's locks in the state from which an adopted copy follows, until the next merge.
+    pub skipped_locks: BTreeMap<u64, LockEntry>,
     opening_hash: Digest,
 }
 
@@ -116,6 +119,7 @@ impl Replica {
             state_hash,
             download,
             incomplete_snapshot: None,
+            skipped_locks: BTreeMap::new(),
             opening_hash,
         })
     }
@@ -130,6 +134,7 @@ impl Replica {
             state_hash,
             download: Default::default(),
             incomplete_snapshot: None,
+            skipped_locks: BTreeMap::new(),
             ..*self
         }
     }
@@ -215,6 +220,7 @@ impl Replica {
         }
         self.record.evidence =
             SignedState { state: base, list: peer_list.cloned(), signature: update.signature };
+        self.skipped_locks.clear();
         merge.is_changed = true;
         Ok(merge)
     }

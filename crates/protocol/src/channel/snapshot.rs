@@ -83,6 +83,7 @@ impl Replica {
             adopted.merge_update(update)?;
             if must_adopt {
                 *self = adopted;
+                self.skipped_locks.clone_from(&evidence.state.sides[self.side.opposite()].locks);
                 let merge = Merge { is_changed: true, is_adopted: true, ..Merge::default() };
                 return Ok(SnapshotMerge::Complete(merge));
             }

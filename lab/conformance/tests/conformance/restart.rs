@@ -296,3 +296,23 @@ fn relay_with_an_old_channel_list_learns_of_the_next_generation() {
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     assert_eq!(world.assert_heals(), PAID);
 }
+
+#[test]
+fn wiped_payee_shows_a_sale_whose_drop_has_crossed_its_own_list() {
+    let mut world = World::new(&Setup::build_line(2));
+    let sale = world.pay(&[1, 0], 20);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.deliver_one(1, Kind::Secret);
+    world.pay(&[1, 0], 1);
+    world.deliver_one(1, Kind::Update);
+    world.deliver_one(0, Kind::Update);
+    world.pay(&[1, 0], 2);
+    world.pay(&[0, 1], 4);
+    world.deliver_matching(|packet| packet.sender == 0 && packet.get_kind() == Kind::Update);
+    world.drop_packets();
+    assert_eq!(world.count_sales(sale), 0);
+    world.wipe(0);
+    world.exchange(0, 1);
+    assert_eq!(world.count_sales(sale), 1);
+    world.assert_heals();
+}

@@ -32,14 +32,16 @@ impl Payee {
         self.confirm_dropped_locks(scope, id)
     }
 
-    /// Shows as paid the settled locks that the peer's list in the resume dropped from channel `id`.
+    /// Shows as paid the settled locks that the peer's lists in the resume dropped from channel `id`.
     fn confirm_dropped_locks(
         &mut self,
         scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
         let channel = &scope.channels[id];
-        let signed = &channel.replica.record.evidence.state.sides[channel.peer_side()].locks;
+        let mut signed = channel.replica.skipped_locks.clone();
+        signed
+            .extend(channel.replica.record.evidence.state.sides[channel.peer_side()].locks.clone());
         let dropped =
             signed.iter().filter(|(index, _)| !channel.peer_state().locks.contains_key(index));
         let settled = dropped.filter_map(|(index, entry)| {
