@@ -11,6 +11,9 @@ use crate::PurgeToken;
 use crate::wire::replication::{Commitment, DeltaList, LandmarkId};
 
 const BASE_TOMBSTONE_COUNT: usize = 6144;
+/// A replica is evicted as if it had been inactive for this much longer per excess level. If it went
+/// before those that stopped long ago, its neighbors would offer it again at once.
+const EXCESS_PENALTY_S: Seconds = 150;
 /// Honest ids rarely share a prefix. Beyond this many, a checksum no longer shows that one is known.
 const MAX_PREFIX_ID_COUNT: usize = 8;
 
@@ -220,9 +223,8 @@ impl Store {
     fn evict_inactive(&mut self) {
         let get_rank = |replica: &Replica| {
             (
-                std::cmp::Reverse(replica.excess_level),
-                replica.is_origin,
-                replica.active_at,
+                replica.is_origin && replica.excess_level == 0,
+                replica.active_at - EXCESS_PENALTY_S * Seconds::from(replica.excess_level),
                 replica.created_at,
                 replica.id,
             )
@@ -306,4 +308,28 @@ impl Store {
 /// A prefix is uniform already. The table reads the lowest and the highest bits of its hash.
 fn hash_prefix(prefix: u16) -> u64 {
     u64::from(prefix) << 48 | u64::from(prefix)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Priority;
+    use crate::wire::packet::{Endpoint, Packet};
+
+    #[test]
+    fn excess_replica_outlasts_only_a_long_inactive_one() {
+        for (inactive_time_s, expected_ids) in [(200, [0, 2]), (400, [1, 2])] {
+            let mut store = Store::new(30_000);
+            for (id, time_s) in [(0, 0), (1, inactive_time_s), (2, inactive_time_s)] {
+                let (now, address) = (Instant(time_s * 1_000_000), Address([1; 6]));
+                let (end, payload) = (Endpoint::new(address, None), vec![0; 10_000]);
+                let packet = Packet::new(Priority::Lock, end, end, Instant(u64::MAX), payload);
+                let mut replica = Replica::new(now, ReplicaId(id), address, packet);
+                replica.excess_level = if id == 1 { 2 } else { 0 };
+                store.insert(now, replica);
+            }
+            let held_ids = (0..3).filter(|id| store.get_record(ReplicaId(*id)).is_some());
+            assert_eq!(Vec::from_iter(held_ids), expected_ids);
+        }
+    }
 }
