@@ -45,6 +45,10 @@ impl Admission for Policy<'_> {
         )
     }
 
+    fn is_partitioned(&self) -> bool {
+        self.mesh.is_partitioned(self.now)
+    }
+
     /// A list of its own blocks the channel for a round trip. Both the chance that a payment meets
     /// that and its wait grow with the carry delay.
     fn get_funding_delay(&self, peer: meshpay_base::Address) -> Duration {

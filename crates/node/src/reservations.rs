@@ -18,7 +18,7 @@ pub(crate) use self::message::ReservationMessage;
 use crate::api::WalletEvent;
 use crate::io::Output;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservation_policy::is_prepared_reservation;
+use crate::reservation_policy::{is_automatic_reservation, is_prepared_reservation};
 use crate::scope::Scope;
 use crate::transport::encode_locator;
 
@@ -268,7 +268,12 @@ impl Reservations {
             return self.fail_reservation(scope, view, FailureReason::Timeout);
         };
         search.failed_lock_count += 1;
-        let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT;
+        // In a partition most retries meet the same full channel, and the policy tries again later.
+        let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT
+            || hop_index > 0
+                && is_automatic_reservation(view.id)
+                && search.online_deadline.is_none()
+                && scope.mesh.is_partitioned(now);
         scope.report_failed_route(
             now,
             SearchSubject::Reservation(view.id),

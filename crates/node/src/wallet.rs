@@ -84,13 +84,7 @@ impl Node {
                         engine.create_invoice(context, amount, memo, lifetime)
                     })
                     .map_err(convert_request_error)?;
-                self.policy_driver.observe_sale(
-                    &borrow_scope!(self),
-                    now,
-                    record.id,
-                    amount,
-                    lifetime,
-                );
+                self.policy_driver.observe_sale(&borrow_scope!(self), now, amount);
                 return self.describe_invoice(now, store, record.id);
             }
             Request::ReplaceInvoice { id, amount, memo, lifetime } => {

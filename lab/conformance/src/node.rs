@@ -32,6 +32,10 @@ impl Admission for AdmitAll {
         self.is_reachable
     }
 
+    fn is_partitioned(&self) -> bool {
+        !self.is_reachable
+    }
+
     fn get_funding_delay(&self, _: Address) -> Duration {
         Duration::from_secs(if self.is_reachable { 0 } else { 600 })
     }

@@ -226,7 +226,6 @@ impl Node {
                     )
                 }
                 Effect::Received(receipt) => {
-                    self.policy_driver.handle_receipt(&receipt);
                     self.outputs.push(Output::Wallet(WalletEvent::Received(receipt)))
                 }
                 Effect::Invoice(id) => self.outputs.push(Output::Wallet(WalletEvent::Invoice(id))),

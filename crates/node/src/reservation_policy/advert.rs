@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Timestamp};
+use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_LOCATOR_BYTES;
 use meshpay_protocol::text::{Contact, MAX_TEXT_LENGTH};
-use meshpay_protocol::{Amount, InvoiceId};
 use serde::{Deserialize, Serialize};
 
 use super::PurchaseHistory;
@@ -23,10 +23,6 @@ const MIN_LOCKS_PER_SALE: f32 = 0.1;
 /// It invites no strangers once funding locks hold this share of what it can receive. The rest is
 /// for customers who have bought something.
 const MAX_RESERVED_PERCENT: u64 = 45;
-/// Nor does it while more sales than this are under way. They need the channels that funding locks
-/// would take.
-const MAX_OPEN_SALE_COUNT: usize = 8;
-const WATCHED_SALE_COUNT: usize = 32;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 /// Measuring takes time in proportion to the channels and reservations.
 const INBOUND_LIFETIME: Duration = Duration::from_secs(60);
@@ -99,20 +95,9 @@ pub(crate) struct Advertiser {
     sent_at: FifoMap<Address, Instant, REMEMBERED_NEIGHBOR_COUNT>,
     /// The last measurement, and when it is too old.
     inbound: Option<(Inbound, Instant)>,
-    /// The latest unpaid invoices, each with its expiry.
-    open_sales: Vec<(InvoiceId, Instant)>,
 }
 
 impl Advertiser {
-    pub fn handle_invoice(&mut self, id: InvoiceId, expires_at: Instant) {
-        self.open_sales.insert(0, (id, expires_at));
-        self.open_sales.truncate(WATCHED_SALE_COUNT);
-    }
-
-    pub fn handle_paid_invoice(&mut self, id: InvoiceId) {
-        self.open_sales.retain(|sale| sale.0 != id);
-    }
-
     /// If the new radio neighbor `neighbor` is to get an advert, returns its `has_room`.
     pub fn admit_advert(
         &mut self,
@@ -136,8 +121,7 @@ impl Advertiser {
             is_partitioned || inbound.reservation_count as f32 >= MIN_LOCKS_PER_SALE * sale_count;
         is_needed.then(|| {
             self.sent_at.insert(neighbor, now);
-            self.open_sales.retain(|(_, expires_at)| now < *expires_at);
-            inbound.has_room_for_strangers() && self.open_sales.len() <= MAX_OPEN_SALE_COUNT
+            inbound.has_room_for_strangers()
         })
     }
 }

@@ -7,8 +7,8 @@ use meshpay_mesh::Mesh;
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Amount, ChannelView, Engine, InvoiceId, NodeKey, PaymentId, Receipt, Refusal,
-    ReservationId, ReservationPhase, ReservationView, Store, StoreError,
+    Activity, Amount, ChannelView, Engine, NodeKey, PaymentId, Refusal, ReservationId,
+    ReservationPhase, ReservationView, Store, StoreError,
 };
 
 use super::advert::{Advertiser, Inbound};
@@ -78,12 +78,6 @@ impl PolicyDriver {
             self.store_at,
         ];
         deadlines.into_iter().flatten().min()
-    }
-
-    pub fn handle_receipt(&mut self, receipt: &Receipt) {
-        if let Some(id) = receipt.terms.invoice_id {
-            self.advertiser.handle_paid_invoice(id);
-        }
     }
 
     /// Has the next timeout carry out `actions`.
@@ -197,15 +191,7 @@ impl PolicyDriver {
     }
 
     /// Tells the policy of a new invoice.
-    pub fn observe_sale(
-        &mut self,
-        scope: &Scope,
-        now: Now,
-        id: InvoiceId,
-        amount: Amount,
-        lifetime: Duration,
-    ) {
-        self.advertiser.handle_invoice(id, now.monotonic + lifetime);
+    pub fn observe_sale(&mut self, scope: &Scope, now: Now, amount: Amount) {
         self.policy.record.history.record_sale(scope.engine.get_time(now), amount);
         self.schedule_record_write(now.monotonic);
     }

@@ -496,21 +496,3 @@ fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advert
     [1, 2, 3, 3].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
     assert_eq!(wallet.list_remainders(), [(1, 1200), (3, 1400)]);
 }
-
-#[test]
-fn vendor_invites_no_strangers_while_its_sales_are_under_way() {
-    let (mut advertiser, mut history) = (Advertiser::default(), PurchaseHistory::default());
-    let ids = [1, 2, 3, 4, 5, 6, 7, 8, 9].map(|index| meshpay_protocol::InvoiceId([index; _]));
-    for id in ids {
-        history.record_sale(START, PRICE);
-        advertiser.handle_invoice(id, Instant(0) + HOUR);
-    }
-    let inbound = Inbound { balance: Amount(10_000), ..Inbound::default() };
-    let answers = [1, 2].map(|index| {
-        let neighbor = (Address([index; 6]), true);
-        let has_room = advertiser.admit_advert((Instant(0), START), &history, neighbor, || inbound);
-        advertiser.handle_paid_invoice(ids[0]);
-        has_room
-    });
-    assert_eq!(answers, [Some(false), Some(true)]);
-}

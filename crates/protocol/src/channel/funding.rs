@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_base::Instant;
 
 use super::Channel;
 use crate::amount::Amount;
@@ -21,13 +20,6 @@ use crate::state::{Operation, OperationList, Side};
 /// claim has about 210 bytes, and the payment waits for the whole message.
 const PIGGYBACK_BATCH_SIZE: usize = 8;
 
-/// How fast funding locks may take this end's funds on a carried channel, in thousandths. The payers
-/// of the locks that are on their way went by the old balance, and a refusal costs them minutes.
-const FUNDING_SHARE_INTERVAL: Duration = Duration::from_secs(36);
-const FUNDING_SHARE_BURST: u32 = 30;
-/// They also leave this many times what its open ordinary locks hold.
-const PAYMENT_HEADROOM_FACTOR: u64 = 4;
-
 /// An incoming lock's index and condition. An old copy may hold another lock at the same index.
 type LockKey = (u64, FundingCondition);
 
@@ -40,7 +32,6 @@ pub(crate) struct FundingQueue {
     pub claims_since: Option<Instant>,
     /// The ended outgoing lock from which the next search for droppable ones starts.
     pub drop_cursor: u64,
-    share_bucket: TokenBucket,
     claims: BTreeMap<LockKey, Arc<FundingClaim>>,
     ends: BTreeMap<LockKey, Option<ReleaseReason>>,
     /// Where the last full batch of `claims` stopped, so that no index starves.
@@ -164,12 +155,7 @@ impl Channel {
     }
 
     /// Moves up to `max_count` queued funding locks to `list`.
-    fn append_funding_locks(
-        &mut self,
-        list: &mut OperationList,
-        max_count: usize,
-        pacing_time: Option<Instant>,
-    ) {
+    fn append_funding_locks(&mut self, list: &mut OperationList, max_count: usize) {
         for _ in 0..max_count {
             let amount = self.funding_queue.locks[0].0.amount;
             let added = list.iter().map(|operation| match operation {
@@ -177,37 +163,20 @@ impl Channel {
                 Operation::AddFunding(lock) => lock.amount,
                 _ => Amount::ZERO,
             });
-            let Some(rest) = self.get_spendable().checked_sub(added.chain([amount]).sum()) else {
-                return;
-            };
-            if pacing_time.is_some_and(|now| !self.admit_paced_lock(now, amount, rest)) {
+            if self.get_spendable() < added.chain([amount]).sum() {
                 return;
             }
             list.push(Operation::AddFunding(self.funding_queue.locks.remove(0).0));
         }
     }
 
-    /// Whether a carried channel takes a funding lock of `amount`, which leaves `rest` to payments.
-    fn admit_paced_lock(&mut self, now: Instant, amount: Amount, rest: Amount) -> bool {
-        let side = self.own_state();
-        let locked: Amount = side.iter_open_locks().map(|(_, lock)| lock.amount).sum();
-        let funds: Amount = [side.balance, locked, side.funding.sum_locked()].into_iter().sum();
-        let share = (1000 * amount.0).div_ceil(funds.0.max(1)) as usize;
-        let rate =
-            Rate { token_interval: FUNDING_SHARE_INTERVAL, burst_token_count: FUNDING_SHARE_BURST };
-        rest.0 >= PAYMENT_HEADROOM_FACTOR * locked.0
-            && self.funding_queue.share_bucket.try_consume(now, rate, share)
-    }
-
     /// Appends a batch of ends to `list`. Adds and claims follow only if the list is sent anyway, or
-    /// if they are due, since a list blocks this end's next one for a round trip. `pacing_time` is the
-    /// present time if lists to the peer are carried.
+    /// if they are due, since a list blocks this end's next one for a round trip.
     pub fn append_funding_operations(
         &mut self,
         list: &mut OperationList,
         are_adds_due: bool,
         are_claims_due: bool,
-        pacing_time: Option<Instant>,
     ) {
         let batch_size = if list.is_empty() { FUNDING_BATCH_SIZE } else { PIGGYBACK_BATCH_SIZE };
         let max_length = list.len() + batch_size;
@@ -229,7 +198,7 @@ impl Channel {
         }
         if are_adds_due || are_claims_due || !list.is_empty() {
             let count = queue.locks.len().min(free_count).min(max_length - list.len());
-            self.append_funding_locks(list, count, pacing_time);
+            self.append_funding_locks(list, count);
         }
         let queue = &mut self.funding_queue;
         while (are_claims_due || !list.is_empty())

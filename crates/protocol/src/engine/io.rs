@@ -32,6 +32,9 @@ pub trait Admission {
     /// Whether a message to `peer` is expected to arrive within seconds.
     fn is_reachable(&self, peer: Address) -> bool;
 
+    /// Whether most messages around this node are carried.
+    fn is_partitioned(&self) -> bool;
+
     /// How long a funding lock for `peer` waits for a list that is sent anyway.
     fn get_funding_delay(&self, _peer: Address) -> Duration {
         Duration::ZERO

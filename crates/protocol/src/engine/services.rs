@@ -163,7 +163,7 @@ impl<'a> Scope<'a> {
         lock: Arc<FundingLock>,
     ) -> Result<(), ReleaseCause> {
         let limits = &self.services.config.funding;
-        self.channels.offer_funding_lock(self.now.monotonic, limits, peer, lock)
+        self.channels.offer_funding_lock(self.to_context(), limits, peer, lock)
     }
 
     /// Bounds the expiry of a new funding lock on both sides (V1, L5).

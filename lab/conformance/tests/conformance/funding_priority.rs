@@ -40,15 +40,27 @@ fn payment_displaces_a_waiting_funding_lock() {
 }
 
 #[test]
-fn payments_take_along_a_limited_share_and_the_rest_follows_once_the_peer_is_reachable() {
-    let mut world = create_waiting(2);
-    for _ in 0..2 {
-        world.pay(&[RELAY, BENEFICIARY], 5);
+fn funding_lock_joins_a_payment_or_follows_once_the_peer_is_reachable() {
+    let [mut paying, mut reachable] = [(); 2].map(|()| create_waiting(2));
+    paying.pay(&[RELAY, BENEFICIARY], 5);
+    reachable.set_reachable(RELAY, true);
+    reachable.advance_time(Duration::from_secs(10));
+    for mut world in [paying, reachable] {
         world.deliver_channel_messages();
-        assert_eq!(list_totals(&world, RELAY).len(), 1);
+        assert_eq!(list_totals(&world, RELAY).len(), 2);
     }
-    world.set_reachable(RELAY, true);
-    world.advance_time(Duration::from_secs(10));
-    world.deliver_channel_messages();
-    assert_eq!(list_totals(&world, RELAY).len(), 2);
+}
+
+#[test]
+fn partitioned_relay_refuses_a_funding_lock_that_leaves_too_little_for_payments() {
+    for (is_reachable, locked_cents, expected_count) in
+        [(false, 150, 1), (false, 151, 0), (true, 151, 1)]
+    {
+        let mut world = World::new(&Setup::build_line(3));
+        world.set_reachable(RELAY, is_reachable);
+        world.pay(&[RELAY, BENEFICIARY], locked_cents);
+        world.reserve(&FUNDING_PATH, DEPOSIT / 10);
+        world.deliver_channel_messages();
+        assert_eq!(list_totals(&world, FUNDER).len(), expected_count);
+    }
 }

@@ -8,7 +8,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 use super::ChannelSet;
 use crate::amount::Amount;
 use crate::channel::{Channel, FundingEvent, FundingStep, exceeds_share};
-use crate::engine::{Admission, Defect, FundingLimits, Services};
+use crate::engine::{Admission, Context, Defect, FundingLimits, Services};
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
 use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
@@ -20,6 +20,10 @@ const MAX_LOCK_PRIORITY_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a funding lock waits unsigned for the channel's resume or its pending list.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4 * 60 * 60);
+
+/// In a partition, a forwarded funding lock leaves this many times what the ordinary locks hold. The
+/// payers of the next locks went by the old balance, and a refusal costs them minutes.
+const PAYMENT_HEADROOM_FACTOR: u64 = 5;
 
 /// When the oldest unsigned funding lock of `channel` was queued.
 pub(super) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
@@ -83,7 +87,7 @@ impl ChannelSet {
     /// Queues `lock` for a list on the channel with `peer`. `limits` bind only a forwarded lock.
     pub fn offer_funding_lock(
         &mut self,
-        now: Instant,
+        context: Context<'_>,
         limits: &FundingLimits,
         peer: Address,
         lock: Arc<FundingLock>,
@@ -91,9 +95,8 @@ impl ChannelSet {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
         let queued = channel.funding_queue.locks.iter().map(|(queued, _)| queued.amount);
-        if channel.get_spendable() < queued.chain([lock.amount]).sum() {
-            return Err(ReleaseCause::NoLiquidity);
-        }
+        let rest = channel.get_spendable().checked_sub(queued.chain([lock.amount]).sum());
+        let rest = rest.ok_or(ReleaseCause::NoLiquidity)?;
         let uncommitted = Vec::from_iter(channel.iter_uncommitted_funding_locks().chain([&lock]));
         let used_count = channel.own_state().funding.count_open() + uncommitted.len();
         if used_count > FUNDING_SLOT_COUNT {
@@ -104,13 +107,18 @@ impl ChannelSet {
             if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
                 return Err(ReleaseCause::TooManyLocks);
             }
-            if self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted)
+            let locked: Amount = channel.iter_unresolved_locks().map(|it| it.amount).sum();
+            if rest.0 < PAYMENT_HEADROOM_FACTOR * locked.0 && context.admission.is_partitioned()
+                || self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted)
                 || self.exceeds_source_share(limits, channel, source, &uncommitted)
             {
                 return Err(ReleaseCause::FundingLimit);
             }
         }
-        self.touch(channel.id).funding_queue.locks.push((lock, now + QUEUE_TIMEOUT));
+        self.touch(channel.id)
+            .funding_queue
+            .locks
+            .push((lock, context.now.monotonic + QUEUE_TIMEOUT));
         Ok(())
     }
 
@@ -260,19 +268,12 @@ impl ChannelSet {
                 && channel.peer_state().iter_open_locks().next().is_some();
             delay >= max_delay || !is_lock_first && admission.is_reachable(channel.peer_address)
         };
-        let (mut are_adds_due, mut pacing_time) = (false, None);
-        if let Some(queued_at) = find_funding_queue_time(channel) {
-            // A channel without an open payment is unlikely to get one during this round trip.
-            let is_idle = channel.own_state().iter_open_locks().next().is_none();
-            let delay = if is_idle {
-                Duration::ZERO
-            } else {
-                admission.get_funding_delay(channel.peer_address)
-            };
-            (are_adds_due, pacing_time) =
-                (now - queued_at >= delay, (!delay.is_zero()).then_some(now));
-        }
-        channel.append_funding_operations(list, are_adds_due, are_claims_due, pacing_time);
+        // A channel without an open payment is unlikely to get one during this round trip.
+        let are_adds_due = find_funding_queue_time(channel).is_some_and(|queued_at| {
+            channel.own_state().iter_open_locks().next().is_none()
+                || now - queued_at >= admission.get_funding_delay(channel.peer_address)
+        });
+        channel.append_funding_operations(list, are_adds_due, are_claims_due);
         if list.is_empty() {
             return;
         }
