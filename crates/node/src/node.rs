@@ -129,7 +129,13 @@ impl Node {
         }
         Ok(Self {
             key,
-            policy_driver: PolicyDriver::load(config.reservations, &engine, store, now.monotonic)?,
+            policy_driver: PolicyDriver::load(
+                config.reservations,
+                identity.clone(),
+                &engine,
+                store,
+                now.monotonic,
+            )?,
             releaser: Releaser::default(),
             advice_sender: AdviceSender::new(address, keys),
             probes: Probes::new(identity.clone(), derive_seed("probes")),

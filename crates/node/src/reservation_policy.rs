@@ -27,7 +27,7 @@ use meshpay_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::advert::Advert;
+pub(crate) use self::advert::{Advert, SignedAdvert};
 use self::directory::VendorDirectory;
 pub(crate) use self::directory::{Listing, MAX_LISTING_COUNT};
 pub(crate) use self::driver::PolicyDriver;

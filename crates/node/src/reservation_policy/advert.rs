@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Timestamp};
-use meshpay_protocol::Amount;
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::limits::MAX_LOCATOR_BYTES;
 use meshpay_protocol::text::{Contact, MAX_TEXT_LENGTH};
+use meshpay_protocol::{Amount, Identity, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::PurchaseHistory;
@@ -28,7 +29,13 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(1800);
 const INBOUND_LIFETIME: Duration = Duration::from_secs(60);
 const REMEMBERED_NEIGHBOR_COUNT: usize = 256;
 
-/// Unauthenticated advice. Following it can lock money, but not lose it.
+/// A phone passes a vendor's invitation to this many further neighbors, within this time. Most
+/// customers first meet the vendor too late for a reservation to open.
+const RELAY_COUNT: u8 = 6;
+const RELAY_LIFETIME: Duration = Duration::from_secs(900);
+const MAX_RELAYED_ADVERT_COUNT: usize = 8;
+
+/// A vendor's own claims. Following them can lock money, but not lose it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Advert {
     pub vendor: Contact,
@@ -42,6 +49,48 @@ impl Advert {
     /// Whether the address is one that a user could have scanned.
     pub fn is_well_formed(&self) -> bool {
         self.vendor.locator.len() <= MAX_LOCATOR_BYTES && self.vendor.hints.len() <= MAX_TEXT_LENGTH
+    }
+}
+
+/// An advert that any neighbor may pass on. Nobody can direct reservations to another node with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedAdvert {
+    pub advert: Advert,
+    signature: Signature,
+}
+
+impl SignedAdvert {
+    pub fn new(advert: Advert, identity: &Identity) -> Self {
+        Self { signature: identity.sign(&hash("advert", &advert)), advert }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.advert.is_well_formed()
+            && self.advert.vendor.key.verify(&hash("advert", &self.advert), &self.signature)
+    }
+}
+
+/// The invitations that this node has from their vendors, each with its expiry and its remaining copies.
+#[derive(Debug, Default)]
+pub(crate) struct AdvertRelay(Vec<(SignedAdvert, Instant, u8)>);
+
+impl AdvertRelay {
+    pub fn insert_advert(&mut self, now: Instant, source: Address, signed: &SignedAdvert) {
+        let vendor = signed.advert.vendor.key;
+        if signed.advert.has_room && vendor.to_address() == source {
+            self.0.retain(|(other, ..)| other.advert.vendor.key != vendor);
+            self.0.insert(0, (signed.clone(), now + RELAY_LIFETIME, RELAY_COUNT));
+            self.0.truncate(MAX_RELAYED_ADVERT_COUNT);
+        }
+    }
+
+    /// The copies for a new neighbor.
+    pub fn take_copies(&mut self, now: Instant) -> impl Iterator<Item = SignedAdvert> {
+        self.0.retain(|(_, expires_at, copy_count)| now < *expires_at && *copy_count > 0);
+        self.0.iter_mut().map(|(signed, _, copy_count)| {
+            *copy_count -= 1;
+            signed.clone()
+        })
     }
 }
 

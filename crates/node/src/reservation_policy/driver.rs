@@ -7,11 +7,11 @@ use meshpay_mesh::Mesh;
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Amount, ChannelView, Engine, NodeKey, PaymentId, Refusal, ReservationId,
+    Activity, Amount, ChannelView, Engine, Identity, NodeKey, PaymentId, Refusal, ReservationId,
     ReservationPhase, ReservationView, Store, StoreError,
 };
 
-use super::advert::{Advertiser, Inbound};
+use super::advert::{AdvertRelay, Advertiser, Inbound, SignedAdvert};
 use super::funds::take_percent;
 use super::record::PolicyRecord;
 use super::{
@@ -43,7 +43,9 @@ const CLOSE_BACKOFF: Duration = Duration::from_secs(86_400);
 #[derive(Debug)]
 pub(crate) struct PolicyDriver {
     pub policy: ReservationPolicy,
+    identity: Identity,
     advertiser: Advertiser,
+    advert_relay: AdvertRelay,
     directory: VendorDirectory,
     /// What the next timeout carries out.
     due_actions: Vec<Action>,
@@ -55,13 +57,16 @@ pub(crate) struct PolicyDriver {
 impl PolicyDriver {
     pub fn load(
         options: ReservationOptions,
+        identity: Identity,
         engine: &Engine,
         store: &dyn Store,
         now: Instant,
     ) -> Result<Self, StoreError> {
         Ok(Self {
             policy: ReservationPolicy::new(options, PolicyRecord::load(engine, store)?, now),
+            identity,
             advertiser: Advertiser::default(),
+            advert_relay: AdvertRelay::default(),
             directory: VendorDirectory::default(),
             due_actions: Vec::new(),
             closed_ids: FifoMap::default(),
@@ -196,10 +201,17 @@ impl PolicyDriver {
         self.schedule_record_write(now.monotonic);
     }
 
-    /// Tells the new `neighbor` of this vendor, or over the internet of all known ones.
+    /// Tells the new `neighbor` of this vendor and of those just met, or over the internet of all known ones.
     pub fn send_advert(&mut self, scope: &mut Scope, now: Now, neighbor: Address) {
         if has_internet_link(scope.mesh, now.monotonic, neighbor) {
             return self.directory.add_peer(now.monotonic, neighbor);
+        }
+        for signed in self.advert_relay.take_copies(now.monotonic) {
+            scope.send_reservation_message(
+                now.monotonic,
+                neighbor,
+                &ReservationMessage::Advert(signed),
+            );
         }
         let (times, engine) = (scope.get_times(now), &*scope.engine);
         let get_inbound = || measure_inbound(engine, scope.config.funding.max_channel_percent);
@@ -214,12 +226,13 @@ impl PolicyDriver {
                 get_inbound,
             )
         {
-            let message = ReservationMessage::Advert(self.make_advert(scope, now, has_room));
+            let advert = self.make_advert(scope, now, has_room);
+            let message = ReservationMessage::Advert(SignedAdvert::new(advert, &self.identity));
             scope.send_reservation_message(now.monotonic, neighbor, &message);
         }
     }
 
-    /// Handles the `advert` that `source` has sent.
+    /// Handles the `signed` advert that `source` has sent.
     pub fn handle_advert(
         &mut self,
         scope: &mut Scope,
@@ -227,16 +240,17 @@ impl PolicyDriver {
         now: Now,
         store: &dyn Store,
         source: Address,
-        advert: Advert,
+        signed: SignedAdvert,
     ) {
         let (instant, time) = scope.get_times(now);
         if scope.config.kind == NodeKind::Phone
-            && advert.vendor.key.to_address() == source
+            && signed.advert.vendor.key != scope.key
             && scope.mesh.iter_neighbors().any(|(address, _)| address == source)
         {
+            self.advert_relay.insert_advert(instant, source, &signed);
             let get_funds = || measure_funds(scope.engine, reservations, now);
             let coverage = estimate_coverage(scope.mesh, instant);
-            let actions = self.policy.handle_advert(time, coverage, advert, get_funds);
+            let actions = self.policy.handle_advert(time, coverage, signed.advert, get_funds);
             self.apply_actions(scope, reservations, now, store, actions);
         }
     }

@@ -4,7 +4,7 @@ use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode, encode};
 
-use super::advert::{Advertiser, Inbound};
+use super::advert::{AdvertRelay, Advertiser, Inbound};
 use super::*;
 
 const START: Timestamp = Timestamp(1_800_000_000);
@@ -495,4 +495,23 @@ fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advert
     assert_eq!(wallet.policy.handle_advert(START, wallet.coverage, advert, || funds), []);
     [1, 2, 3, 3].into_iter().for_each(|index| wallet.buy(index, PRICE, Route::Slow));
     assert_eq!(wallet.list_remainders(), [(1, 1200), (3, 1400)]);
+}
+
+#[test]
+fn only_an_invitation_from_its_vendor_is_passed_on_to_six_neighbors() {
+    let identity = meshpay_protocol::Identity::from_seed(&[77; 32]);
+    let mut advert = create_listing((1, 0, true)).advert;
+    assert!(!SignedAdvert::new(advert.clone(), &identity).is_valid());
+    advert.vendor.key = identity.key();
+    let count_copies = |source, has_room, delay| {
+        let signed = SignedAdvert::new(Advert { has_room, ..advert.clone() }, &identity);
+        assert!(signed.is_valid());
+        let mut relay = AdvertRelay::default();
+        (0..2).for_each(|_| relay.insert_advert(Instant(0), source, &signed));
+        (0..20).map(|_| relay.take_copies(Instant(0) + delay).count()).sum::<usize>()
+    };
+    assert_eq!(count_copies(identity.address(), true, Duration::ZERO), 6);
+    assert_eq!(count_copies(identity.address(), true, HOUR), 0);
+    assert_eq!(count_copies(identity.address(), false, Duration::ZERO), 0);
+    assert_eq!(count_copies(Address([1; 6]), true, Duration::ZERO), 0);
 }

@@ -5,15 +5,15 @@ use meshpay_protocol::{ReleaseCause, ReservationId};
 use serde::{Deserialize, Serialize};
 
 use crate::contacts::InvoiceQuery;
-use crate::reservation_policy::{Advert, Listing, MAX_LISTING_COUNT};
+use crate::reservation_policy::{Listing, MAX_LISTING_COUNT, SignedAdvert};
 
 /// Exceeds every message between the two ends of a reservation.
 const MAX_TUNNEL_PAYLOAD_BYTES: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReservationMessage {
-    /// From a vendor to a radio neighbor.
-    Advert(Advert),
+    /// From a vendor to a radio neighbor, and from that to its next neighbors.
+    Advert(SignedAdvert),
     /// From a node to a channel peer, over the internet.
     Vendors(Vec<Listing>),
     Tunnel(TunnelPacket),
@@ -44,7 +44,7 @@ impl ReservationMessage {
 
     pub fn is_well_formed(&self) -> bool {
         match self {
-            Self::Advert(advert) => advert.is_well_formed(),
+            Self::Advert(signed) => signed.is_valid(),
             Self::Vendors(listings) => {
                 listings.len() <= MAX_LISTING_COUNT
                     && listings.iter().all(|listing| listing.advert.is_well_formed())
