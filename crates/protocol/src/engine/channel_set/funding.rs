@@ -260,6 +260,13 @@ impl ChannelSet {
         list: &mut OperationList,
     ) {
         let channel = self.touch(id);
+        // The countersignature is on its way, and until then this end has only one list for payments.
+        if list.is_empty()
+            && channel.replica.is_pending()
+            && !admission.is_reachable(channel.peer_address)
+        {
+            return;
+        }
         let max_delay = services.config.funding.get_max_redeem_delay();
         let are_claims_due = channel.funding_queue.has_claims() && {
             let delay = now - *channel.funding_queue.claims_since.get_or_insert(now);
