@@ -31,6 +31,7 @@ const MIN_SLOW_SHARE: f32 = 0.3;
 /// since the last purchase there.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2 * 3600);
 const MAX_RETRY_DOUBLING_COUNT: u8 = 4;
+const RECENT_ATTEMPT_AGE: Duration = Duration::from_secs(3600);
 
 /// A geometric mean, which a rare large amount moves little.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -155,6 +156,14 @@ impl PurchaseHistory {
         let delay = FIRST_RETRY_DELAY * (1 << payee.attempt_count.min(MAX_RETRY_DOUBLING_COUNT));
         (payee.used_at, payee.retry_at) = (time, time + delay);
         payee.attempt_count = payee.attempt_count.saturating_add(1);
+    }
+
+    /// The payees at which a reservation has started to open within [`RECENT_ATTEMPT_AGE`].
+    pub fn iter_recent_attempts(&self, time: Timestamp) -> impl Iterator<Item = Address> {
+        let recent = self.payees.iter().filter(move |(_, it)| {
+            it.attempt_count > 0 && (it.used_at..it.used_at + RECENT_ATTEMPT_AGE).contains(&time)
+        });
+        recent.map(|(address, _)| *address)
     }
 
     pub fn suppress_adverts(&mut self, retry_at: Timestamp, address: Address) {

@@ -515,3 +515,15 @@ fn only_an_invitation_from_its_vendor_is_passed_on_to_six_neighbors() {
     assert_eq!(count_copies(identity.address(), false, Duration::ZERO), 0);
     assert_eq!(count_copies(Address([1; 6]), true, Duration::ZERO), 0);
 }
+
+#[test]
+fn four_failed_reservations_pause_the_adverts_for_an_hour() {
+    let mut wallet = Wallet { coverage: Coverage::Partitioned, ..Wallet::new(100_000) };
+    let action_counts = [1, 2, 3, 4, 5, 6].map(|index| {
+        let time = if index < 6 { START } else { START + HOUR };
+        let (advert, funds) =
+            (create_listing((index, 0, true)).advert, Funds { time, ..wallet.get_funds() });
+        wallet.policy.handle_advert(time, wallet.coverage, advert, || funds).len()
+    });
+    assert_eq!(action_counts, [1, 1, 1, 1, 0, 1]);
+}
