@@ -18,7 +18,7 @@ pub(crate) use self::message::ReservationMessage;
 use crate::api::WalletEvent;
 use crate::io::Output;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservation_policy::{is_automatic_reservation, is_prepared_reservation};
+use crate::reservation_policy::is_prepared_reservation;
 use crate::scope::Scope;
 use crate::transport::encode_locator;
 
@@ -41,7 +41,7 @@ struct ReservationSearch {
     /// Its view while it has no funding lock.
     view: ReservationView,
     request: RouteRequest,
-    failed_lock_count: usize,
+    remaining_lock_count: usize,
     /// Whether the router has dropped a route because the key of a relay was unknown.
     lacked_key: bool,
     /// Present if the search is meant for the internet. It ends then, or when the internet fails.
@@ -140,13 +140,18 @@ impl Reservations {
         let search = ReservationSearch {
             order,
             view: view.clone(),
-            failed_lock_count: 0,
+            remaining_lock_count: MAX_FUNDING_LOCK_COUNT,
             online_deadline,
             request,
             lacked_key: false,
         };
         self.searches.insert(id, search);
         Ok(view)
+    }
+
+    /// Makes the search of `id` end with its first refused funding lock.
+    pub fn disable_retries(&mut self, id: ReservationId) {
+        self.searches.entry(id).and_modify(|search| search.remaining_lock_count = 1);
     }
 
     /// Continues or ends the searches that are meant for the internet.
@@ -267,13 +272,8 @@ impl Reservations {
         let (Some(path), Some(search)) = (&view.path, self.searches.get_mut(&view.id)) else {
             return self.fail_reservation(scope, view, FailureReason::Timeout);
         };
-        search.failed_lock_count += 1;
-        // In a partition most retries meet the same full channel, and the policy tries again later.
-        let is_last = search.failed_lock_count >= MAX_FUNDING_LOCK_COUNT
-            || hop_index > 0
-                && is_automatic_reservation(view.id)
-                && search.online_deadline.is_none()
-                && scope.mesh.is_partitioned(now);
+        search.remaining_lock_count -= 1;
+        let is_last = search.remaining_lock_count == 0;
         scope.report_failed_route(
             now,
             SearchSubject::Reservation(view.id),

@@ -396,6 +396,12 @@ impl PolicyDriver {
             (capacity, get_fee_limit(capacity, None)),
             timeout,
         )?;
+        // In a partition a retry is expensive, and most meet the same full channel.
+        if scope.mesh.is_partitioned(now.monotonic)
+            && !self.policy.record.history.has_paid(payee.key.to_address())
+        {
+            reservations.disable_retries(id);
+        }
         Ok(id)
     }
 
