@@ -39,7 +39,7 @@ const PHONE_STORE_BYTES: usize = 1024 * 1024;
 const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
 /// In a town with more kiosks than this, the store and the default budget are larger. The replicas
 /// that pass one node grow with the town's diameter.
-const BASE_KIOSK_COUNT: f32 = 64.0;
+const BASE_KIOSK_COUNT: f32 = 16.0;
 const MAX_TOWN_SCALE: f32 = 2.0;
 const MAX_LOCATION_COUNT: usize = 1024;
 /// A phone with this many channel peers is a landmark.
