@@ -18,8 +18,9 @@ const CARRY_MS_PER_SCALE: u32 = 2000;
 const RARE_OUTAGE_LIVE_SHARE: f32 = 0.8;
 /// Added to a carried hop for the way between its ends, which their distances do not show.
 const CARRY_BASE_MS: u32 = 40_000;
-/// A message to a phone that is no hub is carried longer, since few nodes have a report of it.
-const PHONE_FACTOR: f32 = 1.5;
+/// A message to a phone that is no hub is carried longer, since few nodes have a report of it. A
+/// lock between two kiosks loses about as much time waiting for its turn.
+const SLOW_CHANNEL_FACTOR: f32 = 1.5;
 /// The share of the sum of two nodes' latencies that is expected between them.
 const LATENCY_SUM_FACTOR: f32 = 0.7;
 /// Signing, verifying and one commit at the receiver.
@@ -162,7 +163,11 @@ impl CostModel {
             Some(reported_ms) => reported_ms,
         };
         let is_hard_to_find = |vertex: &&Vertex| !vertex.is_hub() && vertex.address != self.own;
-        let factor = if vertices.iter().any(is_hard_to_find) { PHONE_FACTOR } else { 1.0 };
+        let factor = if vertices.iter().any(is_hard_to_find) || graph.is_backbone(edge) {
+            SLOW_CHANNEL_FACTOR
+        } else {
+            1.0
+        };
         ((delay_ms + delay_ms.min(CARRY_BASE_MS)) as f32 * factor) as u32
     }
 
