@@ -26,7 +26,9 @@ impl Mesh {
         if let Some(tag) = self.derive_announcement_tag(peer, peer, announcement) {
             let control = Control::Announce(announcement, tag);
             let destination = self.resolve_endpoint(now, peer, None);
-            self.send_control(now, destination, Priority::Upkeep, &control);
+            // A peer that misses an announcement refuses locks toward this node.
+            let priority = if is_ping { Priority::Upkeep } else { Priority::Discovery };
+            self.send_control(now, destination, priority, &control);
         }
     }
 
