@@ -118,7 +118,12 @@ impl Neighbors {
         let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];
         // A table that was pulled before the backbone had formed is pulled again soon.
         let interval = interval.min(Tick::default().get_age(tick) / 2);
-        let is_due = self.pulled_at.is_none_or(|pulled_at| pulled_at.get_age(tick) >= interval);
+        // A reply that has expired in a queue would do so again, so a mere refresh is not repeated.
+        let is_refresh = is_live && shared.table.is_sufficient();
+        let requested_at = self.cursors.values().map(|cursor| cursor.requested_at).max();
+        let previous_at = requested_at.filter(|_| is_refresh).or(self.pulled_at);
+        let is_due = previous_at.is_none_or(|at| at.get_age(tick) >= interval)
+            && !(is_refresh && radio.is_congested());
         match kiosks.first() {
             Some(&kiosk) if is_due => {
                 let since = self.pulled_at.filter(|_| is_live);
