@@ -287,6 +287,7 @@ impl Pathfinder {
                 Output::LearnRelays { source, relays } => Some(Step::LearnRelays(source, relays)),
                 Output::Send { destination, is_to_kiosk, class, kind, payload } => {
                     let priority = match class {
+                        TrafficClass::Blocking => Priority::Lock,
                         TrafficClass::Interactive => Priority::Discovery,
                         TrafficClass::Background => Priority::Background,
                         TrafficClass::Upkeep => Priority::Upkeep,

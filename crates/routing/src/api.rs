@@ -136,6 +136,8 @@ pub struct Quote {
 /// What a routing message serves, from the most to the least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
+    /// A short query of a node nearby, or its answer, which the first lock of an interactive payment waits for.
+    Blocking,
     /// A payment that somebody waits for, or a reply to any payer.
     Interactive,
     /// Any other payment.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::TrafficClass;
 use crate::concealment::RoughAmount;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
+use crate::query::QUERY_EDGE_COUNT;
 use crate::sketch::Sketch;
 use crate::units::{AdvertisedFees, Delay, Tick};
 
@@ -69,7 +70,12 @@ pub struct Query {
 impl Query {
     /// The class of the query and of its answer.
     pub fn get_class(&self) -> TrafficClass {
-        if self.is_interactive { TrafficClass::Interactive } else { TrafficClass::Background }
+        let is_short = self.graph.edges.len() <= 2 * QUERY_EDGE_COUNT;
+        match self.is_interactive {
+            true if is_short && self.access_delay.is_some() => TrafficClass::Blocking,
+            true => TrafficClass::Interactive,
+            false => TrafficClass::Background,
+        }
     }
 }
 

@@ -50,6 +50,7 @@ impl Mesh {
         if !is_radio
             || !self.config.options.relay
             || self.is_destination(&packet)
+            || packet.destination.get_alias().is_some()
             || packet.progress.is_bounced
             || packet.progress.hop_count == u8::MAX
         {

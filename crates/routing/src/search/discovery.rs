@@ -10,11 +10,11 @@ use rand::seq::SliceRandom;
 
 use super::plan::{ALTERNATIVE_PATH_COUNT, Plan};
 use super::step::Step;
-use crate::MessageKind;
 use crate::concealment::{Concealment, RoughAmount};
 use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, QUERY_EDGE_COUNT, select_access_edges};
 use crate::units::Delay;
 use crate::wire::{Message, Query};
+use crate::{MessageKind, PathEstimate};
 
 /// The delay between two rounds grows by this factor, up to the maximum.
 const ROUND_DELAY_FACTOR: f64 = 1.6;
@@ -27,6 +27,9 @@ const QUERIES_PER_ROUND: usize = 2;
 const ANSWER_PATH_COUNT: usize = 3;
 /// How long an interactive payment waits for the answer of a node nearby.
 const NEIGHBOR_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+/// On a slow radio it waits this multiple of the latency instead. A query and its answer are longer than
+/// the messages of that estimate.
+const LATENCIES_PER_ANSWER: u32 = 6;
 const NEIGHBOR_ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 /// The edges of the payer's path tree that a query names if it needs alternatives.
 const QUERY_TREE_EDGE_COUNT: usize = 128;
@@ -68,14 +71,14 @@ pub struct Discovery {
     /// The responders that were sent the payer's path tree.
     tree_receivers: Vec<Address>,
     has_answer: bool,
-    /// When a node nearby was last asked, and whether its answer is outstanding.
-    neighbor_query: Option<(Instant, bool)>,
+    /// When a node nearby was last asked, and the latency to it while its answer is outstanding.
+    neighbor_query: Option<(Instant, Option<Duration>)>,
 }
 
 impl Discovery {
     pub fn handle_answer(&mut self) {
         self.has_answer = true;
-        self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, false));
+        self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, None));
     }
 
     /// Whether a query was answered or has timed out.
@@ -142,31 +145,33 @@ impl Discovery {
     ) -> Option<Instant> {
         let now = step.now;
         let is_due = self.neighbor_query.is_none_or(|(at, _)| now - at >= NEIGHBOR_ANSWER_LIFETIME);
-        if is_due && self.ask_neighbor(step, question) {
-            self.neighbor_query = Some((now, true));
+        if is_due && let Some(responder) = self.ask_neighbor(step, question) {
+            let latency = match step.radio.estimate_path(responder) {
+                path @ PathEstimate::Live { latency, .. } if path.is_nearby() => latency,
+                _ => Duration::ZERO,
+            };
+            self.neighbor_query = Some((now, Some(latency)));
         }
         let timeout = NEIGHBOR_ANSWER_TIMEOUT * if step.schedule.is_interactive { 1 } else { 5 };
-        let (asked_at, is_awaited) = self.neighbor_query?;
-        Some(asked_at + timeout).filter(|&until| is_awaited && now < until)
+        let (asked_at, latency) = self.neighbor_query?;
+        Some(asked_at + timeout.max(LATENCIES_PER_ANSWER * latency?)).filter(|&until| now < until)
     }
 
     /// Asks the payee if it is nearby and its table may hold a better path, and otherwise a kiosk
-    /// nearby, whose table is newer than a phone's. Returns whether it asked anyone.
-    fn ask_neighbor(&mut self, step: &mut Step<'_>, question: &Question<'_>) -> bool {
+    /// nearby, whose table is newer than a phone's. Returns whom it asked.
+    fn ask_neighbor(&mut self, step: &mut Step<'_>, question: &Question<'_>) -> Option<Address> {
         let (plan, payee) = (question.plan, step.order.payee);
         if question.needs_alternatives && step.radio.estimate_path(payee).is_nearby() {
             self.send_query(step, question, payee, true);
-            return true;
+            return Some(payee);
         }
         if step.shared.config.kind == NodeKind::Kiosk || plan.graph.find_vertex(payee).is_none() {
-            return false;
+            return None;
         }
         let kiosks = step.shared.list_nearby_kiosks(step.radio);
-        let Some(kiosk) = kiosks.into_iter().min_by_key(|&kiosk| kiosk != payee) else {
-            return false;
-        };
+        let kiosk = kiosks.into_iter().min_by_key(|&kiosk| kiosk != payee)?;
         self.send_query(step, question, kiosk, question.needs_alternatives && plan.is_carried());
-        true
+        Some(kiosk)
     }
 
     fn send_query(
