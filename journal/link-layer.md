@@ -40,4 +40,4 @@ With 256 payments in flight, three runs gave 6,164, 6,317 and 6,615 payments a s
 
 Splitting a lock in two packets would pipeline it across links. By calculation that saves 4.5 ms per link,
 about 13% of the median payment, and adds a fifth to the lock's bytes. Bytes limit the town's capacity, and
-the median already meets its target.
+the median already meets its target. Relays [later](cut-through.md) forwarded fragments instead.
