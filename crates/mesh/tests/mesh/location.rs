@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::NodeKind;
-use meshpay_mesh::{Event, Message, PathEstimate};
+use meshpay_mesh::{Event, Message, PathEstimate, Priority};
 
 use crate::network::{Network, create_message, get_address, get_key};
 
@@ -197,6 +197,25 @@ fn a_channel_peer_that_never_attached_is_absent_until_it_does() {
     network.connect(BOB, 5);
     network.run_for_ms(40_000);
     assert!(!is_bob_absent(&network));
+}
+
+#[test]
+fn an_announcement_overtakes_tables() {
+    let mut network = build_town_with_peers();
+    let link = network.connect(BOB, 5);
+    network.run_for_ms(90_000);
+    move_bob(&mut network, link, 1);
+    network.send(1, Message { priority: Priority::Upkeep, ..create_message(0, &[0; 12_000]) });
+    network.meshes[BOB].announce_location(network.now);
+    network.drain_outputs(BOB);
+    for expected_hop_count in [6, 2] {
+        let estimate = network.meshes[0].estimate_path(network.now, get_address(BOB), None);
+        assert!(
+            matches!(estimate, PathEstimate::Live { hop_count, .. } if hop_count == expected_hop_count),
+            "{estimate:?}"
+        );
+        network.run_for_ms(150);
+    }
 }
 
 #[test]

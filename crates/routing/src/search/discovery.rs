@@ -152,9 +152,12 @@ impl Discovery {
             };
             self.neighbor_query = Some((now, Some(latency)));
         }
-        let timeout = NEIGHBOR_ANSWER_TIMEOUT * if step.schedule.is_interactive { 1 } else { 5 };
         let (asked_at, latency) = self.neighbor_query?;
-        Some(asked_at + timeout.max(LATENCIES_PER_ANSWER * latency?)).filter(|&until| now < until)
+        let max_timeout = 5 * NEIGHBOR_ANSWER_TIMEOUT;
+        let min_timeout =
+            if step.schedule.is_interactive { NEIGHBOR_ANSWER_TIMEOUT } else { max_timeout };
+        let timeout = (LATENCIES_PER_ANSWER * latency?).clamp(min_timeout, max_timeout);
+        Some(asked_at + timeout).filter(|&until| now < until)
     }
 
     /// Asks the payee if it is nearby and its table may hold a better path, and otherwise a kiosk

@@ -30,6 +30,18 @@ fn delays_from_a_neighbor_change_the_route() {
 }
 
 #[test]
+fn payer_waits_up_to_a_second_for_its_kiosk_on_a_slow_radio() {
+    for (link_delay_ms, expected_ms) in [(150, 300), (900, 1000)] {
+        let mut network = create_diamond();
+        network.mesh.neighbors.insert(5, vec![0]);
+        network.mesh.link_delay = Some(Duration::from_millis(link_delay_ms));
+        network.run_for(Duration::from_secs(60));
+        let payment = network.pay_invoice(5, 6, 100);
+        assert_eq!(payment.first_attempt_delay, Some(Duration::from_millis(expected_ms)));
+    }
+}
+
+#[test]
 fn carried_route_follows_the_payers_own_carry_delays() {
     for (far_relay, expected_relay) in [(1, 2), (2, 1)] {
         let mut network = create_diamond();

@@ -42,6 +42,8 @@ pub struct Mesh {
     /// These nodes swallow what they get.
     pub silent_nodes: BTreeSet<usize>,
     pub neighbors: BTreeMap<usize, Vec<usize>>,
+    /// The delay between neighbors, if it is not `LINK_DELAY`.
+    pub link_delay: Option<Duration>,
     /// The delay between two nodes, the lower first, if it is not `MESSAGE_DELAY`.
     pub delays: BTreeMap<[usize; 2], Duration>,
 }
@@ -68,7 +70,7 @@ impl Radio for NodeRadio<'_> {
                 PathEstimate::Carried { delay: latency.copied().or(mesh.carry_delay).unwrap() }
             }
             false if mesh.are_neighbors(source, target) => {
-                PathEstimate::Live { latency: LINK_DELAY, hop_count: 1 }
+                PathEstimate::Live { latency: mesh.link_delay.unwrap_or(LINK_DELAY), hop_count: 1 }
             }
             false if latency.is_none() && mesh.kinds[target] == NodeKind::Phone => {
                 PathEstimate::Unknown
@@ -395,7 +397,11 @@ impl Network {
         let has_path =
             self.mesh.carry_delay.is_none() || (is_adjacent && self.mesh.has_live_neighbors);
         if has_path && !self.is_deaf(node) && !self.is_deaf(target) {
-            let delay = if is_adjacent { LINK_DELAY } else { MESSAGE_DELAY };
+            let delay = if is_adjacent {
+                self.mesh.link_delay.unwrap_or(LINK_DELAY)
+            } else {
+                MESSAGE_DELAY
+            };
             self.schedule_event(self.now + delay, target, event);
         }
     }
