@@ -17,7 +17,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
 pub enum Priority {
     /// Ends a lock. Payment traffic.
     Resolve,
-    /// Starts a lock that a person waits for. Payment traffic.
+    /// Starts a lock that a person waits for, or asks a node nearby for its route. Payment traffic.
     Lock,
     /// Searches for the channel path of such a lock, or repairs radio routes.
     Discovery,

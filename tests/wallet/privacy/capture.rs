@@ -18,6 +18,9 @@ use meshpay_protocol::{Identity, Message, NodeKey};
 const DATAGRAM_HEADER_BYTES: usize = 20;
 const FRAME_TAG_BYTES: usize = 4;
 const MAX_PACKET_HEADER_BYTES: usize = 64;
+/// From frame version 3 on, this much of the header follows the payload.
+const PACKET_TRAILER_BYTES: usize = 2;
+const LINK_STREAM: u8 = 7;
 
 /// The datagrams that one node has received on one link.
 #[derive(Clone, Default)]
@@ -42,40 +45,46 @@ impl Recording {
         recording
     }
 
-    /// The packets and link messages, reassembled from their fragments.
+    /// The packets, up to the end of their payloads, and the link messages, reassembled from their fragments.
     pub fn list_messages(&self) -> Vec<Vec<u8>> {
         let (mut messages, mut partial_messages) = (Vec::new(), BTreeMap::<u8, Vec<u8>>::new());
         let datagrams = self.0.lock().unwrap();
         let mut seen_frames = BTreeSet::new();
         let frames = datagrams.iter().filter_map(|datagram| read_frame(datagram));
-        for (_, mut records) in frames.filter(|frame| seen_frames.insert(*frame)) {
+        for (version, _, mut records) in frames.filter(|frame| seen_frames.insert(*frame)) {
             while let Some((&[high, low], rest)) = records.split_first_chunk() {
-                let length = usize::from(u16::from_be_bytes([high & 7, low]));
+                let excess_bit = if version >= 3 { high & 4 } else { 0 };
+                let length = usize::from(u16::from_be_bytes([high & 7 & !excess_bit, low]));
                 // A frame of an authenticated link ends with a tag.
                 if records.len() == FRAME_TAG_BYTES && length != rest.len() {
                     break;
                 }
                 let fragment;
                 (fragment, records) = rest.split_at(length);
-                let message = partial_messages.entry(high >> 5).or_default();
+                let message = partial_messages.entry(high & 0xe0 | excess_bit).or_default();
                 if high & 0x10 != 0 {
                     message.clear();
                 }
                 message.extend(fragment);
-                messages.extend((high & 0x08 != 0).then(|| std::mem::take(message)));
+                if high & 0x08 != 0 {
+                    if version >= 3 && high >> 5 != LINK_STREAM {
+                        message.truncate(message.len().saturating_sub(PACKET_TRAILER_BYTES));
+                    }
+                    messages.push(std::mem::take(message));
+                }
             }
         }
         messages
     }
 }
 
-/// The sequence number and the records of the frame in `datagram`, if it has any.
-fn read_frame(datagram: &[u8]) -> Option<(u8, &[u8])> {
+/// The version, the sequence number and the records of the frame in `datagram`, if it has any.
+fn read_frame(datagram: &[u8]) -> Option<(u8, u8, &[u8])> {
     let body = datagram.get(DATAGRAM_HEADER_BYTES..).filter(|_| datagram[3] == 0)?;
     let frame: &[u8] = postcard::from_bytes_exact(body).unwrap();
-    let flags = *frame.first().filter(|flags| *flags & 1 != 0)?;
+    let flags = *frame.first().filter(|flags| *flags & (1 | 8) != 0)?;
     let sequence_index = 2 + usize::from(flags & 4 != 0);
-    Some((frame[sequence_index], &frame[sequence_index + 1 + usize::from(flags & 2)..]))
+    Some((flags >> 5, frame[sequence_index], &frame[sequence_index + 1 + usize::from(flags & 2)..]))
 }
 
 /// Everything that one node has received or can decrypt.

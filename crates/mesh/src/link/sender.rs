@@ -234,6 +234,7 @@ impl Sender {
             (self.base_sequence, self.advanced_at) = (acknowledgement.next_sequence, now);
             (self.is_established, self.is_stalled) = (true, false);
         }
+        // A suspended frame has no timer, so a later frame's arrival shows its loss.
         let overtaken = self.window.iter_mut().rev().skip_while(|f| f.state != State::Acknowledged);
         overtaken.filter(|f| f.state == State::Suspended).for_each(|f| f.state = State::Due);
         // The neighbor reads every frame that is next in order, so it cannot hold this one.
