@@ -65,3 +65,5 @@ And on the small `scattered`, where larger messages use up the carriers' budgets
 | payment bytes per channel hop | 1,535, 1,787 | 1,924, 2,249 |
 
 Release 0.2.0 fails the [privacy test](../docs/threat-model.md#who-learns-what) with 13 kinds of leak.
+Commit e099bb6 fails it with 11 of them: both ends and the amount at a carrier and at a responder, and at a relay both ends, the route, an earlier
+channel, the payee's signature and guessable terms. It has no surveys and no reservations. Its first run failed only because the recording could not read format 1.

@@ -8,11 +8,15 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshpay_protocol::codec::decode;
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::envelope::{COMPACT_KIND, ENVELOPE_VERSION, PeerSession, Sealer};
+use meshpay_protocol::message::Update;
 use meshpay_protocol::onion::{Layer, Onion, derive_hop_secret};
 use meshpay_protocol::state::{BootNonce, Operation};
 use meshpay_protocol::{Identity, Message, NodeKey};
+use serde::de::DeserializeOwned;
 
 /// `"MP"`, the version, the variant and two sessions.
 const DATAGRAM_HEADER_BYTES: usize = 20;
@@ -80,8 +84,12 @@ impl Recording {
 
 /// The version, the sequence number and the records of the frame in `datagram`, if it has any.
 fn read_frame(datagram: &[u8]) -> Option<(u8, u8, &[u8])> {
-    let body = datagram.get(DATAGRAM_HEADER_BYTES..).filter(|_| datagram[3] == 0)?;
-    let frame: &[u8] = postcard::from_bytes_exact(body).unwrap();
+    let frame: &[u8] = match datagram {
+        // Version 1 has no variant and no length.
+        [_, _, 1, ..] => &datagram[DATAGRAM_HEADER_BYTES - 1..],
+        [_, _, _, 0, ..] => postcard::from_bytes_exact(&datagram[DATAGRAM_HEADER_BYTES..]).unwrap(),
+        _ => return None,
+    };
     let flags = *frame.first().filter(|flags| *flags & (1 | 8) != 0)?;
     let sequence_index = 2 + usize::from(flags & 4 != 0);
     Some((flags >> 5, frame[sequence_index], &frame[sequence_index + 1 + usize::from(flags & 2)..]))
@@ -111,9 +119,9 @@ impl View {
             let bytes = [&[ENVELOPE_VERSION], &bytes[1..]].concat();
             let open = |key: &NodeKey| sealer.open(key.to_address(), Some(*key), &bytes).ok();
             let Some(opened) = keys.iter().find_map(open) else { continue };
-            let echo = match decode(&opened.plaintext) {
-                Ok(Message::Handshake(handshake)) => handshake.echo,
-                Ok(Message::Update { echo, update }) => {
+            let echo = match decode_padded(&opened.plaintext) {
+                Some(Message::Handshake(handshake)) => handshake.echo,
+                Some(Message::Update { echo, update }) => {
                     updates.push(update);
                     Some(echo)
                 }
@@ -124,14 +132,26 @@ impl View {
             plaintexts.push(opened.plaintext);
         }
         for bytes in iter_suffixes(&messages).filter(|it| (0x41..=COMPACT_KIND).contains(&it[0])) {
-            let bytes = [&[COMPACT_KIND], &bytes[1..]].concat();
-            updates.extend(sessions.iter().find_map(|session| sealer.open_update(session, &bytes)));
+            updates.extend(sessions.iter().find_map(|it| open_update(identity, it, &bytes[1..])));
         }
         plaintexts.extend(updates.iter().map(meshpay_protocol::codec::encode));
         let lists = updates.into_iter().flat_map(|update| [update.last_list, update.pending_list]);
         let operations = lists.flatten().flatten().collect();
         Self { messages, plaintexts, anonymous_plaintexts, operations }
     }
+}
+
+/// Decrypts the `body` of a compact envelope of any format.
+fn open_update(identity: &Identity, session: &PeerSession, body: &[u8]) -> Option<Update> {
+    let (counter, ciphertext) = postcard::take_from_bytes::<u64>(body).ok()?;
+    let key = identity.derive_pair_secret(&session.sender, &hash("compact envelope", session))?;
+    let nonce: [u8; 12] = *u128::from(counter).to_le_bytes().first_chunk()?;
+    decode_padded(&ChaCha20Poly1305::new(&(*key).into()).decrypt(&nonce.into(), ciphertext).ok()?)
+}
+
+/// Decodes `plaintext`, which in format 1 lacks the optional fields at its end.
+fn decode_padded<T: DeserializeOwned>(plaintext: &[u8]) -> Option<T> {
+    Some(postcard::take_from_bytes(&[plaintext, &[0; 8]].concat()).ok()?.0)
 }
 
 /// The layers of the probes in `plaintext` that `identity` opens.
