@@ -48,13 +48,6 @@ fn start_impersonator(target: SocketAddr, victim: Address) -> Arc<AtomicUsize> {
     std::thread::spawn(move || {
         while let Some(hello_count) = shared_count.upgrade() {
             let now = Instant(0) + start.elapsed();
-            let is_hello = |(_, message): &(_, _)| {
-                matches!(message, Received::Link(LinkMessage::Hello { .. }))
-            };
-            hello_count.fetch_add(
-                mesh.intercept_messages().into_iter().filter(is_hello).count(),
-                Ordering::Relaxed,
-            );
             mesh.handle_timeout(now);
             let frame = mesh.poll_frame(now).map(|frame| frame.bytes).unwrap_or_default();
             socket.send(&encode(&(PREFIX, FRAME, session, echo, frame))).ok();
@@ -63,7 +56,9 @@ fn start_impersonator(target: SocketAddr, victim: Address) -> Arc<AtomicUsize> {
                 && let Ok((.., frame)) =
                     decode::<([u8; 4], [Session; 2], Vec<u8>)>(&buffer[..length])
             {
-                mesh.handle_frame(now, LINK, &frame);
+                let mut messages = mesh.intercept_frame(now, LINK, &frame);
+                messages.retain(|it| matches!(it, Received::Link(LinkMessage::Hello { .. })));
+                hello_count.fetch_add(messages.len(), Ordering::Relaxed);
             }
         }
     });

@@ -60,12 +60,15 @@ impl Network {
 
     fn give_input(&mut self, index: usize, input: Input) {
         let (now, (node, store)) = (self.get_now(), &mut self.nodes[index]);
-        node.handle_input(now, input, store).unwrap();
-        let is_overloaded = index == KIOSK && self.is_kiosk_overloaded;
-        for (link, message) in node.get_mesh_mut().intercept_messages() {
-            if !(is_overloaded && matches!(message, Received::Packet(_))) {
-                node.get_mesh_mut().resume_message(now.monotonic, link, message);
+        match input {
+            Input::Frame { link, bytes } if index == KIOSK && self.is_kiosk_overloaded => {
+                for message in node.get_mesh_mut().intercept_frame(now.monotonic, link, &bytes) {
+                    if !matches!(message, Received::Packet(_)) {
+                        node.get_mesh_mut().resume_message(now.monotonic, link, message);
+                    }
+                }
             }
+            _ => node.handle_input(now, input, store).unwrap(),
         }
     }
 

@@ -1,9 +1,9 @@
 //! Access to the messages of a mesh, for the test doubles of dishonest devices. It exists only with
-//! the feature `interception`.
+//! the feature `interception`, and no other code of the mesh depends on that feature.
 
 use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
-use super::Mesh;
+use super::{Mesh, dispatch};
 use crate::Locator;
 pub use crate::id::{Boot, KioskId, ShortId};
 use crate::link::Flow;
@@ -27,10 +27,14 @@ impl From<Locator> for KioskId {
 }
 
 impl Mesh {
-    /// Returns the messages that have arrived since the last call. From the first call on, a message
-    /// has no effect until it is passed to [`Self::resume_message`].
-    pub fn intercept_messages(&mut self) -> Vec<(LinkId, Received)> {
-        self.intercepted.replace(Vec::new()).unwrap_or_default()
+    /// Replaces [`Self::handle_frame`]. A returned message has no effect until it is passed to
+    /// [`Self::resume_message`].
+    pub fn intercept_frame(&mut self, now: Instant, link: LinkId, bytes: &[u8]) -> Vec<Received> {
+        let mut messages = Vec::new();
+        dispatch!(self.authenticator.receive_frame(now, link, bytes, &mut messages));
+        self.propagate_changes(now);
+        self.replicator.send_requested(now, &mut self.links, link);
+        messages
     }
 
     pub fn resume_message(&mut self, now: Instant, link: LinkId, message: Received) {

@@ -87,8 +87,6 @@ pub struct Mesh {
     received: Vec<Received>,
     events: VecDeque<Event>,
     statistics: MeshStatistics,
-    #[cfg(feature = "interception")]
-    intercepted: Option<Vec<(LinkId, Received)>>,
 }
 
 impl Mesh {
@@ -119,8 +117,6 @@ impl Mesh {
             received: Vec::new(),
             events: VecDeque::new(),
             statistics: MeshStatistics::default(),
-            #[cfg(feature = "interception")]
-            intercepted: None,
         };
         mesh.update_attachment(now);
         mesh
@@ -148,10 +144,6 @@ impl Mesh {
     pub fn handle_frame(&mut self, now: Instant, link: LinkId, bytes: &[u8]) {
         let mut received = std::mem::take(&mut self.received);
         dispatch!(self.authenticator.receive_frame(now, link, bytes, &mut received));
-        #[cfg(feature = "interception")]
-        if let Some(intercepted) = &mut self.intercepted {
-            intercepted.extend(received.drain(..).map(|message| (link, message)));
-        }
         received.drain(..).for_each(|message| self.handle_message(now, link, message));
         received.shrink_to(4);
         self.received = received;

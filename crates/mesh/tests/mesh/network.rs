@@ -264,6 +264,12 @@ impl Network {
         let (link, id) = (&mut self.links[index], LinkId(index as u32));
         match frame {
             _ if !link.is_open => {}
+            Some(bytes) if self.filters.contains_key(&node) => {
+                let messages = self.meshes[node].intercept_frame(self.now, id, &bytes);
+                for message in messages.into_iter().filter(self.filters[&node]) {
+                    self.meshes[node].resume_message(self.now, id, message);
+                }
+            }
             Some(bytes) => self.meshes[node].handle_frame(self.now, id, &bytes),
             None => {
                 link.queued_counts[usize::from(link.ends[1] == node)] -= 1;
@@ -274,12 +280,6 @@ impl Network {
     }
 
     pub fn drain_outputs(&mut self, node: usize) {
-        if let Some(filter) = self.filters.get(&node) {
-            let messages = self.meshes[node].intercept_messages();
-            for (link, message) in messages.into_iter().filter(|(_, message)| filter(message)) {
-                self.meshes[node].resume_message(self.now, link, message);
-            }
-        }
         while let Some(event) = self.meshes[node].poll_event() {
             if let Event::Delivered { source, payload, arrival, .. } = &event {
                 let token = PurgeToken::from_payload(payload);

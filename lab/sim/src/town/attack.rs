@@ -113,15 +113,21 @@ impl Attacker {
         self.deadline
     }
 
-    /// Handles the messages that `mesh` has intercepted and the ticks that are due. Returns the
+    /// Handles the `messages` that `mesh` has intercepted and the ticks that are due. Returns the
     /// requests for the node.
-    pub fn run_behaviors(&mut self, time_us: i64, now: Instant, mesh: &mut Mesh) -> Vec<Request> {
+    pub fn run_behaviors(
+        &mut self,
+        time_us: i64,
+        now: Instant,
+        mesh: &mut Mesh,
+        messages: Vec<(LinkId, Received)>,
+    ) -> Vec<Request> {
         let mut requests = Vec::new();
         let (knowledge, random) = (&self.knowledge, &mut self.random);
         let mut device = Device { now, mesh, knowledge, random, requests: &mut requests };
         let mut active =
             Vec::from_iter(self.behaviors.iter_mut().filter(|it| it.1.contains(&time_us)));
-        for (link, mut message) in device.mesh.intercept_messages() {
+        for (link, mut message) in messages {
             let mut is_passed = true;
             for (behavior, ..) in &mut active {
                 is_passed &= behavior.filter_message(&mut device, link, &mut message);

@@ -176,12 +176,20 @@ impl Machine {
         inputs: impl IntoIterator<Item = Input>,
     ) -> Result<(), Box<dyn Error>> {
         let Some(node) = &mut self.node else { return Ok(()) };
+        let (time_us, now, mut messages) = (context.get_time_us(), context.get_now(), Vec::new());
         for input in inputs {
-            node.handle_input(context.get_now(), input, self.disk.get_store())?;
+            match input {
+                Input::Frame { link, bytes } if self.attacker.is_some() => {
+                    let received = node.get_mesh_mut().intercept_frame(now.monotonic, link, &bytes);
+                    messages.extend(received.into_iter().map(|message| (link, message)));
+                }
+                _ => node.handle_input(now, input, self.disk.get_store())?,
+            }
         }
         if let Some(attacker) = &mut self.attacker {
-            let (time_us, now) = (context.get_time_us(), context.get_now());
-            for request in attacker.run_behaviors(time_us, now.monotonic, node.get_mesh_mut()) {
+            for request in
+                attacker.run_behaviors(time_us, now.monotonic, node.get_mesh_mut(), messages)
+            {
                 let input = Input::Request { id: RequestId(u64::MAX), request };
                 node.handle_input(now, input, self.disk.get_store())?;
             }
