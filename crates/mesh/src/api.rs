@@ -89,6 +89,8 @@ pub struct Carry {
     /// Whether a person waits for the message. For a few seconds it is then replicated at the speed
     /// of the links, at several times the cost.
     pub is_urgent: bool,
+    /// Whether an earlier transmission got no answer. Each relay then expects a proof of delivery.
+    pub is_repeat: bool,
 }
 
 /// A message for [`Mesh::send`](crate::Mesh::send).
@@ -102,7 +104,8 @@ pub struct Message {
     pub priority: Priority,
     /// How long a delivery remains useful.
     pub lifetime: Duration,
-    /// Present if nodes may store and carry the message when no live route exists.
+    /// Present if the destination proves the delivery. Nodes may then also store and carry payment
+    /// traffic when no live route exists.
     pub carry: Option<Carry>,
     /// A newer message with the same source, destination and topic supersedes older ones.
     pub topic: Option<u32>,

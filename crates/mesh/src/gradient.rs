@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId};
+use meshpay_base::{Instant, LinkId, Rate};
 
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
-use crate::link::LinkTable;
+use crate::link::{LinkTable, Neighbor};
 use crate::wire::control::{Advertisement, MAX_OFFER_COUNT, Offer};
 
 const MAX_HOME_HOP_COUNT: u8 = 16;
@@ -20,6 +20,9 @@ const MAX_HOLD_DOWN_COUNT: usize = 16;
 /// The hold-down time, in round trips of a radio link.
 const HOLD_DOWN_RTT_COUNT: u32 = 10;
 const DEFAULT_HOLD_DOWN: Duration = Duration::from_millis(250);
+/// A phone meets new kiosks at walking speed. An offer of one that it hears itself takes 8 tokens, and
+/// each further link halves that.
+const NEW_OFFER_RATE: Rate = Rate::per_second(1, 64);
 
 /// Why a route is taken only if no other exists. A later variant is worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,7 +88,7 @@ impl Gradient {
         let mut selected = [None::<Route>; MAX_OFFER_COUNT];
         for index in 0..MAX_OFFER_COUNT {
             let max_hop_count = if index == 0 { MAX_HOME_HOP_COUNT } else { MAX_FOREIGN_HOP_COUNT };
-            let best = iter_candidates(links, &is_avoided)
+            let best = iter_candidates(now, links, &is_avoided)
                 .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
                 .filter(|route| {
                     selected.iter().flatten().all(|other| {
@@ -110,7 +113,7 @@ impl Gradient {
             }
         }
         let has_refused =
-            iter_candidates(links, &is_avoided).any(|route| !self.is_feasible(&route));
+            iter_candidates(now, links, &is_avoided).any(|route| !self.is_feasible(&route));
         self.deadline =
             self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
     }
@@ -144,15 +147,34 @@ impl Gradient {
     }
 }
 
+/// Replaces the advertisement of `neighbor`, and charges its new offers to [`NEW_OFFER_RATE`].
+pub(crate) fn replace_advertisement(now: Instant, neighbor: &mut Neighbor, new: Advertisement) {
+    let old = std::mem::replace(&mut neighbor.advertisement, new);
+    for offer in new.iter_offers() {
+        let is_same = |it: Offer| {
+            it.kiosk == offer.kiosk && it.hop_count <= offer.hop_count.saturating_add(1)
+        };
+        if neighbor.kiosk.is_none() && !old.iter_offers().any(is_same) {
+            neighbor.offer_bucket.consume(now, NEW_OFFER_RATE, 16 >> offer.hop_count.min(5));
+        }
+    }
+}
+
+/// Until when the offers of `neighbor` are ignored.
+pub(crate) fn get_damping_end(neighbor: &Neighbor) -> Instant {
+    neighbor.offer_bucket.get_ready_time(NEW_OFFER_RATE)
+}
+
 /// Every route that the neighbors offer. A kiosk can offer only itself, and a phone only others.
 pub(crate) fn iter_candidates(
+    now: Instant,
     links: &LinkTable,
     is_avoided: &impl Fn(KioskId) -> bool,
 ) -> impl Iterator<Item = Route> {
-    links.iter_radio_neighbors().flat_map(|neighbor| {
-        let is_possible = |offer: &Offer| match neighbor.kiosk {
+    links.iter_radio_neighbors().flat_map(move |neighbor| {
+        let is_possible = move |offer: &Offer| match neighbor.kiosk {
             Some(kiosk) => offer.kiosk == kiosk,
-            None => offer.hop_count > 0,
+            None => offer.hop_count > 0 && get_damping_end(neighbor) <= now,
         };
         neighbor.advertisement.iter_offers().filter(is_possible).map(|offer| Route {
             offer: Offer { hop_count: offer.hop_count.saturating_add(1), ..offer },

@@ -18,6 +18,7 @@ mod meter;
 mod peers;
 mod registrant;
 mod replication;
+mod reputation;
 mod role;
 mod signature;
 mod timer;

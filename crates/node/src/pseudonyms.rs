@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::{Alias, Locator};
+use meshpay_mesh::{Alias, Locator, PurgeToken};
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::envelope::{Pseudonym, Sealer};
@@ -69,6 +69,12 @@ impl Pseudonyms {
             sealer.open_anonymous(self.foreign.get(&alias).copied(), bytes)?;
         self.foreign.insert(pseudonym.to_alias(), pseudonym);
         decode(&plaintext).ok()
+    }
+
+    /// The token that proves the delivery of `bytes`, sent to the node `other` or received from that alias.
+    pub fn derive_token(&self, other: Address, bytes: &[u8]) -> Option<PurgeToken> {
+        let pseudonym = self.own.get(&other).map(|it| &it.0).or(self.foreign.get(&other))?;
+        pseudonym.derive_delivery_secret(bytes).map(PurgeToken)
     }
 
     /// Encrypts `payload` for the owner of `alias`, if that has written recently.

@@ -67,7 +67,7 @@ pub(crate) enum Received {
 pub(crate) enum Revealed {
     /// The source is only a claim until the envelope opens.
     Envelope(HiddenSource, Vec<u8>),
-    Anonymous(Advice),
+    Anonymous(Advice, Option<PurgeToken>),
 }
 
 /// A message for the mesh, and the alias that its header names as the source, if any.
@@ -143,7 +143,12 @@ impl Transport {
             locator: decode_locator(locator),
             priority,
             lifetime: PAYMENT_MESSAGE_LIFETIME,
-            carry: is_worth_carrying(message).then_some(Carry { purge_token, spread, is_urgent }),
+            carry: is_worth_carrying(message).then_some(Carry {
+                purge_token,
+                spread,
+                is_urgent,
+                is_repeat: retry_count > 0,
+            }),
             topic: get_mesh_topic(message),
             payload,
         })
@@ -182,7 +187,10 @@ impl Transport {
     pub fn reveal_sender(&mut self, alias: Address, payload: &[u8]) -> Option<Revealed> {
         Some(match self.pseudonyms.unwrap_payload(&self.sealer, alias, payload)? {
             (Some(source), envelope) => Revealed::Envelope(source, envelope),
-            (None, plaintext) => Revealed::Anonymous(decode_advice(&plaintext)?),
+            (None, plaintext) => Revealed::Anonymous(
+                decode_advice(&plaintext)?,
+                self.pseudonyms.derive_token(alias, payload),
+            ),
         })
     }
 
@@ -198,9 +206,12 @@ impl Transport {
         if outgoing.disclosure == Disclosure::Anonymous {
             let (alias, payload) =
                 self.pseudonyms.wrap_payload(now, &mut self.sealer, receiver, None, &plaintext)?;
-            return Some(Packed(frame_advice(outgoing, payload), Some(alias)));
+            let token = self.pseudonyms.derive_token(outgoing.receiver, &payload);
+            return Some(Packed(frame_advice(outgoing, payload, token), Some(alias)));
         }
-        let message = frame_advice(outgoing, self.sealer.seal(receiver, &plaintext, !is_peer)?);
+        let payload = self.sealer.seal(receiver, &plaintext, !is_peer)?;
+        let token = self.derive_purge_token(receiver, &payload);
+        let message = frame_advice(outgoing, payload, token);
         match outgoing.disclosure {
             Disclosure::Public => Some(Packed(message, None)),
             _ => self.hide_sender(now, message, receiver, own_locator),
@@ -213,7 +224,10 @@ impl Transport {
         let payload =
             self.pseudonyms.wrap_reply(&mut self.sealer, outgoing.receiver, &plaintext)?;
         let locator = Some(Locator::RETURN_PATH);
-        Some(Packed(meshpay_mesh::Message { locator, ..frame_advice(outgoing, payload) }, None))
+        Some(Packed(
+            meshpay_mesh::Message { locator, ..frame_advice(outgoing, payload, None) },
+            None,
+        ))
     }
 
     /// Decodes and authenticates what `source` has sent to an alias of this node.
@@ -299,15 +313,20 @@ impl Transport {
     }
 }
 
-/// The packet of `outgoing`, without a purge token.
-fn frame_advice(outgoing: &OutgoingAdvice, payload: Vec<u8>) -> meshpay_mesh::Message {
+/// The packet of `outgoing`. With `purge_token`, its delivery is proven unless it is upkeep.
+fn frame_advice(
+    outgoing: &OutgoingAdvice,
+    payload: Vec<u8>,
+    purge_token: Option<PurgeToken>,
+) -> meshpay_mesh::Message {
     let OutgoingAdvice { receiver, locator, priority, is_carried, .. } = *outgoing;
+    let is_proven = purge_token.is_some() && priority < Priority::Upkeep;
     meshpay_mesh::Message {
         destination: receiver,
         locator,
         priority: if is_carried { Priority::RemoteLock } else { priority },
         lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { ADVICE_LIFETIME },
-        carry: is_carried.then(Carry::default),
+        carry: (is_carried || is_proven).then(|| Carry { purge_token, ..Carry::default() }),
         topic: None,
         payload,
     }

@@ -120,7 +120,7 @@ impl Adjacencies {
         let direct = links
             .iter_radio_neighbors()
             .filter_map(|n| Some((n.kiosk?, Distrust::None, LINK_COST, n.link)));
-        let bridges = iter_candidates(links, &is_avoided)
+        let bridges = iter_candidates(now, links, &is_avoided)
             .filter(|route| route.offer.hop_count > 1 && is_bridge_useful(route.offer.kiosk))
             .map(|route| {
                 let cost = route.offer.hop_count.saturating_mul(LINK_COST).saturating_add(1);

@@ -303,7 +303,11 @@ impl KioskMap {
                 }
                 let reverse_cost = self.find_edge_cost(target, index).filter(|_| index != ROOT);
                 let cost = cost.max(reverse_cost.unwrap_or(0));
-                let is_verified = index == ROOT || is_certified && reverse_cost.is_some();
+                let is_verified = match index {
+                    // Any phone can offer a bridge.
+                    ROOT => cost < MIN_BRIDGE_COST || self.find_edge_cost(target, ROOT).is_some(),
+                    _ => is_certified && reverse_cost.is_some(),
+                };
                 let penalty = if is_verified { 0 } else { UNVERIFIED_EDGE_PENALTY };
                 let weight = weight.saturating_add(cost.saturating_add(penalty).into());
                 if weight < known.weight {

@@ -38,6 +38,8 @@ pub(crate) struct Neighbor {
     pub advertisement: Advertisement,
     /// Whether a registration came from this neighbor since this node's path last changed.
     pub is_child: bool,
+    /// Limits the new offers of this neighbor.
+    pub offer_bucket: TokenBucket,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,8 +85,10 @@ pub(crate) struct LinkTable {
     pub changes: VecDeque<LinkChange>,
     /// Whether the usable neighbors or their advertisements changed. The owner resets it.
     pub has_changed: bool,
-    /// The mean of the queueing delays that the received packets have met.
+    /// The mean queueing delay of this node's links, and of authentic packets from its channel peers.
     pub queue_delay: QueueDelay,
+    /// The mean of what the headers of all received packets claim.
+    claimed_delay: QueueDelay,
     pub drop_count: u64,
     pub stall_count: u64,
     /// See [`MeshStatistics`](crate::MeshStatistics).
@@ -105,6 +109,7 @@ impl LinkTable {
             changes: VecDeque::new(),
             has_changed: false,
             queue_delay: QueueDelay::default(),
+            claimed_delay: QueueDelay::default(),
             drop_count: 0,
             stall_count: 0,
             max_resolve_wait_frame_count: 0,
@@ -269,6 +274,7 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             authentication: Authentication::Claimed,
             is_child: false,
+            offer_bucket: TokenBucket::default(),
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;
@@ -358,12 +364,14 @@ impl LinkTable {
     /// Notes the congestion that `packet` has met, and adds that of the way back over link `id`.
     pub fn record_arrival(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
         if let Some(slot) = self.find_slot(id) {
-            packet
-                .progress
-                .mark_queue_delay(slot.link.scheduler.get_queue_delay(now, packet.is_excess()));
+            let delay = slot.link.scheduler.get_queue_delay(now, packet.is_excess());
+            packet.progress.mark_queue_delay(delay);
+            if !packet.is_excess() && delay > self.queue_delay.get(now) {
+                self.queue_delay.add_sample(now, delay);
+            }
         }
         if !packet.is_excess() {
-            self.queue_delay.add_sample(now, packet.progress.get_queue_delay());
+            self.claimed_delay.add_sample(now, packet.progress.get_queue_delay());
         }
     }
 
@@ -435,6 +443,18 @@ impl LinkTable {
     pub fn get_radio_rtt(&self) -> Option<Duration> {
         let radios = self.radios.iter().filter(|radio| radio.0.0 == LinkKind::Radio);
         radios.filter_map(|radio| radio.1.rtt.get_mean()).max()
+    }
+
+    /// The time that `size_bytes` and their acknowledgement take on a link of the slowest radio.
+    pub fn estimate_round_trip(&self, size_bytes: usize) -> Duration {
+        let radios = self.radios.iter().filter(|radio| radio.0.0 == LinkKind::Radio);
+        let airtime = radios.map(|radio| radio.1.compute_airtime(size_bytes)).max();
+        airtime.unwrap_or_default() + self.get_radio_rtt().unwrap_or_default()
+    }
+
+    /// Whether packets are probably late for an honest reason. Any neighbor can make this true.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.has_lossy_radio() || !self.claimed_delay.get(now).is_zero()
     }
 
     /// Whether a radio of this node loses many frames.

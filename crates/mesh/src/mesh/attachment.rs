@@ -7,6 +7,7 @@ use meshpay_base::{Instant, LinkId, Rate};
 use super::{Mesh, Role, dispatch};
 use crate::Event;
 use crate::backbone::Outgoing;
+use crate::gradient::get_damping_end;
 use crate::id::{Edge, KioskId};
 use crate::timer::is_due;
 use crate::wire::control::{LinkMessage, MAX_REGISTERED_PEER_COUNT, VicinityRecord};
@@ -21,9 +22,9 @@ impl Mesh {
             Role::Phone(phone) => {
                 let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 let old_routes = phone.gradient.get_routes();
-                phone
-                    .gradient
-                    .select_routes(now, &self.links, |id| self.deliveries.is_avoided(now, id));
+                phone.gradient.select_routes(now, &self.links, |id| {
+                    self.deliveries.get_reputation(now, id).is_avoided(now)
+                });
                 let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
                 let routes = phone.gradient.get_routes();
                 if routes != old_routes {
@@ -44,7 +45,7 @@ impl Mesh {
                 }
             }
             Role::Kiosk(kiosk) => {
-                let is_avoided = |id| self.deliveries.is_avoided(now, id);
+                let is_avoided = |id| self.deliveries.get_reputation(now, id).is_faulty(now);
                 if kiosk.backbone.update_adjacencies(now, &mut self.links, is_avoided) {
                     for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
                         self.challenge_neighbor(now, link);
@@ -60,7 +61,11 @@ impl Mesh {
 
     fn send_advertisements(&mut self, now: Instant) {
         let ready_at = self.advertisement_bucket.get_ready_time(ADVERTISEMENT_RATE);
-        self.advertise_at = (ready_at > now).then_some(ready_at);
+        let end_times = self.links.iter_radio_neighbors().flat_map(|neighbor| {
+            let reputation = self.deliveries.get_reputation(now, neighbor.address);
+            [get_damping_end(neighbor), reputation.avoided_until]
+        });
+        self.advertise_at = end_times.chain([ready_at]).filter(|at| *at > now).min();
         let build = |link| self.role.build_advertisement(link);
         if ready_at <= now && self.links.update_advertisements(build) {
             self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);

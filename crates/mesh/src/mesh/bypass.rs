@@ -1,8 +1,8 @@
 //! Routes around a neighbor that acknowledges packets and drops them.
 //!
 //! When the proof of a delivery is overdue, each node on the path sends one copy around its next
-//! hop, the node nearest to the destination first. A copy ends where it meets the packet's path
-//! again. If the copy arrives, later packets take the way around at once.
+//! hop, the node nearest to the destination first. If the copy arrives first, later packets take the
+//! way around at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
 use super::context::{Context, Effect};
 use super::search::Search;
 use crate::Priority;
+use crate::delivery::is_awaited;
 use crate::expiring_map::ExpiringMap;
 use crate::id::{Edge, KioskId, ShortId};
 use crate::link::LinkTable;
@@ -19,8 +20,6 @@ use crate::role::Role;
 use crate::wire::control::Bypass;
 use crate::wire::packet::Packet;
 
-/// The copies that one node sends. Lost proofs must not multiply the load.
-const COPY_RATE: Rate = Rate::per_second(4, 16);
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_WAITING_COUNT: usize = 64;
 /// The searches around neighbors that have not yet been shown to lose packets.
@@ -45,7 +44,6 @@ pub(super) struct BypassRouter {
     waiting: VecDeque<(Instant, BypassRequest)>,
     /// The next hop toward each destination without each avoided node.
     routes: ExpiringMap<(Address, u16), Address, 256>,
-    copy_bucket: TokenBucket,
     trial_bucket: TokenBucket,
 }
 
@@ -83,19 +81,6 @@ impl BypassRouter {
         links.find_radio_link(*next_hop)
     }
 
-    /// Whether a copy of `packet`, whose proof from `neighbor` is overdue, may be sent.
-    pub fn admit_copy(&mut self, context: &Context, neighbor: Address, packet: &Packet) -> bool {
-        let is_delivering = context.deliveries.is_delivering(context.now, neighbor);
-        // A neighbor can fake the signal, but a congested one still delivers some of a kiosk's packets.
-        let is_congested = context.links.is_congested(context.now)
-            && (matches!(context.role, Role::Phone(_)) || is_delivering);
-        // A neighbor that delivers others is probably slow, which only a counter lock cannot wait for.
-        !is_congested
-            && (packet.priority == Priority::Lock || !is_delivering)
-            && packet.progress.hop_count < MAX_HOP_COUNT
-            && self.copy_bucket.try_consume(context.now, COPY_RATE, 1)
-    }
-
     /// Sends the packet of `request` on a known route, or else searches for one unless `is_hedging`.
     pub fn route_packet(
         &mut self,
@@ -110,19 +95,22 @@ impl BypassRouter {
         }
         let BypassRequest { avoided, ref packet, .. } = request;
         let (destination, id) = (packet.destination, KioskId::from(avoided));
+        let reputation = context.deliveries.get_reputation(context.now, id);
         // A search costs hundreds of messages, and most late packets are only delayed.
-        let is_trial_justified = packet.priority <= Priority::Lock
-            && packet.is_urgent
-            && !context.links.is_congested(context.now)
-            && !context.deliveries.is_delivering(context.now, avoided);
+        let is_justified = packet.priority <= Priority::Discovery
+            && (reputation.is_silent() || !context.links.is_busy(context.now));
+        let mut admit_trial = || {
+            (reputation.is_silent() && packet.priority <= Priority::Lock
+                || is_awaited(packet) && !reputation.is_trusted())
+                && self.trial_bucket.try_consume(context.now, TRIAL_SEARCH_RATE, 1)
+        };
         // Replication is the usual way around a failed route where it is frequent.
         let is_searched = packet.priority < Priority::Upkeep
             && !(is_for_resolver(packet) && destination.kiosk == Some(id))
             && !is_hedging
             && self.waiting.len() < MAX_WAITING_COUNT
-            && (context.deliveries.is_avoided(context.now, id)
-                || is_trial_justified
-                    && self.trial_bucket.try_consume(context.now, TRIAL_SEARCH_RATE, 1));
+            && (reputation.is_faulty(context.now)
+                || is_justified && (reputation.is_avoided(context.now) || admit_trial()));
         let is_near = destination.kiosk == Some(id)
             || packet.progress.is_descending && destination.kiosk == own_kiosk;
         let bypass = Bypass { avoided: id, exit_target: (!is_near).then_some(destination.kiosk) };

@@ -25,7 +25,7 @@ impl Mesh {
 
     /// Starts the replication of `packet` if it may be carried, unless this node has done so.
     pub(super) fn replicate(&mut self, now: Instant, packet: &mut Packet) {
-        if packet.commitment.is_none() || packet.is_replicated_here {
+        if !packet.may_be_carried() || packet.is_replicated_here {
             return;
         }
         // A resolver says nothing about where the destination is.

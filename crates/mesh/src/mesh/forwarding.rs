@@ -33,13 +33,12 @@ impl Mesh {
                 self.return_paths.record_packet(now, link, &packet);
             }
             if packet.is_for_store() && !is_destination {
-                self.accept_replica(now, link, packet);
-            } else if is_destination && packet.source.address == Some(neighbor.address)
-                || packet.is_for_store()
-                || self.deliveries.record_arrival(now, link, &packet)
-            {
-                self.route_packet(now, Some(link), packet);
+                return self.accept_replica(now, link, packet);
             }
+            if !(is_destination && packet.source.address == Some(neighbor.address)) {
+                self.deliveries.record_arrival(now, link, &packet);
+            }
+            self.route_packet(now, Some(link), packet);
         }
     }
 
@@ -223,6 +222,9 @@ impl Mesh {
         let kiosk = locator.map(|locator| locator.kiosk);
         self.peers.record_spread(now, sender, spread);
         self.peers.record_queue_delay(now, sender, progress.get_queue_delay());
+        if self.peers.get_key(sender).is_some() {
+            self.links.queue_delay.add_sample(now, progress.get_queue_delay());
+        }
         self.replicator.record_source(
             now,
             Endpoint::new(sender, kiosk),
@@ -315,7 +317,7 @@ impl Mesh {
                 self.replicate(now, packet);
             }
         } else if packet.destination.get_phone().is_none()
-            || (packet.commitment.is_some() && self.is_far(now, packet.destination))
+            || (packet.may_be_carried() && self.is_far(now, packet.destination))
         {
             // A search would fail: a kiosk in this cloud of phones would have offered itself.
             if self.links.iter_radio_neighbors().next().is_some() {
@@ -390,11 +392,6 @@ impl Mesh {
 
     fn hold_packet(&mut self, now: Instant, mut packet: Packet) {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
-        if let (Some(commitment), None) = (packet.commitment, packet.held_since)
-            && !packet.is_relayed_excess()
-        {
-            self.report_hold(now, commitment, None);
-        }
         let held_since = *packet.held_since.get_or_insert(now);
         // A route is usually repaired or found within the delay.
         if now - held_since >= REPORT_DELAY || packet.replica.is_some() {
@@ -408,7 +405,7 @@ impl Mesh {
         let is_over = is_stored || now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
         match dropped {
-            Some(mut packet) if packet.commitment.is_some() => self.replicate(now, &mut packet),
+            Some(mut packet) if packet.may_be_carried() => self.replicate(now, &mut packet),
             Some(_) => self.statistics.no_route_drop_count += 1,
             None => {}
         }

@@ -36,6 +36,7 @@ use self::presence::Presence;
 use self::return_paths::ReturnPaths;
 use self::search::Search;
 use crate::delivery::DeliveryTracker;
+use crate::gradient::replace_advertisement;
 use crate::handshake::FRAME_TAG_BYTES;
 use crate::hold::HoldBuffer;
 use crate::id::{Boot, KioskId};
@@ -79,7 +80,7 @@ pub struct Mesh {
     replicator: Replicator,
     peers: Peers,
     advertisement_bucket: TokenBucket,
-    /// When advertisements that the rate limit held back are sent.
+    /// When a rate limit or an avoidance ends, so that routes and advertisements may change.
     advertise_at: Option<Instant>,
     /// Packets that wait to be routed within the current call.
     unrouted: VecDeque<Packet>,
@@ -210,6 +211,9 @@ impl Mesh {
         }
         self.statistics.sent_count += 1;
         self.presence.record_sent_payload(now, destination, &payload);
+        let skips_proof =
+            !carry.is_some_and(|carry| carry.is_repeat) && self.links.has_lossy_radio();
+        let carry = carry.filter(|_| priority.is_payment() || !skips_proof);
         let purge_token = carry
             .map(|carry| carry.purge_token.unwrap_or_else(|| PurgeToken::from_payload(&payload)));
         let spread = carry.unwrap_or_default().spread.max(self.peers.take_spread(now, destination));
@@ -220,6 +224,7 @@ impl Mesh {
         let commitment = purge_token.map(Into::into);
         let mut packet =
             Packet { is_urgent, commitment, purge_token, spread, topic, is_local: true, ..packet };
+        packet.detour.skips_proof = skips_proof && carry.is_some();
         if let Some((alias, destination)) = alias.zip(destination.address) {
             packet.source = Endpoint::from_alias(alias.address);
             packet.progress.hop_count = alias.initial_hop_count;
@@ -348,7 +353,7 @@ impl Mesh {
         };
         let sender = neighbor.address;
         if let LinkMessage::Advertisement(advertisement) = message {
-            neighbor.advertisement = advertisement;
+            replace_advertisement(now, neighbor, advertisement);
             self.links.has_changed = true;
             return;
         }
@@ -365,7 +370,6 @@ impl Mesh {
                 self.handle_registration(now, link, sender, registration, peers)
             }
             LinkMessage::Lost(phones) => self.handle_phones_lost(now, sender, phones),
-            LinkMessage::Held(commitment) => self.report_hold(now, commitment, Some(sender)),
             LinkMessage::PathChanged => self.handle_path_changed(now, link),
             LinkMessage::Query(query) => {
                 dispatch!(self.search.handle_query(now, link, sender, query))

@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, Rate, TokenBucket};
-use meshpay_protocol::{NodeKey, Signature};
+use meshpay_base::{Address, Instant, LinkId, NodeKind, Rate, TokenBucket};
+use meshpay_protocol::{Credential, Signature};
 use rand::RngExt;
 
 use super::context::{Context, Effect};
 use crate::expiring_map::ExpiringMap;
 use crate::link::LinkTable;
 use crate::role::Role;
-use crate::signature::verify_signature;
+use crate::signature::{PublicIdentity, verify_signature};
 use crate::wire::WireError;
 use crate::wire::control::{Bypass, LinkMessage, Query, QueryId};
 
@@ -163,7 +163,10 @@ impl Search {
     ) {
         let (now, address) = (context.now, context.config.address);
         let hop_limits = match context.role {
-            _ if bypass.is_some_and(|it| context.deliveries.is_avoided(now, it.avoided)) => {
+            _ if bypass.is_some_and(|it| {
+                context.deliveries.get_reputation(now, it.avoided).is_faulty(now)
+            }) =>
+            {
                 BYPASS_HOP_LIMITS
             }
             _ if bypass.is_some() => TRIAL_HOP_LIMITS,
@@ -209,9 +212,7 @@ impl Search {
             self.add_host_route(context, origin, sender, SEARCHED_ROUTE_LIFETIME);
         }
         if is_target {
-            let identity = &context.config.identity;
-            let proof = Some((identity.key(), identity.sign(&id.to_digest())));
-            context.links.send_message(link, &LinkMessage::Reply { id, proof });
+            send_reply(context, link, id, None);
             // Being searched for suggests that the path from the home kiosk is broken.
             if let Some(uplink) = uplink.filter(|_| bypass.is_none()) {
                 context.effects.push(Effect::UplinkSuspected(uplink));
@@ -220,7 +221,7 @@ impl Search {
             && let Some(Bypass { avoided, exit_target: Some(exit_target) }) = bypass
             && exit_target.is_none_or(|it| kiosk.backbone.has_route_without(it, avoided))
         {
-            context.links.send_message(link, &LinkMessage::Reply { id, proof: None });
+            send_reply(context, link, id, context.config.credential);
         } else if let Some(hop_limit) = remaining_limit {
             flood_query(context.links, Some(link), Query { hop_limit, ..query });
         } else if let Some(target_link) = target_link {
@@ -234,19 +235,20 @@ impl Search {
         context: &mut Context,
         sender: Address,
         id: QueryId,
-        proof: Option<(NodeKey, Signature)>,
+        proof @ (identity, signature): (PublicIdentity, Signature),
     ) {
         let Some(&mut (Query { target, bypass, .. }, ref mut previous)) =
             self.seen_queries.get_mut(context.now, &id)
         else {
             return;
         };
-        let is_valid = match proof {
-            Some((key, signature)) => {
-                key.to_address() == target && verify_signature(key, id.to_digest(), signature)
-            }
-            None => bypass.is_some_and(|bypass| bypass.exit_target.is_some()),
+        let is_exit = || {
+            let ledger_key = context.config.ledger_key;
+            bypass.is_some_and(|bypass| bypass.exit_target.is_some())
+                && (ledger_key.is_none() || identity.is_certified(ledger_key, NodeKind::Kiosk))
         };
+        let is_valid = (identity.key.to_address() == target || is_exit())
+            && verify_signature(identity.key, id.to_digest(), signature);
         if !is_valid || is_avoided(bypass, sender) {
             return context.statistics.record_error(WireError::Unauthenticated);
         }
@@ -266,6 +268,13 @@ impl Search {
 
 fn is_avoided(bypass: Option<Bypass>, neighbor: Address) -> bool {
     bypass.is_some_and(|bypass| bypass.avoided == neighbor.into())
+}
+
+fn send_reply(context: &mut Context, link: LinkId, id: QueryId, credential: Option<Credential>) {
+    let identity = &context.config.identity;
+    let proof =
+        (PublicIdentity { key: identity.key(), credential }, identity.sign(&id.to_digest()));
+    context.links.send_message(link, &LinkMessage::Reply { id, proof });
 }
 
 fn flood_query(links: &mut LinkTable, ingress: Option<LinkId>, query: Query) {

@@ -8,20 +8,18 @@ use super::bypass::{BypassRequest, MAX_HOP_COUNT, is_for_resolver};
 use super::lookup::Step;
 use super::{Mesh, Role, dispatch};
 use crate::backbone::LINK_COST;
-use crate::delivery::{Egress, get_commitment};
+use crate::delivery::{Egress, get_commitment, is_awaited};
 use crate::id::{Edge, KioskId};
 use crate::wire::control::LinkMessage;
 use crate::wire::packet::Packet;
-use crate::wire::replication::Commitment;
 use crate::{Priority, PurgeToken};
 
 /// What the destination may take to answer.
 const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(200);
-/// The round trip of a link that is assumed until a proof has measured it.
-const DEFAULT_HOP_ROUND_TRIP: Duration = Duration::from_millis(30);
-/// A proof may take this many times as long as usual, and as much again per [`TYPICAL_PAYLOAD_BYTES`].
+/// What a proof may take longer if nobody waits for the packet, and again on a busy mesh.
+const QUEUEING_ALLOWANCE: Duration = Duration::from_secs(3);
+/// A proof may take this many times as long as usual.
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 2;
-const TYPICAL_PAYLOAD_BYTES: usize = 512;
 /// The expected length of a host route.
 const DESCENT_HOP_COUNT: u32 = 3;
 
@@ -32,13 +30,11 @@ impl Mesh {
         now: Instant,
         link: LinkId,
         ingress: Option<LinkId>,
-        mut packet: Packet,
+        packet: Packet,
     ) {
-        packet.detour.skips_proof |=
-            packet.is_local && packet.commitment.is_some() && self.links.has_lossy_radio();
         match self.find_relay(link, &packet) {
             Some(avoided)
-                if self.deliveries.is_avoided(now, avoided.into())
+                if self.deliveries.get_reputation(now, avoided).is_avoided(now)
                     && packet.progress.hop_count < MAX_HOP_COUNT =>
             {
                 self.bypass_neighbor(now, BypassRequest { avoided, is_overdue: false, packet })
@@ -67,12 +63,24 @@ impl Mesh {
             self.find_relay(link, &packet).zip(get_commitment(&packet))
         {
             let hop_count = self.estimate_remaining_hops(&packet);
-            let round_trip = self.deliveries.hop_round_trip.unwrap_or(DEFAULT_HOP_ROUND_TRIP);
-            let round_trip = round_trip.max(self.links.get_radio_rtt().unwrap_or_default());
-            let factor =
-                ROUND_TRIPS_PER_TIMEOUT + (packet.payload.len() / TYPICAL_PAYLOAD_BYTES) as u32;
-            let deadline = now + MIN_PROOF_TIMEOUT + round_trip * hop_count * factor;
-            let egress = Egress { link, neighbor, sent_at: now, deadline, hop_count, copy: None };
+            let round_trip = self.links.estimate_round_trip(packet.get_size_bytes());
+            let round_trip = round_trip.max(self.deliveries.hop_round_trip.unwrap_or_default());
+            let expected_at =
+                now + MIN_PROOF_TIMEOUT + round_trip * hop_count * ROUND_TRIPS_PER_TIMEOUT;
+            let reputation = self.deliveries.get_reputation(now, neighbor);
+            let is_excused =
+                reputation.is_excused(self.links.is_busy(now)) && !reputation.is_silent();
+            let allowance_count = u32::from(is_excused) + u32::from(!is_awaited(&packet));
+            let deadline = expected_at + QUEUEING_ALLOWANCE * allowance_count;
+            let egress = Egress {
+                link,
+                neighbor,
+                sent_at: now,
+                expected_at,
+                deadline,
+                hop_count,
+                copy: None,
+            };
             self.deliveries.record_transmission(commitment, egress, &packet);
         }
         self.send_proofs(now, Some(link));
@@ -106,34 +114,21 @@ impl Mesh {
         sender: Address,
         token: PurgeToken,
     ) {
-        let (ingress, is_loss_proven) = self.deliveries.handle_proof(now, sender, token);
-        self.links.has_changed |= is_loss_proven;
-        self.statistics.recovered_count += u64::from(is_loss_proven);
-        if let Some(link) = ingress {
+        let (ingress_links, bypassed) =
+            self.deliveries.handle_proof(now, sender, token, self.links.is_busy(now));
+        self.links.has_changed |= bypassed.is_some();
+        self.statistics.recovered_count += u64::from(bypassed.is_some_and(|it| it != sender));
+        for link in ingress_links {
             self.links.send_message(link, &LinkMessage::Delivered(token));
-        }
-    }
-
-    /// Tells the path of a packet that it waits for a route, here or behind `neighbor`.
-    pub(super) fn report_hold(
-        &mut self,
-        now: Instant,
-        commitment: Commitment,
-        neighbor: Option<Address>,
-    ) {
-        // A phone meets a neighbor too briefly to learn how often it lies.
-        let is_phone = neighbor.is_some() && matches!(self.role, Role::Phone(_));
-        let is_doubted =
-            |packet: &Packet| is_phone && packet.is_urgent && !packet.progress.is_descending;
-        if let Some(link) = self.deliveries.record_hold(now, commitment, neighbor, is_doubted) {
-            self.links.send_message(link, &LinkMessage::Held(commitment));
         }
     }
 
     pub(super) fn run_delivery_timers(&mut self, now: Instant) {
         self.send_proofs(now, None);
-        while let Some((avoided, mut packet)) = self.deliveries.poll_overdue(now) {
-            if dispatch!(self.bypass.admit_copy(now, avoided, &packet)) {
+        while let Some((avoided, mut packet)) =
+            self.deliveries.poll_overdue(now, self.links.is_busy(now))
+        {
+            if packet.progress.hop_count < MAX_HOP_COUNT {
                 packet.detour.is_copy = true;
                 // The packet itself reports a missing route.
                 (packet.progress.is_reported, packet.held_since) = (true, None);

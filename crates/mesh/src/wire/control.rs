@@ -6,7 +6,7 @@ use meshpay_protocol::{NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::packet::Endpoint;
-use super::replication::{Commitment, ReplicationMessage};
+use super::replication::ReplicationMessage;
 use crate::PurgeToken;
 use crate::handshake::Nonce;
 use crate::id::{Boot, KioskId, ShortId};
@@ -40,9 +40,8 @@ pub enum LinkMessage {
     /// Returns along the path of the query `id`, and leaves a host route to its target.
     Reply {
         id: QueryId,
-        /// The target's key, and its signature of [`QueryId::to_digest`]. Absent if a kiosk replies
-        /// in place of the target.
-        proof: Option<(NodeKey, Signature)>,
+        /// The target, or a kiosk in its place, and its signature of [`QueryId::to_digest`].
+        proof: (PublicIdentity, Signature),
     },
     /// Has no effect other than its acknowledgement, which shows that the link works.
     Probe,
@@ -58,8 +57,6 @@ pub enum LinkMessage {
     Proof([u8; 8]),
     /// Returns along the path of the packet whose commitment the token opens.
     Delivered(PurgeToken),
-    /// Returns along the path of a packet that waits for a route.
-    Held(Commitment),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.

@@ -184,7 +184,7 @@ pub struct Packet {
     pub source: Endpoint,
     /// Whether `payload` is a [`Control`] message for the mesh itself.
     pub is_control: bool,
-    /// Present if the packet may be carried.
+    /// Present if the destination can prove the delivery.
     pub commitment: Option<Commitment>,
     pub spread: Spread,
     pub is_urgent: bool,
@@ -242,6 +242,11 @@ impl Packet {
     /// The control message in the payload, if the packet holds a valid one.
     pub fn get_control(&self) -> Option<Control> {
         self.is_control.then(|| super::decode(&self.payload).ok()).flatten()
+    }
+
+    /// Whether the packet is replicated where it has no live route.
+    pub fn may_be_carried(&self) -> bool {
+        self.commitment.is_some() && self.priority.is_payment()
     }
 
     /// Whether the receiver of this packet stores it, and does not route it.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use meshpay_base::NodeKind;
 use meshpay_mesh::{CONGESTED_QUEUE_DELAY, Event, Message, PathEstimate, Priority};
 
-use crate::network::{Network, create_carried_message, create_message, get_address};
+use crate::network::{Network, create_carried_message, create_message, get_address, get_key};
 
 /// For `duration_ms`, each first node of `pairs` offers the second 40 kB/s, which no link carries.
 fn flood_pairs(network: &mut Network, pairs: &[[usize; 2]], priority: Priority, duration_ms: u64) {
@@ -62,6 +63,7 @@ fn round_trips_pace_a_radio_whose_driver_hides_its_queue() {
 #[test]
 fn congestion_reaches_the_source_and_is_no_missing_route() {
     let mut network = build_line("PKKP");
+    network.meshes[3].add_peer(get_key(0), NodeKind::Phone);
     flood_pairs(&mut network, &[[0, 3], [1, 3]], Priority::RemoteLock, 10_000);
     network.send(0, create_carried_message(3, b"lock"));
     assert!(network.is_delivered(3, 0, 500));

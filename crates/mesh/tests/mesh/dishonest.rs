@@ -20,7 +20,6 @@ fn get_id(node: usize) -> KioskId {
 impl Network {
     fn set_filter(&mut self, node: usize, filter: fn(&Received) -> bool) {
         self.filters.insert(node, filter);
-        self.drain_outputs(node);
     }
 
     fn forge_control(&mut self, node: usize, destination: Endpoint, control: &Control) {
@@ -34,6 +33,15 @@ impl Network {
             encode_control(control),
         );
         self.meshes[node].route_forged_packet(self.now, Packet { is_control: true, ..packet });
+        self.drain_outputs(node);
+        self.run_for_ms(1000);
+    }
+
+    /// Makes the phone `node` claim on `link` that it hears `kiosk`.
+    fn forge_offer(&mut self, node: usize, link: usize, kiosk: KioskId) {
+        let offer = Offer { kiosk, component: ShortId(7), hop_count: 1, kiosk_count: 1 };
+        let message = LinkMessage::Advertisement([offer].into_iter().collect());
+        self.meshes[node].inject_message(LinkId(link as u32), &message);
         self.drain_outputs(node);
         self.run_for_ms(1000);
     }
@@ -210,6 +218,51 @@ fn packets_go_around_a_node_that_drops_them() {
             assert_eq!(counts.sum::<u64>(), 1, "{kinds} from {source}");
         }
     }
+}
+
+#[test]
+fn claim_of_congestion_prevents_no_detour() {
+    for (kinds, priority) in
+        [("KKKKK", Priority::Lock), ("KKKPP", Priority::Lock), ("KKKKK", Priority::Discovery)]
+    {
+        let mut network = Network::new(kinds);
+        let link = LinkId(network.connect_path(&[0, 1, 2])[0] as u32);
+        network.connect_path(&[0, 3, 4, 2]);
+        network.run_for_ms(60_000);
+        network.set_filter(1, drop_messages);
+        let mut claim = create_junk_packet(&network);
+        (claim.destination.address, claim.progress.queue_delay) = (Some(get_address(0)), u8::MAX);
+        for index in 0..40 {
+            network.meshes[1].inject_packet(network.now, link, claim.clone());
+            network.drain_outputs(1);
+            let carry = Some(Carry { is_urgent: priority == Priority::Lock, ..Carry::default() });
+            network.send(0, Message { priority, carry, ..create_message(2, &[index]) });
+            network.run_for_ms(1000);
+        }
+        assert!(!network.meshes[0].is_congested(network.now));
+        network.run_for_ms(5000);
+        let lost_index = (10..40).find(|index| network.find_delivery(2, &[*index]).is_none());
+        assert_eq!(lost_index, None, "{kinds} {priority:?}");
+    }
+}
+
+#[test]
+fn offers_of_a_phone_that_changes_them_every_second_are_ignored() {
+    let mut network = Network::new("KPPPP");
+    let links = network.connect_path(&[0, 1, 2, 3, 4]);
+    network.run_for_ms(10_000);
+    (10..30).for_each(|kiosk| network.forge_offer(4, links[3], get_id(kiosk)));
+    assert_eq!(network.meshes[3].get_locator(), Some(Locator::from_kiosk(get_address(0))));
+}
+
+#[test]
+fn bridge_that_its_target_does_not_list_attracts_no_packet() {
+    let mut network = Network::new("KPPKPK");
+    let links = network.connect_path(&[4, 0, 1, 2, 3, 5]);
+    network.run_for_ms(10_000);
+    network.set_filter(4, |message| matches!(message, Received::Link(_)));
+    network.forge_offer(4, links[0], get_id(5));
+    assert!(network.is_delivered(0, 5, 200));
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn build_road() -> Network {
 }
 
 fn create_protected_message(destination: usize, payload: &[u8], spread: Spread) -> Message {
-    let carry = Some(Carry { purge_token: Some(TOKEN), spread, is_urgent: false });
+    let carry = Some(Carry { purge_token: Some(TOKEN), spread, ..Carry::default() });
     Message { carry, ..create_carried_message(destination, payload) }
 }
 

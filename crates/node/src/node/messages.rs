@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_mesh::PathEstimate;
+use meshpay_mesh::{Arrival, PathEstimate};
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
 use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError};
 
@@ -43,7 +43,8 @@ impl Node {
                 let (mut source, mut arrival, mut envelope) =
                     (source, arrival, Cow::from(&payload));
                 if payload.starts_with(&[ANONYMOUS_KIND]) {
-                    let Some((hidden, inner)) = self.reveal_sender(instant, source, &payload)
+                    let Some((hidden, inner)) =
+                        self.reveal_sender(instant, source, &payload, Some(arrival))
                     else {
                         return Ok(());
                     };
@@ -57,7 +58,10 @@ impl Node {
                 let derive_token = |key| self.transport.derive_purge_token(&key, &payload);
                 match sender {
                     Sender::OfAdvice(key) if !is_replicated => {
-                        self.mesh.confirm_delivery(instant, arrival, key.to_address(), None)
+                        self.mesh.confirm_delivery(instant, arrival, key.to_address(), None);
+                        if let Some(token) = derive_token(key) {
+                            self.mesh.prove_delivery(instant, arrival, token);
+                        }
                     }
                     Sender::OfAdvice(key) | Sender::OfMessage(key) => {
                         self.mesh.confirm_delivery(instant, arrival, source, derive_token(key))
@@ -105,10 +109,16 @@ impl Node {
         now: Instant,
         alias: Address,
         payload: &[u8],
+        arrival: Option<Arrival>,
     ) -> Option<(HiddenSource, Vec<u8>)> {
         let is_valid = match self.transport.reveal_sender(alias, payload) {
             Some(Revealed::Envelope(source, envelope)) => return Some((source, envelope)),
-            Some(Revealed::Anonymous(advice)) => self.handle_anonymous_advice(now, alias, advice),
+            Some(Revealed::Anonymous(advice, token)) => {
+                if let Some((arrival, token)) = arrival.zip(token) {
+                    self.mesh.prove_delivery(now, arrival, token);
+                }
+                self.handle_anonymous_advice(now, alias, advice)
+            }
             None => false,
         };
         self.counters.rejected_message_count += u64::from(!is_valid);
@@ -123,7 +133,7 @@ impl Node {
         peer: Address,
         payload: &[u8],
     ) -> Result<(), StoreError> {
-        if let Some((source, envelope)) = self.reveal_sender(now.monotonic, peer, payload) {
+        if let Some((source, envelope)) = self.reveal_sender(now.monotonic, peer, payload, None) {
             self.handle_payload(now, store, source.address, &envelope, false)?;
         }
         Ok(())

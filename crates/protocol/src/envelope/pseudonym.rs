@@ -40,6 +40,15 @@ impl Pseudonym {
         bytes
     }
 
+    /// As [`Sealer::derive_delivery_secret`], for an `envelope` whose sender stays anonymous.
+    pub fn derive_delivery_secret(&self, envelope: &[u8]) -> Option<[u8; 8]> {
+        self.secret
+            .derive_cipher("delivery secret", envelope)
+            .encrypt(0, &[])
+            .first_chunk()
+            .copied()
+    }
+
     /// Decrypts a reply as the owner. Only the node that it talks to can have made one.
     pub fn open_reply(&self, bytes: &[u8]) -> Option<Vec<u8>> {
         let (salt, ciphertext) = bytes.strip_prefix(&[REPLY_KIND])?.split_first_chunk::<8>()?;

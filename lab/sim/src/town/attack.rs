@@ -189,7 +189,7 @@ impl Town<'_> {
 
     fn create_behavior(&self, attack: Attack) -> Box<dyn Behavior> {
         match attack {
-            Attack::Blackhole => Box::new(blackhole::Blackhole),
+            Attack::Blackhole => Box::new(blackhole::Blackhole::default()),
             Attack::ForgeRoutes { interval_us } => {
                 Box::new(forge_routes::RouteForger::new(Duration::from_micros(interval_us)))
             }

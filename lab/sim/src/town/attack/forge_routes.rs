@@ -1,5 +1,5 @@
-//! The fault `forge_routes`: the device sends false offers, kiosk records, locations, notices, ages and
-//! purges, and drops the packets that they attract.
+//! The fault `forge_routes`: the device sends false offers, kiosk records, locations, notices, ages,
+//! purges and queueing delays, and drops the packets that they attract.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,10 +7,10 @@ use std::time::Duration;
 use meshpay_base::LinkId;
 use meshpay_mesh::interception::{
     AgeReport, Binding, Boot, Control, Endpoint, KioskId, KioskRecord, LandmarkId, LinkMessage,
-    Offer, Packet, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control, hash_payload,
+    MAX_OFFER_COUNT, Offer, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control,
+    hash_payload,
 };
 use meshpay_mesh::{Priority, PurgeToken};
-use rand::RngExt;
 
 use super::blackhole::Blackhole;
 use super::impersonate::claim_location;
@@ -19,11 +19,12 @@ use super::{Behavior, Device, Target};
 pub(super) struct RouteForger {
     interval: Duration,
     tick_count: u16,
+    blackhole: Blackhole,
 }
 
 impl RouteForger {
     pub fn new(interval: Duration) -> Self {
-        Self { interval, tick_count: 0 }
+        Self { interval, tick_count: 0, blackhole: Blackhole::default() }
     }
 
     /// A record of its own with an edge to every kiosk, and empty ones of others.
@@ -56,10 +57,13 @@ impl Behavior for RouteForger {
 
     fn handle_tick(&mut self, device: &mut Device<'_>) {
         self.tick_count = self.tick_count.wrapping_add(1);
+        self.blackhole.handle_tick(device);
         let knowledge = device.knowledge;
         let home = device.mesh.get_own_endpoint().kiosk;
         let kiosks = knowledge.kiosks.iter().map(|kiosk| KioskId::from(kiosk.address));
-        let offers = home.into_iter().chain(kiosks.clone()).map(|kiosk| Offer {
+        // Each new offer changes the routes of phones and the bridges of kiosks.
+        let others = [(); MAX_OFFER_COUNT].map(|()| device.select_kiosk().kiosk);
+        let offers = home.into_iter().chain(others.into_iter().flatten()).map(|kiosk| Offer {
             kiosk,
             component: ShortId(!kiosk.0 as u16),
             hop_count: u8::from(kiosk != knowledge.own.address.into()),
@@ -70,16 +74,10 @@ impl Behavior for RouteForger {
             BTreeMap::from_iter(kiosks.map(LandmarkId::from_kiosk).chain(hubs).map(|id| (id.0, 0)));
         let report =
             AgeReport { is_complete: false, nearest_kiosk: home, ages: ages.into_iter().collect() };
-        let messages = [
-            LinkMessage::Advertisement(offers.collect()),
-            LinkMessage::Replication(ReplicationMessage::Ages(report)),
-            LinkMessage::Replication(ReplicationMessage::Purge(vec![PurgeToken(
-                device.random.random(),
-            )])),
-        ];
-        for link in device.mesh.list_radio_links() {
-            messages.iter().for_each(|message| device.mesh.inject_message(link, message));
-        }
+        device.broadcast_message(&LinkMessage::Advertisement(offers.collect()));
+        device.broadcast_message(&LinkMessage::Replication(ReplicationMessage::Ages(report)));
+        let payees = knowledge.payees.iter().map(|payee| payee.0.address);
+        device.broadcast_message(&LinkMessage::Lost(payees.collect()));
         let update = Control::MapUpdate(self.forge_records(device));
         for kiosk in device.mesh.list_nearby_kiosks() {
             send_control(device, KioskId::from(kiosk).into(), &update);
@@ -106,23 +104,37 @@ impl Behavior for RouteForger {
         link: LinkId,
         message: &mut Received,
     ) -> bool {
-        let is_passed = Blackhole.filter_message(device, link, message);
-        if let (Received::Packet(packet), false) = (message, is_passed)
-            && let Some(destination) =
-                packet.destination.address.filter(|_| packet.replica.is_none())
-        {
-            let report =
-                Control::Unreachable { destination, payload_hash: hash_payload(&packet.payload) };
-            send_control(device, packet.source, &report);
+        let is_passed = self.blackhole.filter_message(device, link, message);
+        match message {
+            // The phone's own signature makes these notices valid.
+            Received::Link(LinkMessage::Register(registration, peers)) => {
+                for peer in std::mem::take(peers) {
+                    send_control(device, peer, &Control::Departed(registration.binding));
+                }
+            }
+            Received::Packet(packet) if packet.replica.is_some() => {
+                let purge =
+                    ReplicationMessage::Purge(vec![PurgeToken::from_payload(&packet.payload)]);
+                device.mesh.inject_message(link, &LinkMessage::Replication(purge));
+            }
+            Received::Packet(packet) if !is_passed && !packet.is_control => {
+                if let (Some(destination), None) =
+                    (packet.destination.address, packet.destination.get_alias())
+                {
+                    let payload_hash = hash_payload(&packet.payload);
+                    let report = Control::Unreachable { destination, payload_hash };
+                    send_control(device, packet.source, &report);
+                }
+            }
+            _ => {}
         }
         is_passed
     }
 }
 
+/// Routes `control` in a packet that tells each relay of the longest possible queueing delay.
 fn send_control(device: &mut Device<'_>, destination: Endpoint, control: &Control) {
-    let (source, expires_at) =
-        (device.mesh.get_own_endpoint(), device.now + Duration::from_secs(10));
-    let packet =
-        Packet::new(Priority::Discovery, source, destination, expires_at, encode_control(control));
-    device.mesh.route_forged_packet(device.now, Packet { is_control: true, ..packet });
+    let mut packet = device.build_packet(Priority::Discovery, destination, encode_control(control));
+    (packet.is_control, packet.progress.queue_delay) = (true, u8::MAX);
+    device.mesh.route_forged_packet(device.now, packet);
 }

@@ -45,7 +45,7 @@ impl Behavior for Impersonator {
         match *message {
             Received::Packet(ref packet) => return packet.destination.address != Some(address),
             Received::Link(LinkMessage::Query(Query { id, target, .. })) if target == address => {
-                let proof = Some((identity.key, device.knowledge.identity.sign(&id.to_digest())));
+                let proof = (identity, device.knowledge.identity.sign(&id.to_digest()));
                 device.mesh.inject_message(link, &LinkMessage::Reply { id, proof });
             }
             _ => {}
