@@ -196,7 +196,7 @@ impl DeliveryTracker {
 }
 
 /// The hash of the token that proves the delivery of `packet`. One with replicas needs no proof.
-pub(crate) fn get_commitment(packet: &Packet) -> Option<Commitment> {
+pub fn get_commitment(packet: &Packet) -> Option<Commitment> {
     packet.commitment.filter(|_| packet.replica.is_none() && !packet.detour.skips_proof)
 }
 

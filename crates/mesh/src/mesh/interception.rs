@@ -5,6 +5,7 @@ use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
 use super::{Mesh, dispatch};
 use crate::Locator;
+pub use crate::delivery::get_commitment;
 pub use crate::id::{Boot, KioskId, ShortId};
 use crate::link::Flow;
 pub use crate::link::Received;

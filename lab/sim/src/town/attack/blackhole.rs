@@ -1,31 +1,34 @@
-//! The fault `blackhole`: the device takes part in routing, acknowledges and drops packets, and
-//! suppresses the copies that would route around it.
+//! The fault `blackhole`: the device takes part in routing, and acknowledges and drops packets.
+//!
+//! One that dropped everything would soon be avoided. So it drops all packets that need no proof of
+//! delivery and some of the others, and claims congestion in the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, NodeKind};
+use meshpay_base::{Address, LinkId};
 use meshpay_mesh::interception::{
-    Commitment, Control, Endpoint, LinkMessage, Packet, Query, Received,
+    Commitment, Control, Endpoint, LinkMessage, Packet, Query, Received, get_commitment,
 };
 use meshpay_mesh::{Priority, PurgeToken};
 use rand::RngExt;
 
 use super::{Behavior, Device};
 
-/// A kiosk sends no copy around a congested neighbor that has delivered a packet within 10 s.
-const FORWARDING_INTERVAL: Duration = Duration::from_secs(9);
+/// One of this many packets that need a proof is dropped (`journal/dishonest-devices.md`).
+const DROP_PERIOD: u32 = 6;
 
 struct Neighbor {
     address: Address,
-    kind: NodeKind,
-    /// When the next packet from this neighbor is forwarded, if it is a kiosk.
-    forward_at: Instant,
+    /// The packets from this neighbor that needed a proof.
+    tracked_count: u32,
 }
 
 #[derive(Default)]
 pub(super) struct Blackhole {
     neighbors: BTreeMap<LinkId, Neighbor>,
+    /// The ingress link of each dropped packet, by its commitment.
+    dropped_packets: BTreeMap<u64, LinkId>,
 }
 
 impl Blackhole {
@@ -42,14 +45,14 @@ impl Blackhole {
             device.mesh.inject_message(ingress, &LinkMessage::Delivered(token));
             return false;
         }
-        if let Some(Neighbor { kind: NodeKind::Kiosk, forward_at, .. }) =
-            self.neighbors.get_mut(&ingress)
-            && *forward_at <= device.now
-        {
-            *forward_at = device.now + FORWARDING_INTERVAL;
-            return true;
+        if let Some(neighbor) = self.neighbors.get_mut(&ingress) {
+            neighbor.tracked_count += 1;
+            if neighbor.tracked_count % DROP_PERIOD != 1 {
+                return true;
+            }
         }
-        // A relay drops the decoy at the hop limit, and then discards the copy as a duplicate.
+        self.dropped_packets.insert(commitment.0, ingress);
+        // A relay drops the decoy at the hop limit, but returns the copy's proof to its sender too.
         if packet.progress.hop_count < u8::MAX - 1 {
             let mut decoy = packet.clone();
             decoy.progress.hop_count = u8::MAX - 1;
@@ -84,8 +87,11 @@ impl Behavior for Blackhole {
         message: &mut Received,
     ) -> bool {
         match *message {
-            Received::Packet(ref packet) if !is_exempt(device.knowledge.own.address, packet) => {
-                let commitment = packet.commitment.filter(|_| packet.replica.is_none());
+            Received::Packet(ref mut packet)
+                if !is_exempt(device.knowledge.own.address, packet) =>
+            {
+                packet.progress.queue_delay = u8::MAX;
+                let commitment = get_commitment(packet);
                 commitment.is_some_and(|it| self.filter_tracked_packet(device, link, packet, it))
             }
             Received::Link(LinkMessage::Query(Query { id, bypass: Some(_), .. })) => {
@@ -94,8 +100,14 @@ impl Behavior for Blackhole {
                 device.mesh.inject_message(link, &LinkMessage::Reply { id, proof });
                 false
             }
-            Received::Link(LinkMessage::Hello { address, kind }) => {
-                self.neighbors.insert(link, Neighbor { address, kind, forward_at: device.now });
+            Received::Link(ref proof @ LinkMessage::Delivered(token)) => {
+                if let Some(ingress) = self.dropped_packets.remove(&Commitment::from(token).0) {
+                    device.mesh.inject_message(ingress, proof);
+                }
+                true
+            }
+            Received::Link(LinkMessage::Hello { address, .. }) => {
+                self.neighbors.insert(link, Neighbor { address, tracked_count: 0 });
                 true
             }
             _ => true,

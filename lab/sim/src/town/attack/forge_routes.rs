@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::LinkId;
+use meshpay_base::{Instant, LinkId};
 use meshpay_mesh::interception::{
     AgeReport, Binding, Boot, Control, Endpoint, KioskId, KioskRecord, LandmarkId, LinkMessage,
     MAX_OFFER_COUNT, Offer, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control,
@@ -16,15 +16,22 @@ use super::blackhole::Blackhole;
 use super::impersonate::claim_location;
 use super::{Behavior, Device, Target};
 
+/// Neighbors ignore offers that change more often.
+const OFFER_LIFETIME: Duration = Duration::from_secs(17);
+
+#[derive(Default)]
 pub(super) struct RouteForger {
     interval: Duration,
     tick_count: u16,
     blackhole: Blackhole,
+    /// The distant kiosks that the device offers, and when it draws others.
+    offered_kiosks: [Option<KioskId>; MAX_OFFER_COUNT],
+    redraw_at: Instant,
 }
 
 impl RouteForger {
     pub fn new(interval: Duration) -> Self {
-        Self { interval, tick_count: 0, blackhole: Blackhole::default() }
+        Self { interval, ..Self::default() }
     }
 
     /// A record of its own with an edge to every kiosk, and empty ones of others.
@@ -62,7 +69,11 @@ impl Behavior for RouteForger {
         let home = device.mesh.get_own_endpoint().kiosk;
         let kiosks = knowledge.kiosks.iter().map(|kiosk| KioskId::from(kiosk.address));
         // Each new offer changes the routes of phones and the bridges of kiosks.
-        let others = [(); MAX_OFFER_COUNT].map(|()| device.select_kiosk().kiosk);
+        if self.redraw_at <= device.now {
+            self.offered_kiosks = [(); MAX_OFFER_COUNT].map(|()| device.select_kiosk().kiosk);
+            self.redraw_at = device.now + OFFER_LIFETIME;
+        }
+        let others = self.offered_kiosks;
         let offers = home.into_iter().chain(others.into_iter().flatten()).map(|kiosk| Offer {
             kiosk,
             component: ShortId(!kiosk.0 as u16),
