@@ -41,7 +41,8 @@ const DURATION_S: u64 = 54;
 
 pub fn build_scenario() -> Scenario {
     let mut settings = Settings::new("demo", DURATION_S * SECOND_US);
-    settings.pre_storm_us = 4 * SECOND_US;
+    // New nodes need 3 to 10 s to learn their routes, and the storm cancels an unfinished preparation.
+    settings.pre_storm_us = 15 * SECOND_US;
     settings.fees.base_cents = 1;
     // Slow enough for the demo to see a lock at the relay before the payment ends.
     settings.link.latency_us = 40_000;
