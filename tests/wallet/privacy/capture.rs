@@ -12,14 +12,15 @@ use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::envelope::{COMPACT_KIND, ENVELOPE_VERSION, PeerSession, Sealer};
-use meshpay_protocol::message::Update;
+use meshpay_protocol::message::{IssuedToken, Token, Update};
 use meshpay_protocol::onion::{Layer, Onion, derive_hop_secret};
 use meshpay_protocol::state::{BootNonce, Operation};
-use meshpay_protocol::{Identity, Message, NodeKey};
+use meshpay_protocol::{ChannelId, Identity, Message, NodeKey};
 use serde::de::DeserializeOwned;
 
 /// `"MP"`, the version, the variant and two sessions.
 const DATAGRAM_HEADER_BYTES: usize = 20;
+const HANDSHAKE_VARIANT: u8 = 1;
 const FRAME_TAG_BYTES: usize = 4;
 const MAX_PACKET_HEADER_BYTES: usize = 64;
 /// From frame version 3 on, this much of the header follows the payload.
@@ -120,12 +121,11 @@ impl View {
             let open = |key: &NodeKey| sealer.open(key.to_address(), Some(*key), &bytes).ok();
             let Some(opened) = keys.iter().find_map(open) else { continue };
             let echo = match decode_padded(&opened.plaintext) {
-                Some(Message::Handshake(handshake)) => handshake.echo,
                 Some(Message::Update { echo, update }) => {
                     updates.push(update);
                     Some(echo)
                 }
-                _ => None,
+                _ => read_handshake_echo(&opened.plaintext),
             };
             let (sender, boot_nonce) = (opened.sender, opened.boot_nonce);
             sessions.extend(echo.map(|echo| PeerSession { sender, boot_nonce, echo }));
@@ -147,6 +147,12 @@ fn open_update(identity: &Identity, session: &PeerSession, body: &[u8]) -> Optio
     let key = identity.derive_pair_secret(&session.sender, &hash("compact envelope", session))?;
     let nonce: [u8; 12] = *u128::from(counter).to_le_bytes().first_chunk()?;
     decode_padded(&ChaCha20Poly1305::new(&(*key).into()).decrypt(&nonce.into(), ciphertext).ok()?)
+}
+
+/// The echo of a handshake. The fields after it differ between the formats.
+fn read_handshake_echo(plaintext: &[u8]) -> Option<Token> {
+    let fields = plaintext.strip_prefix(&[HANDSHAKE_VARIANT])?;
+    decode_padded::<(ChannelId, Option<IssuedToken>, Option<Token>)>(fields)?.2
 }
 
 /// Decodes `plaintext`, which in format 1 lacks the optional fields at its end.
