@@ -89,7 +89,7 @@ pub struct Carry {
     /// Whether a person waits for the message. For a few seconds it is then replicated at the speed
     /// of the links, at several times the cost.
     pub is_urgent: bool,
-    /// Whether an earlier transmission got no answer. Each relay then expects a proof of delivery.
+    /// Whether an earlier transmission got no answer. Its delivery is then proven even on a lossy radio.
     pub is_repeat: bool,
 }
 

@@ -9,8 +9,9 @@ use crate::wire::replication::Commitment;
 const OVERDUE_PENALTY: i16 = 4;
 const MIN_CREDIT: i16 = -3 * OVERDUE_PENALTY;
 const MAX_CREDIT: i16 = 4 * OVERDUE_PENALTY;
-/// The suspicion for a packet whose copy arrived first, and what remains of it if the packet follows.
+/// The suspicion for a packet whose copy arrived first (`journal/dropping-neighbors.md`).
 const LOSS_PENALTY: i16 = 32;
+/// What remains of that if the packet follows.
 const OVERTAKEN_PENALTY: i16 = 8;
 /// The suspicion for a packet that arrived only just before its copy.
 const DELAY_PENALTY: i16 = 4;

@@ -154,7 +154,7 @@ pub struct Detour {
     pub diversion_count: u8,
     /// Whether this is a copy of a packet whose proof of delivery is overdue.
     pub is_copy: bool,
-    /// Whether the source asks for no proof of delivery. On a lossy radio, each lost proof would delay the frames behind it.
+    /// Whether the source asks for no proof of delivery, which on a lossy radio slows payments.
     pub skips_proof: bool,
 }
 
