@@ -127,7 +127,7 @@ impl Node {
         if let Ok(Some(bytes)) = engine.load_routing_table(store) {
             router.restore_table(&keys.restore_from_table(bytes)).ok();
         }
-        Ok(Self {
+        let mut node = Self {
             key,
             policy_driver: PolicyDriver::load(
                 config.reservations,
@@ -159,7 +159,12 @@ impl Node {
             payment_deadline: Some(now.monotonic),
             counters: Statistics::default(),
             config,
-        })
+        };
+        // The engine reports its channels after the first commit, and a request may precede that.
+        for peer in Vec::from_iter(node.engine.iter_channels().map(|it| it.peer.to_address())) {
+            borrow_scope!(node).announce_channel(now.monotonic, peer);
+        }
+        Ok(node)
     }
 
     /// Applies one input.
