@@ -184,7 +184,7 @@ impl Node {
         let unsettled: Amount = [locked, self.engine.sum_settled_forwards()].into_iter().sum();
         let mut reserved = sum_reserved_funds(&self.engine, &all_channels);
         reserved.own = reserved.own.saturating_sub(self.engine.sum_unsigned_reservations());
-        // A peer can bring the news of an opening before the ledger does.
+        // A peer can report an opening before the ledger does.
         let [proposed, deposited] = [false, true].map(|is_open| {
             let proposals = self.engine.iter_proposals().filter(|proposal| {
                 proposal.is_outgoing && self.engine.get_channel(proposal.id).is_some() == is_open

@@ -13,7 +13,7 @@ use crate::scope::Scope;
 
 /// The least time between two visits that no client asked for.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that waits for news visits again after this fraction of its wait so far, but not before
+/// A node that waits for an update visits again after this fraction of its wait so far, but not before
 /// [`MIN_POLL_INTERVAL`] or after its configured interval.
 const POLL_DIVISOR: u32 = 4;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);

@@ -289,7 +289,7 @@ impl Clock {
         self.transits.entry(peer).or_insert(first).estimate_delay(nonce, now, uptime.to_duration())
     }
 
-    /// How the wall clock disagrees with the ledger's or, without news of that, with the peers'.
+    /// How the wall clock disagrees with the ledger's or, without a reading of that, with the peers'.
     pub fn find_error(&self, now: Now) -> Option<ClockError> {
         let report = |time: Timestamp, reference| {
             let offset_s = now.wall.0.cast_signed().wrapping_sub(time.0.cast_signed());

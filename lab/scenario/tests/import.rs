@@ -231,7 +231,7 @@ fn few_odd_rows_are_skipped_and_counted() {
 }
 
 #[test]
-fn sightings_last_one_scan_interval() {
+fn detections_last_one_scan_interval() {
     let cases = [
         (
             "0,240,1,2\n600,600,1,2\n900,1260,1,2",

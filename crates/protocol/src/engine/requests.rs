@@ -320,7 +320,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether the ledger may have news that this node waits for: of a proposal, a close or a pending
+    /// Whether the ledger may have an update that this node waits for: on a proposal, a close or a pending
     /// lock.
     pub fn is_awaiting_ledger(&self) -> bool {
         self.iter_proposals().any(|it| it.is_outgoing && it.refusal.is_none())

@@ -80,7 +80,7 @@ fn parse_interval(
     if times_us[1] < times_us[0] {
         return Err(end.describe_error(format!("at least {} ({})", start.name, start.text)));
     }
-    trace.has_sightings = true;
+    trace.has_detections = true;
     if let Some(nodes) = trace.add_pair([first, second])? {
         trace.add_interval(times_us, nodes);
     }

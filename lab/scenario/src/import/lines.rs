@@ -82,7 +82,7 @@ pub(super) fn parse_one_connections(
     trace: &mut Trace,
 ) -> Result<(), Error> {
     let (mut events, mut last_us) = (Vec::new(), 0);
-    trace.has_sightings = true;
+    trace.has_detections = true;
     read_lines(path, text, &[], |fields| {
         parse_row(trace, fields, |trace| {
             let [time, action] = name_fields(fields, ["time", "action"], usize::MAX)?;

@@ -6,7 +6,7 @@ use clap::ValueEnum;
 
 use crate::SECOND_US;
 
-/// Contacts are taken as sightings if at least one in this many has no length.
+/// Contacts are taken as detections if at least one in this many has no length.
 const CONTACTS_PER_SIGHTING: usize = 10;
 /// Movement is taken as sampled if it has this many gaps between records, and this share of them
 /// has one length.
@@ -25,13 +25,13 @@ pub enum Presence {
     Always,
 }
 
-/// Returns the scan interval of contacts that are given by their first and last sighting: the
+/// Returns the scan interval of contacts that are given by their first and last detection: the
 /// common divisor of `lengths_us`, if it exceeds a second and many of them are 0.
 pub(super) fn infer_scan_interval_us(lengths_us: &[i64]) -> Option<i64> {
-    let sighting_count = lengths_us.iter().filter(|length_us| **length_us == 0).count();
+    let detection_count = lengths_us.iter().filter(|length_us| **length_us == 0).count();
     let divisor_us =
         lengths_us.iter().fold(0, |divisor, length| num_integer::gcd(divisor, *length));
-    (sighting_count * CONTACTS_PER_SIGHTING >= lengths_us.len() && divisor_us > SECOND_US as i64)
+    (detection_count * CONTACTS_PER_SIGHTING >= lengths_us.len() && divisor_us > SECOND_US as i64)
         .then_some(divisor_us)
 }
 

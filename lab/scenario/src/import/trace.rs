@@ -36,8 +36,8 @@ pub(super) fn parse_coordinate_m(cell: Cell) -> Result<f64, String> {
 #[derive(Default)]
 pub(super) struct Trace {
     pub rows: RowCounts,
-    /// Whether `intervals` give the first and the last sighting, which may be the same.
-    pub has_sightings: bool,
+    /// Whether `intervals` give the first and the last detection, which may be the same.
+    pub has_detections: bool,
     names: NodeNames,
     intervals: Vec<([i64; 2], [NodeId; 2])>,
     points: Vec<Vec<Point>>,
@@ -99,8 +99,8 @@ impl Trace {
         options: &ImportOptions,
         notes: &mut Vec<String>,
     ) -> Result<Scenario, String> {
-        if self.has_sightings {
-            notes.extend(self.extend_sightings(options));
+        if self.has_detections {
+            notes.extend(self.extend_detections(options));
         }
         let (origin_us, duration_us) = self.select_window(options)?;
         self.points.iter_mut().for_each(|points| points.sort_by_key(|point| point.time_us));
@@ -130,8 +130,8 @@ impl Trace {
         Ok(scenario)
     }
 
-    /// Lets each sighting last one scan interval. Returns a note unless the options state it.
-    fn extend_sightings(&mut self, options: &ImportOptions) -> Option<String> {
+    /// Lets each detection last one scan interval. Returns a note unless the options state it.
+    fn extend_detections(&mut self, options: &ImportOptions) -> Option<String> {
         let lengths_us: Vec<_> =
             self.intervals.iter().map(|([start, end], _)| end - start).collect();
         let (zero_count, count) =
@@ -145,12 +145,12 @@ impl Trace {
         if step_us == 0 && zero_count > 0 {
             return Some(format!(
                 "Skipped {zero_count} of {count} contacts that have no length. If they are single \
-                 sightings, pass the scan interval as --step-s"
+                 detections, pass the scan interval as --step-s"
             ));
         }
         (step_us > 0 && stated_us.is_none()).then(|| {
             format!(
-                "{zero_count} of {count} contacts are single sightings, so each contact was extended \
+                "{zero_count} of {count} contacts are single detections, so each contact was extended \
                  by the scan interval of {} s. Pass --step-s for another one, or 0 for none",
                 format_seconds(step_us as u64)
             )

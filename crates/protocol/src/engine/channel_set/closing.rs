@@ -72,7 +72,7 @@ impl ChannelSet {
             })
     }
 
-    /// Notes that `sender` no longer uses channel `id`, so that the ledger has news of it.
+    /// Notes that `sender` no longer uses channel `id`, so that the ledger has an update on it.
     pub fn handle_close_notice(&mut self, services: &mut Services, sender: NodeKey, id: ChannelId) {
         let is_new =
             |it: &&Channel| it.peer().key == sender && !it.has_close_notice && !it.is_closed();
