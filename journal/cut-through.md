@@ -81,6 +81,26 @@ A lock now keeps pace with the probes that start beside it, whose frames then se
 
 The fewer refreshes alone gained nothing at the counter, and 2 points of remote payments.
 
+## Estimates that follow the radio
+
+A path's latency counted 8 ms of airtime per link at any rate, and a refusal 400 ms. Both now follow the measured radio. They were
+run only together, except that the second alone gave `bluetooth` 0.3 points. With 6,300 nodes, seed 1, 900 s:
+
+| counter, % (median, s) | `bluetooth` | `--crowded` | `port-halder` |
+| --- | --- | --- | --- |
+| before all of this | 67.6 (3.03) | 12.4 (7.44) | 91.4 (0.73) |
+| the changes above | 76.5 (2.31) | 24.2 (5.86) | |
+| later code, with rate labels and reputations | 77.2 (2.37) | 24.1 (5.88) | |
+| with the measured airtime (kept) | 77.1 (2.32) | 27.9 (5.57) | 91.4 (0.64) |
+| ceiling | 90.0 | 90.0 | 92.3 |
+
+It also saves 8 and 15% of the payment bytes per hop. These changed neither Bluetooth town that they ran on by more than 0.8 points:
+half the hedge's delay factor, twice the penalty for phones as relays, bulk frames of 110 bytes, and deferred acknowledgements
+for every bulk frame that ends within a message.
+
+In `bluetooth`'s first 50 s the kiosks' maps are incomplete, and 38% are on time. The later failures that were traced are mostly locks
+toward phones that have moved or left. With `--crowded`, the median payment is still slower than 5 s.
+
 ## Not built
 
 These bytes were counted, and none promised more than a few percent:

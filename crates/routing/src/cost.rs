@@ -42,7 +42,7 @@ const HALF_TRUST_SECONDS: f32 = 300.0;
 /// The probability that a channel refuses its whole reported balance, for a new and an old report.
 const FRESH_BALANCE_RISK: f32 = 0.2;
 const STALE_BALANCE_RISK: f32 = 0.7;
-/// The time lost to an attempt that a relay refuses.
+/// The time lost to an attempt that a relay refuses, if a channel takes `DEFAULT_DELAY_MS`.
 const FAILURE_MS: f32 = 400.0;
 /// Charged for a payment that leaves the sender no balance.
 const IMBALANCE_MS: f32 = 30.0;
@@ -188,7 +188,10 @@ impl CostModel {
                     return BLOCKED;
                 };
                 let mut cost = radio_ms;
-                self.add_penalty(&mut cost, liquidity_ms);
+                self.add_penalty(
+                    &mut cost,
+                    liquidity_ms.saturating_mul(self.default_delay_ms) / DEFAULT_DELAY_MS,
+                );
                 let balance = edge.state.liquidity[side].get_max().max(amount);
                 let share = amount.0 as f32 / balance.0.max(1) as f32;
                 add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);

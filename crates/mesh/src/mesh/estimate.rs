@@ -11,8 +11,9 @@ use crate::{Locator, PathEstimate};
 
 /// The round-trip time of a radio link, until one is measured.
 const DEFAULT_RTT: Duration = Duration::from_millis(21);
-/// What a typical message adds to half a link's round trip by its length.
-const SERIALIZATION_TIME: Duration = Duration::from_millis(8);
+const TYPICAL_MESSAGE_BYTES: usize = 250;
+/// The least that such a message adds to half a link's round trip. A socket shows no airtime.
+const MIN_SERIALIZATION_TIME: Duration = Duration::from_millis(8);
 const INTERNET_LATENCY: Duration = Duration::from_millis(50);
 /// The length that a phone assumes for a path across the backbone which it has not seen used.
 const DEFAULT_BACKBONE_HOP_COUNT: u32 = 10;
@@ -212,8 +213,10 @@ impl Mesh {
     }
 
     fn estimate_hops(&self, hop_count: u32) -> PathEstimate {
+        let min_latency =
+            self.links.get_radio_rtt().unwrap_or(DEFAULT_RTT) / 2 + MIN_SERIALIZATION_TIME;
         let hop_latency =
-            self.links.get_radio_rtt().unwrap_or(DEFAULT_RTT) / 2 + SERIALIZATION_TIME;
+            min_latency.max(self.links.estimate_round_trip(2 * TYPICAL_MESSAGE_BYTES) / 2);
         PathEstimate::Live { latency: hop_latency * hop_count, hop_count }
     }
 }
