@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
-use super::adjacency::{AVOIDED_COST, Adjacency, PendingRecord};
+use super::adjacency::{AVOIDED_COST, Adjacency, LINK_COST, PendingRecord};
 use super::origin::Origin;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
@@ -18,6 +18,11 @@ const RECORD_INTERVAL_PER_KIOSK: Duration = Duration::from_millis(200);
 const MIN_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 const URGENT_RECORD_RATE: Rate =
     Rate { token_interval: Duration::from_secs(10), burst_token_count: 3 };
+/// A change is minor if a detour that costs at most this much more replaces each edge that came or went.
+/// Links at the limit of the radio's range change so all the time.
+const MAX_MINOR_SAVING: u16 = 3 * LINK_COST as u16;
+/// A minor change waits for this many more record intervals.
+const MINOR_INTERVAL_FACTOR: u32 = 15;
 /// A new edge is urgent if it saves more than this cost.
 const URGENT_SAVING: u16 = 30;
 const URGENT_FLUSH_DELAY: Duration = Duration::from_millis(40);
@@ -241,8 +246,13 @@ impl Backbone {
             || self.removes_connectivity(&advertised, &edges)
             || self.adds_connectivity(&advertised, &edges);
         let urgent_at = self.urgent_bucket.get_ready_time(URGENT_RECORD_RATE);
-        let allowed_at =
-            if is_urgent { urgent_at.min(self.next_record_at) } else { self.next_record_at };
+        let allowed_at = if is_urgent {
+            urgent_at.min(self.next_record_at)
+        } else if now >= self.next_record_at && self.is_minor_change(&advertised, &edges) {
+            self.next_record_at + self.get_record_interval() * MINOR_INTERVAL_FACTOR
+        } else {
+            self.next_record_at
+        };
         if allowed_at > now {
             return self.schedule_recomputation(allowed_at);
         }
@@ -253,6 +263,20 @@ impl Backbone {
         self.next_record_at = now + self.get_record_interval();
         self.sequence = self.sequence.wrapping_add(1);
         self.store_record(now, self.sign_record(edges), is_urgent);
+    }
+
+    /// Whether the edges in both `advertised` and `edges` replace all others within [`MAX_MINOR_SAVING`].
+    pub(super) fn is_minor_change(
+        &self,
+        advertised: &[(KioskId, u8)],
+        edges: &[(KioskId, u8)],
+    ) -> bool {
+        let kept = edges.iter().copied().filter(|edge| has_edge(advertised, edge.0));
+        let tree = self.map.compute_tree(kept);
+        advertised.iter().chain(edges).all(|&(kiosk, cost)| {
+            let path = self.map.find_path(&tree, kiosk);
+            path.is_some_and(|(weight, _)| weight.abs_diff(cost.into()) <= MAX_MINOR_SAVING)
+        })
     }
 
     /// Whether `edges` lacks one of `advertised` whose kiosk no other path reaches.
@@ -280,6 +304,6 @@ impl Backbone {
 }
 
 /// Whether one of the sorted `edges` leads to `kiosk`.
-fn has_edge(edges: &[(KioskId, u8)], kiosk: KioskId) -> bool {
+pub(super) fn has_edge(edges: &[(KioskId, u8)], kiosk: KioskId) -> bool {
     edges.binary_search_by_key(&kiosk, |edge| edge.0).is_ok()
 }

@@ -130,9 +130,11 @@ impl KioskMap {
         self.get_entry(ROOT).edges.iter().map(|(target, cost)| (self.get_entry(target).kiosk, cost))
     }
 
-    /// The kiosks to which nearby kiosks believe that the owner has an edge.
-    pub fn iter_own_vicinity_edges(&self) -> impl Iterator<Item = KioskId> {
-        self.get_current_edges(ROOT).iter().map(|(target, _)| self.get_entry(target).kiosk)
+    /// The edges of the owner in the maps of nearby kiosks.
+    pub fn iter_own_vicinity_edges(&self) -> impl Iterator<Item = (KioskId, u8)> {
+        self.get_current_edges(ROOT)
+            .iter()
+            .map(|(target, cost)| (self.get_entry(target).kiosk, cost))
     }
 
     /// The kiosks that have a record, and its sequence number, sorted by id.

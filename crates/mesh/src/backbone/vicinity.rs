@@ -3,12 +3,12 @@
 //! A bridge of phones often ends before a town-wide record could spread. Distant kiosks need only
 //! the direction, so the exact state is sent to those that have to choose the crossing.
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Rate};
 
 use super::adjacency::{Adjacency, LINK_COST};
+use super::flooding::has_edge;
 use super::{Backbone, Outgoing, URGENT_RECOMPUTATION_DELAY_PER_KIOSK};
 use crate::Priority;
 use crate::id::KioskId;
@@ -67,7 +67,7 @@ impl Backbone {
     /// Originates a vicinity record if nearby kiosks lack an edge of this one, or hold a dead edge,
     /// that has no short detour.
     pub(super) fn originate_vicinity_record(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
-        let advertised: Vec<KioskId> = self.map.iter_own_vicinity_edges().collect();
+        let advertised: Vec<_> = self.map.iter_own_vicinity_edges().collect();
         let has_short_detour = |adjacency: &Adjacency| {
             !adjacency.is_bridge()
                 && self
@@ -75,9 +75,10 @@ impl Backbone {
                     .is_some_and(|cost| cost <= MAX_UNREPORTED_DETOUR_COST)
         };
         let edges = self.adjacencies.select_edges(|adjacency| {
-            advertised.contains(&adjacency.kiosk) && has_short_detour(adjacency)
+            has_edge(&advertised, adjacency.kiosk) && has_short_detour(adjacency)
         });
-        if !self.is_settled(now) || !self.is_significant_change(&advertised, &edges) {
+        let is_unchanged = edges.iter().map(|it| it.0).eq(advertised.iter().map(|it| it.0));
+        if is_unchanged || !self.is_settled(now) || self.is_minor_change(&advertised, &edges) {
             return;
         }
         if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {
@@ -97,22 +98,6 @@ impl Backbone {
         .sign(&self.config.identity);
         self.store_vicinity_record(now, &record);
         self.send_vicinity_record(&record, |_| false, output);
-    }
-
-    /// Whether `edges` lacks one of the sorted `advertised`, or adds a bridge, or a link that has no short
-    /// detour.
-    fn is_significant_change(&self, advertised: &[KioskId], edges: &[(KioskId, u8)]) -> bool {
-        let (kept, added): (Vec<_>, Vec<_>) =
-            edges.iter().copied().partition(|edge| advertised.binary_search(&edge.0).is_ok());
-        if kept.len() < advertised.len() || added.iter().any(|edge| edge.1 != LINK_COST) {
-            return true;
-        }
-        let tree = LazyCell::new(|| self.map.compute_tree(kept.into_iter()));
-        added.iter().any(|edge| {
-            self.map
-                .get_distance(&tree, edge.0)
-                .is_none_or(|cost| cost > MAX_UNREPORTED_DETOUR_COST)
-        })
     }
 
     fn store_vicinity_record(&mut self, now: Instant, record: &VicinityRecord) -> bool {
