@@ -37,6 +37,7 @@ pub(crate) struct Registrant {
     refresh_at: Instant,
     /// Whether the phone has a route to a kiosk.
     is_attached: bool,
+    stable_from: Instant,
 }
 
 impl Registrant {
@@ -51,6 +52,7 @@ impl Registrant {
             publish_at: Instant(0),
             refresh_at: Instant(0),
             is_attached: false,
+            stable_from: Instant(0),
         }
     }
 
@@ -74,8 +76,15 @@ impl Registrant {
         is_hiding
     }
 
-    pub fn detach(&mut self) {
-        self.is_attached = false;
+    pub fn detach(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_attached) {
+            self.stable_from = now + DWELL_TIME;
+        }
+    }
+
+    /// Whether the phone has not lost its route within [`DWELL_TIME`].
+    pub fn is_stable(&self, now: Instant) -> bool {
+        now >= self.stable_from
     }
 
     /// The registration to send to the home kiosk `kiosk` now.

@@ -101,7 +101,10 @@ impl Mesh {
     pub(super) fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
         let Some((uplink, registration)) = phone.register(now, &mut self.rng) else { return };
-        let peers = self.peers.iter_channel_peers().take(MAX_REGISTERED_PEER_COUNT);
+        // Each loss of the route costs two notices per peer, and some phones lose it every minute.
+        let peer_count =
+            if phone.registrant.is_stable(now) { MAX_REGISTERED_PEER_COUNT } else { 0 };
+        let peers = self.peers.iter_channel_peers().take(peer_count);
         let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None));
         let peers =
             peers.filter(|peer| !self.replicator.is_known_remote(now, peer.kiosk)).collect();

@@ -116,7 +116,7 @@ impl Phone {
     ) -> Option<(LinkId, Registration)> {
         self.register_at = None;
         let Some(home) = self.gradient.get_home() else {
-            self.registrant.detach();
+            self.registrant.detach(now);
             return None;
         };
         let is_first = self.registrant.get_last_kiosk().is_none();
