@@ -95,7 +95,7 @@ impl Backbone {
             |link| links.count_bytes_ahead(link, packet.priority) / QUEUED_BYTES_PER_COST;
         let queue_cost = get_queue_cost(self.adjacencies.find_live(next)?.link?);
         if queue_cost < MIN_AVOIDED_QUEUE_COST
-            || packet.priority >= Priority::Background
+            || packet.priority > Priority::Background
             || packet.detour.diversion_count >= MAX_DIVERSION_COUNT
         {
             return None;
