@@ -1,7 +1,7 @@
 //! Sends [`Advice`], and finds, requests and hands out the identity keys that it and onions need.
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::{Mesh, PathEstimate};
+use meshpay_mesh::{Mesh, PathEstimate, Priority};
 use meshpay_protocol::NodeKey;
 use meshpay_routing::Router;
 
@@ -135,17 +135,24 @@ impl AdviceSender {
         let payee = step.get_route().last().map(|hop| hop.node);
         let addresses =
             Vec::from_iter(missing.iter().copied().filter(|it| !self.key_waiters.is_awaited(*it)));
-        for &address in &addresses {
-            layers.transport.pack_key_query(address).send(now, layers.mesh);
-        }
-        let may_arrive = payee.is_none_or(|payee| is_live(layers.mesh, payee))
-            || missing.iter().all(|it| is_live(layers.mesh, *it));
-        // A probe needs a live route, and a lock can be carried once the keys have been.
-        let asks_payee = match &step {
-            // The relays of a live route answer too, so only a waiting customer needs both.
-            Step::Probe(request) => may_arrive && request.terms.is_interactive,
-            _ => true,
+        let priority = match &step {
+            Step::Probe(request) if !request.terms.is_interactive => Priority::Background,
+            Step::Send(outgoing) if outgoing.priority >= Priority::Background => {
+                Priority::Background
+            }
+            _ => Priority::Discovery,
         };
+        for &address in &addresses {
+            layers.transport.pack_key_query(address, priority).send(now, layers.mesh);
+        }
+        let may_relays_answer = missing.iter().all(|it| is_live(layers.mesh, *it));
+        let may_arrive = may_relays_answer || payee.is_none_or(|payee| is_live(layers.mesh, payee));
+        // A probe needs a live route, and a lock can be carried once the keys have been.
+        let asks_payee = (may_arrive || !matches!(step, Step::Probe(_)))
+            // Only a waiting customer needs the answers of both the relays and the payee.
+            && (!may_relays_answer
+                || matches!(&step, Step::Probe(request) if request.terms.is_interactive)
+                || payee.is_some_and(|payee| layers.mesh.get_neighbor_key(payee).is_some()));
         if let Some(payee) = payee.filter(|_| !addresses.is_empty() && asks_payee) {
             let key_use = if may_arrive { KeyUse::LiveRoute } else { KeyUse::CarriedRoute };
             self.send_advice(

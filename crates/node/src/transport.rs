@@ -239,9 +239,10 @@ impl Transport {
     }
 
     /// Asks `receiver` for its key, under an alias that is used once.
-    pub fn pack_key_query(&mut self, receiver: Address) -> Packed {
+    pub fn pack_key_query(&mut self, receiver: Address, priority: Priority) -> Packed {
         let alias = Alias::new(Address(self.sealer.draw_random()), self.sealer.draw_random());
-        Packed(frame_key_message(receiver, None, vec![KEY_QUERY_KIND]), Some(alias))
+        let message = frame_key_message(receiver, None, vec![KEY_QUERY_KIND]);
+        Packed(meshpay_mesh::Message { priority, ..message }, Some(alias))
     }
 
     /// Answers the query of `alias` for this node's key.
