@@ -244,6 +244,7 @@ impl Strategy {
         match (failure.map(|(index, cause)| (index.min(route.len() - 1), cause)), reports) {
             (None, None) => whole.handle_confirmation(step.now),
             (Some(failure), Some(_)) => {
+                whole.restart_idle_timeout(step.now);
                 knowledge.record_failure(step, (route, Amount::ZERO), failure, Duration::ZERO);
             }
             (None, Some(_)) => {}

@@ -86,6 +86,11 @@ impl WholePayment {
         self.waiting_since = self.waiting_since.map(|since| since + duration);
     }
 
+    /// Starts the idle time again, because a relay has answered.
+    pub fn restart_idle_timeout(&mut self, now: Instant) {
+        self.idle_since = self.idle_since.max(now);
+    }
+
     pub fn is_congested(&self, now: Instant) -> bool {
         now < self.congested_until
     }
@@ -158,7 +163,7 @@ impl WholePayment {
         route: &[Address],
         failure: (usize, ReleaseCause),
     ) {
-        self.idle_since = self.idle_since.max(step.now);
+        self.restart_idle_timeout(step.now);
         let carried_delay = self.carry_delay.mul_f32(CARRIED_RETRY_DELAY_FACTOR);
         let min_delay = match failure {
             (0, _) => Duration::ZERO,
