@@ -145,6 +145,8 @@ pub struct Frame {
 pub struct Arrival {
     /// Where the sender was.
     pub locator: Option<Locator>,
+    /// The class in which the message crossed its last link.
+    pub priority: Priority,
     pub(crate) progress: Progress,
     pub(crate) spread: Spread,
     /// Present if replicas exist.

@@ -13,8 +13,8 @@ use crate::retransmit::{Path, Retransmitter};
 use crate::transport::decode_locator;
 use crate::urgency::Urgency;
 
-/// For this long after a boot, a resume is not replicated. When a whole town starts at once, it has no
-/// routes yet, and the replicas of all its resumes would fill the radio for minutes.
+/// For this long after a boot, no message of a resume or of a payment's recovery is replicated. When
+/// many nodes start at once, they have no routes yet, and those replicas would fill the radio for minutes.
 const STARTUP_TIME: Duration = Duration::from_secs(45);
 
 pub(crate) struct MessageSender {
@@ -74,16 +74,30 @@ impl MessageSender {
 
     /// Hastens the resume or the deferred list for which the lock of `offer` must wait.
     pub fn expedite_exchange(&mut self, layers: &mut Layers, now: Instant, offer: LockOffer) {
+        let is_urgent = self.urgency.handle_offer(offer.hash);
         if !offer.is_resumed {
-            self.retransmitter.expedite_resume(now, offer.peer);
-        }
-        if self.urgency.handle_offer(offer.hash)
+            self.expedite_resume(layers.engine, now, offer.peer, is_urgent);
+        } else if is_urgent
             && !offer.pending_duration.is_zero()
             && (3 * layers.mesh.get_queue_delay(now, offer.peer) >= CONGESTED_QUEUE_DELAY
                 || layers.mesh.is_congested(now))
             && let Some(topic) = self.urgency.promote_exchange(offer.peer)
         {
             layers.engine.retransmit(topic);
+        }
+    }
+
+    /// Starts the resume with `peer` ahead of its turn, and promotes it if `is_urgent`.
+    pub fn expedite_resume(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        peer: Address,
+        is_urgent: bool,
+    ) {
+        self.retransmitter.expedite_resume(now, peer);
+        if is_urgent && let Some(topic) = self.urgency.promote_resume(peer) {
+            engine.retransmit(topic);
         }
     }
 
@@ -99,8 +113,10 @@ impl MessageSender {
             return None;
         }
         let receiver = outgoing.receiver;
-        let is_live_only = matches!(outgoing.message, Message::Handshake(_))
-            && now - self.booted_at < STARTUP_TIME;
+        let is_live_only = matches!(
+            outgoing.message,
+            Message::Handshake(_) | Message::ClosePayment { .. } | Message::Refusal { .. }
+        ) && now - self.booted_at < STARTUP_TIME;
         if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
             && handshake.token.is_none()
             && is_idle_phone(layers.engine, receiver)
@@ -122,11 +138,23 @@ impl MessageSender {
             layers.transport.remember_key(receiver, key);
         }
         layers.transport.record_urgency(now, receiver, &outgoing.message);
-        let (priority, marked) = self.urgency.classify_message(outgoing);
+        let (mut priority, marked) = self.urgency.classify_message(outgoing);
+        if matches!(outgoing.message, Message::Handshake(_))
+            && !is_backbone_channel(layers, receiver)
+            && (is_live_only || !layers.mesh.is_probably_carried(now, receiver))
+        {
+            priority = self.urgency.classify_handshake(outgoing);
+        }
         let mut message = layers.transport.pack(now, &marked, priority, retry_count, spread)?;
         message.carry.take_if(|_| is_live_only);
         Some((message, retry_count))
     }
+}
+
+/// Whether this node and its channel peer `peer` are both kiosks.
+fn is_backbone_channel(layers: &Layers, peer: Address) -> bool {
+    layers.mesh.get_kiosk_hop_count() == Some(0)
+        && layers.engine.get_channel_with(peer).is_some_and(|it| it.peer_kind == NodeKind::Kiosk)
 }
 
 /// Whether `peer` is a phone whose channel has no lock and no pending list.

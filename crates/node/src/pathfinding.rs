@@ -109,6 +109,11 @@ pub(crate) enum Step {
     Answer(OutgoingAdvice, Vec<Address>),
     /// The table has these relays from this node.
     LearnRelays(Address, Vec<Address>),
+    /// A search may need the channel with `peer`.
+    ExpediteResume {
+        peer: Address,
+        is_urgent: bool,
+    },
     AnnounceLocation,
     StoreTable(Vec<u8>),
 }
@@ -131,6 +136,8 @@ pub(crate) struct Pathfinder {
     search_ids: BTreeMap<SearchSubject, (SearchId, Address)>,
     payee_keys: BTreeMap<(Address, SearchId), NodeKey>,
     search_count: u64,
+    /// The arguments of each [`Step::ExpediteResume`] that is due.
+    needed_resumes: Vec<(Address, bool)>,
 }
 
 impl Pathfinder {
@@ -141,6 +148,7 @@ impl Pathfinder {
             search_ids: BTreeMap::new(),
             payee_keys: BTreeMap::new(),
             search_count: 0,
+            needed_resumes: Vec::new(),
         }
     }
 
@@ -198,6 +206,8 @@ impl Pathfinder {
             deadline: request.deadline,
             is_invoice: request.is_invoice,
         };
+        let resuming_peers = self.router.list_resuming_peers(payee).into_iter();
+        self.needed_resumes.extend(resuming_peers.map(|peer| (peer, request.is_invoice)));
         self.search_count += 1;
         let search_id = SearchId(self.search_count);
         match subject {
@@ -262,6 +272,9 @@ impl Pathfinder {
     }
 
     pub fn poll_step(&mut self, now: Instant) -> Option<Step> {
+        if let Some((peer, is_urgent)) = self.needed_resumes.pop() {
+            return Some(Step::ExpediteResume { peer, is_urgent });
+        }
         loop {
             let step = match self.router.poll_output()? {
                 Output::Attempt { search, route } => {

@@ -17,9 +17,9 @@ const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
 /// The latency that is assumed toward a node of unknown position.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
-/// The resumes of idle channels that start per second after a boot. Thousands at once would fill the
-/// radio for half a minute.
-const RESUME_RATE: Rate = Rate::per_second(40, 100);
+/// The resumes of idle channels that start per second after a boot. Each takes about 1.5 kB
+/// of every link on its path.
+const RESUME_RATE: Rate = Rate::per_second(10, 32);
 /// The bounds on the timeout of a message that is replicated. A repeat costs hundreds of copies, and
 /// the mesh reports a live path that returns.
 const MIN_CARRIED_TIMEOUT: Duration = Duration::from_secs(90);
@@ -151,7 +151,7 @@ impl Retransmitter {
     }
 
     /// Returns whether the first message of an idle channel's resume must wait for its turn. Its timer
-    /// then sends it, unless a lock or a contact brings that forward.
+    /// then sends it, unless a payment, a message of the peer or a contact brings that forward.
     pub fn defer_resume(&mut self, now: Instant, topic: Topic, receiver: Address) -> bool {
         if self.timers.contains_key(&topic) {
             return false;
@@ -339,12 +339,12 @@ mod tests {
         let mut defer = |peer: &&Address| {
             retransmitter.defer_resume(at_ms(0), Topic::ChannelQuery(**peer), **peer)
         };
-        assert_eq!(peers.iter().filter(&mut defer).count(), 156);
+        assert_eq!(peers.iter().filter(&mut defer).count(), 224);
         assert!(!defer(&&peers[255]), "a repeat was deferred");
         retransmitter.expedite_resume(at_ms(2000), peers[255]);
         let expired =
             Vec::from_iter(std::iter::from_fn(|| retransmitter.poll_expired(at_ms(2000))));
-        assert_eq!(expired.len(), 81);
+        assert_eq!(expired.len(), 21);
         assert!(expired.contains(&Topic::ChannelQuery(peers[255])));
     }
 

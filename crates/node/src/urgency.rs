@@ -2,6 +2,7 @@
 //!
 //! A channel has one pending list, so a counter lock may queue behind a remote one that is still on its
 //! way. That list then inherits the priority: it is sent again as urgent, and so is its answer.
+//! A resume with a phone likewise ranks with remote locks until a counter payment waits for it.
 
 use std::borrow::Cow;
 
@@ -19,7 +20,7 @@ const URGENT_ANSWER_BIT: u64 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Exchange {
     Ordinary,
-    /// The last update, which has this topic, was sent as `RemoteLock`.
+    /// The last update or handshake, which has this topic, was sent as `RemoteLock`.
     Deferred(Topic),
     /// The next update is urgent whatever it holds. If this end `is_waiting`, so is its answer.
     Promoted {
@@ -63,6 +64,24 @@ impl Urgency {
         let &Exchange::Deferred(topic) = self.exchanges.get(&peer)? else { return None };
         self.exchanges.insert(peer, Exchange::Promoted { is_waiting: true });
         Some(topic)
+    }
+
+    /// Makes the rest of the resume with `peer` urgent. Returns the topic of a deferred message.
+    pub fn promote_resume(&mut self, peer: Address) -> Option<Topic> {
+        let topic = self.promote_exchange(peer);
+        self.exchanges.insert(peer, Exchange::Promoted { is_waiting: false });
+        topic
+    }
+
+    /// Returns the class of `outgoing`, a handshake that is urgent only after [`Self::promote_resume`].
+    pub fn classify_handshake(&mut self, outgoing: &Outgoing) -> Priority {
+        if let Some(Exchange::Promoted { .. }) = self.exchanges.get(&outgoing.receiver) {
+            return Priority::Resolve;
+        }
+        if let Some(topic) = outgoing.topic {
+            self.exchanges.insert(outgoing.receiver, Exchange::Deferred(topic));
+        }
+        Priority::RemoteLock
     }
 
     /// Returns the class of `outgoing`, and the message with its urgent locks marked.

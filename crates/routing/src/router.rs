@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Instant, NodeKind, Rate, TokenBucket};
+use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::{Amount, ReleaseCause};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -345,6 +346,15 @@ impl Router {
         }
         self.searches.insert(search, Box::new(Search::new(search, request, parts, now)));
         self.update_search(now, search, radio, Event::Timeout);
+    }
+
+    /// The peers of the unresumed channels that a payment to `payee` most likely needs.
+    pub fn list_resuming_peers(&self, payee: Address) -> Vec<Address> {
+        let channels = self.shared.table.get_own_channels().values();
+        let mut resuming = Vec::from_iter(channels.filter(|own| own.is_resuming));
+        resuming
+            .sort_by_key(|own| (own.peer == payee, own.peer_kind == NodeKind::Kiosk, own.outbound));
+        resuming.iter().rev().take(MAX_PART_COUNT).map(|own| own.peer).collect()
     }
 
     /// The fee of the recent quote that the next payment of `amount` to `payee` follows.

@@ -189,6 +189,7 @@ impl Mesh {
         }
         let arrival = Arrival {
             locator: packet.source.kiosk.filter(|_| is_named).map(|kiosk| Locator { kiosk }),
+            priority: packet.priority,
             progress: packet.progress,
             spread: packet.spread,
             replica_age_s: packet.replica.map(|tag| tag.age_s),
@@ -218,7 +219,7 @@ impl Mesh {
         sender: Address,
         token: Option<PurgeToken>,
     ) {
-        let Arrival { locator, progress, spread, replica_age_s } = arrival;
+        let Arrival { locator, progress, spread, replica_age_s, .. } = arrival;
         let kiosk = locator.map(|locator| locator.kiosk);
         self.peers.record_spread(now, sender, spread);
         self.peers.record_queue_delay(now, sender, progress.get_queue_delay());

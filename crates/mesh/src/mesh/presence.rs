@@ -25,6 +25,8 @@ const MAX_PENDING_DEPARTURE_COUNT: usize = 1024;
 /// The delay from a node's first attachment to its pings. Attached peers have announced themselves
 /// by then.
 const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
+/// Keeps the pings of a node with thousands of peers behind its resumes, which make most of them needless.
+const FIRST_PING_DELAY_PER_PEER: Duration = Duration::from_millis(200);
 /// The interval between pings to a peer that does not answer. It doubles from the start to the end.
 const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
 /// The first interval if the peer's return will be reported, by its kiosk or by itself.
@@ -154,10 +156,11 @@ impl Presence {
             return;
         }
         self.has_attached = true;
-        for peer in context.peers.iter_channel_peers().filter(|peer| context.peers.is_phone(*peer))
-        {
-            let ping_at =
-                context.now + Duration::from_millis(context.rng.random_range(FIRST_PING_DELAY_MS));
+        let phones =
+            context.peers.iter_channel_peers().filter(|peer| context.peers.is_phone(*peer));
+        for (peer, index) in phones.zip(0..) {
+            let delay = Duration::from_millis(context.rng.random_range(FIRST_PING_DELAY_MS));
+            let ping_at = context.now + delay + FIRST_PING_DELAY_PER_PEER * index;
             let suspect = Suspect { is_absent: false, ping_at, ping_interval: Duration::ZERO };
             self.insert_suspect(peer, suspect);
         }

@@ -130,6 +130,12 @@ impl Node {
             Step::StoreTable(table) => {
                 self.advice_sender.store_table(&mut borrow_layers!(self), &table)
             }
+            Step::ExpediteResume { peer, is_urgent } => self.message_sender.expedite_resume(
+                &mut self.engine,
+                now.monotonic,
+                peer,
+                is_urgent,
+            ),
             Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
             Step::Probe(request) => {
                 if let Some(step) = self.probes.start_probe(request, &route) {

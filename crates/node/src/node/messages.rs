@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_mesh::{Arrival, PathEstimate};
+use meshpay_mesh::{Arrival, PathEstimate, Priority};
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
 use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError};
 
@@ -51,7 +51,13 @@ impl Node {
                     arrival = arrival.resolve_alias(hidden.locator, hidden.initial_hop_count);
                     (source, envelope) = (hidden.address, inner.into());
                 }
-                let sender = self.handle_payload(now, store, source, &envelope, is_detoured)?;
+                let sender = self.handle_payload(
+                    now,
+                    store,
+                    source,
+                    &envelope,
+                    (arrival.priority, is_detoured),
+                )?;
                 if !is_replicated && matches!(sender, Sender::OfMessage(_)) {
                     self.message_sender.retransmitter.handle_live_message(instant, source);
                 }
@@ -134,7 +140,13 @@ impl Node {
         payload: &[u8],
     ) -> Result<(), StoreError> {
         if let Some((source, envelope)) = self.reveal_sender(now.monotonic, peer, payload, None) {
-            self.handle_payload(now, store, source.address, &envelope, false)?;
+            self.handle_payload(
+                now,
+                store,
+                source.address,
+                &envelope,
+                (Priority::RemoteLock, false),
+            )?;
         }
         Ok(())
     }
@@ -145,13 +157,27 @@ impl Node {
         store: &dyn Store,
         source: Address,
         payload: &[u8],
-        is_detoured: bool,
+        (priority, is_detoured): (Priority, bool),
     ) -> Result<Sender, StoreError> {
         let instant = now.monotonic;
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
         let received = self.transport.unpack(instant, source, known_key, session, payload);
+        let is_urgent = priority < Priority::RemoteLock;
+        match &received {
+            _ if peer_key.is_none() => {}
+            Some(Received::Protocol { message: Message::Handshake(_), .. }) => {
+                if is_urgent {
+                    self.message_sender.urgency.promote_resume(source);
+                }
+            }
+            // The peer may not know of this boot, and its compact envelopes draw no challenge.
+            _ if session.is_none() => {
+                self.message_sender.expedite_resume(&mut self.engine, instant, source, is_urgent)
+            }
+            _ => {}
+        }
         let sender = match &received {
             Some(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
             Some(Received::Protocol { sender, .. }) => Sender::OfMessage(*sender),
