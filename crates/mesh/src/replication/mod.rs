@@ -33,7 +33,7 @@ use crate::id::KioskId;
 use crate::timer::{find_earliest, schedule_earliest};
 use crate::wire::packet::Packet;
 use crate::wire::replication::{LandmarkId, ReplicaTag};
-use crate::{MeshConfig, PurgeToken};
+use crate::{MeshConfig, Priority, PurgeToken};
 
 const PHONE_STORE_BYTES: usize = 1024 * 1024;
 const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
@@ -278,7 +278,12 @@ impl Replicator {
                 && (is_destination_local || !(replica.is_absent && is_covered))
                 && replica.expires_at > now
                 && has_route(&replica.packet);
-            let copy = is_due.then(|| replica.take_routed_copy(now_s));
+            let mut copy = is_due.then(|| replica.take_routed_copy(now_s));
+            // In a connected town, most replicas are of packets that have arrived or were repeated.
+            let is_optional = is_covered && !is_destination_local && !replica.is_urgent(now_s);
+            if let Some(copy) = copy.as_mut().filter(|_| is_optional) {
+                copy.priority = copy.priority.max(Priority::Background);
+            }
             replica.is_at_kiosk = true;
             copy
         };
