@@ -54,6 +54,47 @@ fn run_simulator(directory: &TempDir) {
     assert!(output.status.success(), "{output:?}");
 }
 
+fn read_on_time_flags(directory: &TempDir) -> Vec<bool> {
+    let mut results = csv::Reader::from_path(directory.path().join("out/results.csv")).unwrap();
+    let column = results.headers().unwrap().iter().position(|name| name == "on_time").unwrap();
+    results.records().map(|row| &row.unwrap()[column] == "true").collect()
+}
+
+/// Kiosk 0 has a channel with phone 5 beside it, and with 800 phones at kiosks 2 to 4. From 10 s after
+/// its reboot, it relays, receives and sends payments on channels whose resume is not yet due.
+#[test]
+fn resumes_of_a_rebooted_kiosk_delay_no_counter_payment() {
+    let mut nodes = String::from("id,kind\n0,kiosk\n");
+    let mut channels = String::from("node_a,node_b,balance_a,balance_b\n");
+    let mut contacts = String::from("start_s,end_s,node_a,node_b\n");
+    for kiosk in 1..5 {
+        writeln!(nodes, "{kiosk},kiosk").unwrap();
+        writeln!(contacts, "0,{DURATION_S},{},{kiosk}", kiosk - 1).unwrap();
+    }
+    for phone in 5..806 {
+        let kiosk = if phone == 5 { 0 } else { 2 + phone % 3 };
+        writeln!(nodes, "{phone},phone").unwrap();
+        writeln!(channels, "0,{phone},9000,9000").unwrap();
+        writeln!(contacts, "0,{DURATION_S},{kiosk},{phone}").unwrap();
+    }
+    let mut payments = String::from("time_s,payer,payee,amount,timeout_s,method\n");
+    for index in 0..30 {
+        let (time_s, phone) = (215 + index, 10 + index);
+        let [payer, payee] = [[5, phone], [phone, 0], [0, phone]][index % 3];
+        writeln!(payments, "{time_s},{payer},{payee},5,30,invoice").unwrap();
+    }
+    let settings = format!("name = \"reboot\"\nduration_s = {DURATION_S}\npre_storm_s = 10\n");
+    let directory = simulate_scenario([
+        ("scenario.toml", settings),
+        ("nodes.csv", nodes),
+        ("channels.csv", channels),
+        ("contacts.csv", contacts),
+        ("payments.csv", payments),
+        ("faults.csv", "time_s,node,kind,duration_s,value\n200,0,reboot,5,0\n".into()),
+    ]);
+    assert_eq!(read_on_time_flags(&directory), [true; 30]);
+}
+
 /// The link needs minutes for the burst's messages, which the checker must not call a violation.
 #[test]
 fn burst_on_a_slow_link_keeps_every_promise() {
@@ -87,14 +128,12 @@ fn counter_payments_survive_a_burst_of_remote_ones() {
     let directory = tempfile::tempdir().unwrap();
     scenario.write(directory.path()).unwrap();
     run_simulator(&directory);
-    let mut results = csv::Reader::from_path(directory.path().join("out/results.csv")).unwrap();
-    let column = results.headers().unwrap().iter().position(|name| name == "on_time").unwrap();
     let mut counts = [(0.0, 0.0); 2];
-    for (payment, row) in scenario.payments.iter().zip(results.records()) {
+    for (payment, is_on_time) in scenario.payments.iter().zip(read_on_time_flags(&directory)) {
         if payment.method == Method::Invoice {
             let (on_time_count, offered_count) =
                 &mut counts[usize::from(payment.time_us >= 240 * SECOND_US)];
-            *on_time_count += f64::from(&row.unwrap()[column] == "true");
+            *on_time_count += f64::from(is_on_time);
             *offered_count += 1.0;
         }
     }

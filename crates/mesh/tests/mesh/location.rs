@@ -178,6 +178,18 @@ fn a_channel_peer_learns_of_a_departure_and_a_return_without_sending() {
 }
 
 #[test]
+fn a_departure_soon_after_another_is_not_reported() {
+    let mut network = build_town_with_peers();
+    for (stay_ms, is_reported) in [(90_000, true), (10_000, false)] {
+        let link = network.connect(BOB, 5);
+        network.run_for_ms(stay_ms);
+        network.disconnect(link);
+        network.run_for_ms(2500);
+        assert_eq!(is_bob_absent(&network), is_reported);
+    }
+}
+
+#[test]
 fn a_move_between_kiosks_is_not_a_departure() {
     let mut network = build_town_with_peers();
     let link = network.connect(BOB, 5);
