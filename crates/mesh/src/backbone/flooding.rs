@@ -18,10 +18,8 @@ const RECORD_INTERVAL_PER_KIOSK: Duration = Duration::from_millis(200);
 const MIN_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 const URGENT_RECORD_RATE: Rate =
     Rate { token_interval: Duration::from_secs(10), burst_token_count: 3 };
-/// A change is minor if a detour that costs at most this much more replaces each edge that came or went.
-/// Links at the limit of the radio's range change so all the time.
-const MAX_MINOR_SAVING: u16 = 3 * LINK_COST as u16;
-/// A minor change waits for this many more record intervals.
+/// A change that alters no path by more than one link waits for this many more record intervals.
+/// Links at the limit of the radio's range cause such changes all the time.
 const MINOR_INTERVAL_FACTOR: u32 = 15;
 /// A new edge is urgent if it saves more than this cost.
 const URGENT_SAVING: u16 = 30;
@@ -248,7 +246,9 @@ impl Backbone {
         let urgent_at = self.urgent_bucket.get_ready_time(URGENT_RECORD_RATE);
         let allowed_at = if is_urgent {
             urgent_at.min(self.next_record_at)
-        } else if now >= self.next_record_at && self.is_minor_change(&advertised, &edges) {
+        } else if now >= self.next_record_at
+            && self.is_minor_change(&advertised, &edges, LINK_COST.into())
+        {
             self.next_record_at + self.get_record_interval() * MINOR_INTERVAL_FACTOR
         } else {
             self.next_record_at
@@ -265,17 +265,19 @@ impl Backbone {
         self.store_record(now, self.sign_record(edges), is_urgent);
     }
 
-    /// Whether the edges in both `advertised` and `edges` replace all others within [`MAX_MINOR_SAVING`].
+    /// Whether paths over the edges in both `advertised` and `edges` replace each of the others, at a
+    /// cost that differs by at most `tolerance`.
     pub(super) fn is_minor_change(
         &self,
         advertised: &[(KioskId, u8)],
         edges: &[(KioskId, u8)],
+        tolerance: u16,
     ) -> bool {
         let kept = edges.iter().copied().filter(|edge| has_edge(advertised, edge.0));
         let tree = self.map.compute_tree(kept);
         advertised.iter().chain(edges).all(|&(kiosk, cost)| {
             let path = self.map.find_path(&tree, kiosk);
-            path.is_some_and(|(weight, _)| weight.abs_diff(cost.into()) <= MAX_MINOR_SAVING)
+            path.is_some_and(|(weight, _)| weight.abs_diff(cost.into()) <= tolerance)
         })
     }
 

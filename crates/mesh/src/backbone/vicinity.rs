@@ -78,7 +78,14 @@ impl Backbone {
             has_edge(&advertised, adjacency.kiosk) && has_short_detour(adjacency)
         });
         let is_unchanged = edges.iter().map(|it| it.0).eq(advertised.iter().map(|it| it.0));
-        if is_unchanged || !self.is_settled(now) || self.is_minor_change(&advertised, &edges) {
+        if is_unchanged
+            || !self.is_settled(now)
+            || self.is_minor_change(
+                &advertised,
+                &edges,
+                MAX_UNREPORTED_DETOUR_COST - u16::from(LINK_COST),
+            )
+        {
             return;
         }
         if !self.vicinity_bucket.try_consume(now, VICINITY_RECORD_RATE, 1) {

@@ -44,12 +44,11 @@ fn a_new_link_is_flooded_at_once_only_if_it_has_no_short_detour() {
 #[test]
 fn the_record_of_a_minor_change_is_delayed() {
     let mut network = build_ring(19);
-    network.connect(0, 4);
-    for (duration_ms, expected_hop_count) in [(20_000, 9), (60_000, 9 + 7)] {
+    network.connect(0, 2);
+    for (duration_ms, is_flooded) in [(20_000, false), (60_000, true)] {
+        let frame_count = network.links[4].frames.len();
         network.run_for_ms(duration_ms);
-        network.events.clear();
-        assert!(network.is_delivered(15, 6, 500));
-        assert_eq!(network.meshes[6].get_statistics().delivered_hop_count, expected_hop_count);
+        assert_eq!(network.links[4].frames.len() > frame_count, is_flooded);
     }
 }
 
