@@ -17,6 +17,8 @@ use crate::path;
 /// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
 /// live and on a carried route. A payer whose probes are dropped gets no further report.
 const CONGESTION_LIFETIMES: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(30)];
+/// How long a relay's refusal overrides the reports of congestion.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 const CONGESTED_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The least wait for a confirmed route, in which the relays learn that a payee has left.
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,6 +61,8 @@ pub struct WholePayment {
     waiting_since: Option<Instant>,
     /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
     congested_until: Instant,
+    /// Until when such reports are ignored.
+    uncongested_until: Instant,
     /// Since when the search has had no usable route.
     idle_since: Instant,
 }
@@ -92,7 +96,16 @@ impl WholePayment {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        now < self.congested_until
+        (self.uncongested_until..self.congested_until).contains(&now)
+    }
+
+    /// Handles a relay's refusal. Reports of congestion are about the least urgent class, and the
+    /// refusal shows that the links have room for those of an interactive payment.
+    fn discount_congestion(&mut self, step: &Step<'_>) {
+        if step.schedule.is_interactive {
+            (self.congested_until, self.uncongested_until) =
+                (step.now, step.now + REFUSAL_LIFETIME);
+        }
     }
 
     /// Whether the payment has met congestion, and has the time to wait for its end.
@@ -120,6 +133,7 @@ impl WholePayment {
         failure: (usize, ReleaseCause),
     ) {
         self.record_failure(step, knowledge, route, failure);
+        self.discount_congestion(step);
         if !self.is_last_attempt_confirmed {
             self.probe_round_at = Some(step.now);
         }
@@ -135,6 +149,10 @@ impl WholePayment {
     ) -> bool {
         let Some(attempt) = self.attempts.remove_attempt(step.now, route) else { return false };
         self.idle_since = step.now;
+        let overdue_at = self.lock_arrival_at + attempt.delay + step.schedule.hedge_delay;
+        if failure.0 > 0 && step.now < overdue_at {
+            self.discount_congestion(step);
+        }
         if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
             step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
