@@ -69,6 +69,7 @@ fn resumes_of_a_rebooted_kiosk_delay_no_counter_payment() {
     let mut contacts = String::from("start_s,end_s,node_a,node_b\n");
     for kiosk in 1..5 {
         writeln!(nodes, "{kiosk},kiosk").unwrap();
+        writeln!(channels, "{},{kiosk},9000,9000", kiosk - 1).unwrap();
         writeln!(contacts, "0,{DURATION_S},{},{kiosk}", kiosk - 1).unwrap();
     }
     for phone in 5..806 {
