@@ -17,8 +17,6 @@ use crate::path;
 /// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
 /// live and on a carried route. A payer whose probes are dropped gets no further report.
 const CONGESTION_LIFETIMES: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(30)];
-/// How long a relay's refusal overrides the reports of congestion.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 const CONGESTED_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The least wait for a confirmed route, in which the relays learn that a payee has left.
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -61,8 +59,9 @@ pub struct WholePayment {
     waiting_since: Option<Instant>,
     /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
     congested_until: Instant,
-    /// Until when such reports are ignored.
-    uncongested_until: Instant,
+    /// Whether a relay released the newest attempt before it was overdue. Reports of congestion are
+    /// about the least urgent class, so this shows better whether a lock can pass.
+    is_release_prompt: bool,
     /// Since when the search has had no usable route.
     idle_since: Instant,
 }
@@ -96,16 +95,7 @@ impl WholePayment {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        (self.uncongested_until..self.congested_until).contains(&now)
-    }
-
-    /// Handles a relay's refusal. Reports of congestion are about the least urgent class, and the
-    /// refusal shows that the links have room for those of an interactive payment.
-    fn discount_congestion(&mut self, step: &Step<'_>) {
-        if step.schedule.is_interactive {
-            (self.congested_until, self.uncongested_until) =
-                (step.now, step.now + REFUSAL_LIFETIME);
-        }
+        now < self.congested_until
     }
 
     /// Whether the payment has met congestion, and has the time to wait for its end.
@@ -133,7 +123,6 @@ impl WholePayment {
         failure: (usize, ReleaseCause),
     ) {
         self.record_failure(step, knowledge, route, failure);
-        self.discount_congestion(step);
         if !self.is_last_attempt_confirmed {
             self.probe_round_at = Some(step.now);
         }
@@ -150,9 +139,7 @@ impl WholePayment {
         let Some(attempt) = self.attempts.remove_attempt(step.now, route) else { return false };
         self.idle_since = step.now;
         let overdue_at = self.lock_arrival_at + attempt.delay + step.schedule.hedge_delay;
-        if failure.0 > 0 && step.now < overdue_at {
-            self.discount_congestion(step);
-        }
+        self.is_release_prompt = failure.0 > 0 && step.now < overdue_at;
         if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
             step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
@@ -355,7 +342,9 @@ impl WholePayment {
             self.probe_round_at = Some(now);
         }
         let timeout = match self.is_congested(now) && is_live {
-            true if !is_interactive || self.attempts.has_started() => order.timeout,
+            true if !is_interactive || self.attempts.has_started() && !self.is_release_prompt => {
+                order.timeout
+            }
             _ if is_interactive => Duration::ZERO,
             _ if knowledge.failures.predicts_refusal(&plan.get_route(path)) => order.timeout,
             _ => (order.timeout / 8).clamp(MIN_CONFIRMATION_TIMEOUT, MAX_CONFIRMATION_TIMEOUT),
@@ -416,7 +405,7 @@ impl WholePayment {
         self.attempts.start_attempt(step, hops, delay, hedge_factor);
         let live_delay = delay.saturating_sub(self.carry_delay);
         (self.waiting_since, self.lock_arrival_at) = (None, step.now + live_delay);
-        self.is_last_attempt_confirmed = false;
+        (self.is_last_attempt_confirmed, self.is_release_prompt) = (false, false);
         if self.carry_delay.is_zero() {
             step.expect_reply(step.now + 2 * delay);
         } else {
