@@ -59,9 +59,6 @@ pub struct WholePayment {
     waiting_since: Option<Instant>,
     /// Until when the last report of congestion, by this node's mesh or by a responder, counts.
     congested_until: Instant,
-    /// Whether a relay released the newest attempt before it was overdue. Reports of congestion are
-    /// about the least urgent class, so this shows better whether a lock can pass.
-    is_release_prompt: bool,
     /// Since when the search has had no usable route.
     idle_since: Instant,
 }
@@ -138,8 +135,6 @@ impl WholePayment {
     ) -> bool {
         let Some(attempt) = self.attempts.remove_attempt(step.now, route) else { return false };
         self.idle_since = step.now;
-        let overdue_at = self.lock_arrival_at + attempt.delay + step.schedule.hedge_delay;
-        self.is_release_prompt = failure.0 > 0 && step.now < overdue_at;
         if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
             step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
@@ -342,9 +337,7 @@ impl WholePayment {
             self.probe_round_at = Some(now);
         }
         let timeout = match self.is_congested(now) && is_live {
-            true if !is_interactive || self.attempts.has_started() && !self.is_release_prompt => {
-                order.timeout
-            }
+            true if !is_interactive || self.attempts.has_started() => order.timeout,
             _ if is_interactive => Duration::ZERO,
             _ if knowledge.failures.predicts_refusal(&plan.get_route(path)) => order.timeout,
             _ => (order.timeout / 8).clamp(MIN_CONFIRMATION_TIMEOUT, MAX_CONFIRMATION_TIMEOUT),
@@ -405,7 +398,7 @@ impl WholePayment {
         self.attempts.start_attempt(step, hops, delay, hedge_factor);
         let live_delay = delay.saturating_sub(self.carry_delay);
         (self.waiting_since, self.lock_arrival_at) = (None, step.now + live_delay);
-        (self.is_last_attempt_confirmed, self.is_release_prompt) = (false, false);
+        self.is_last_attempt_confirmed = false;
         if self.carry_delay.is_zero() {
             step.expect_reply(step.now + 2 * delay);
         } else {

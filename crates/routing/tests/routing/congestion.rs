@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_protocol::FailureReason;
 use meshpay_routing::RouterOptions;
 
-use crate::towns::{BALANCE_CENTS, create_detour, create_town};
+use crate::towns::{create_detour, create_town};
 
 #[test]
 fn remote_payment_signs_no_unconfirmed_lock_once_its_kiosk_reports_congestion() {
@@ -29,16 +29,6 @@ fn congested_payer_locks_at_once_at_the_counter_and_starts_no_hedge() {
     let payment = network.pay_invoice(3, 4, 100);
     assert_eq!((payment.result, payment.attempt_count), (Some(Err(FailureReason::Timeout)), 1));
     assert!(payment.first_attempt_delay < Some(Duration::from_millis(300)));
-}
-
-#[test]
-fn congested_payer_retries_without_a_confirmation_after_a_prompt_release() {
-    let mut network = create_detour(RouterOptions::default());
-    network.set_channel([1, 4], [0, 2 * BALANCE_CENTS]);
-    network.mesh.silent_nodes.insert(5);
-    network.mesh.congested_nodes.insert(3);
-    let payment = network.run_payment([3, 4], &[], 100, Duration::from_secs(30), true);
-    assert_eq!((payment.result, payment.attempt_count), (Some(Err(FailureReason::Timeout)), 2));
 }
 
 #[test]
