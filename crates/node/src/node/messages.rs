@@ -165,18 +165,13 @@ impl Node {
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
         let received = self.transport.unpack(instant, source, known_key, session, payload);
         let is_urgent = priority < Priority::RemoteLock;
-        match &received {
-            _ if peer_key.is_none() => {}
-            Some(Received::Protocol { message: Message::Handshake(_), .. }) => {
-                if is_urgent {
-                    self.message_sender.urgency.promote_resume(source);
-                }
-            }
+        let is_handshake =
+            matches!(received, Some(Received::Protocol { message: Message::Handshake(_), .. }));
+        if peer_key.is_some() && is_handshake && is_urgent {
+            self.message_sender.urgency.promote_resume(source);
+        } else if peer_key.is_some() && !is_handshake && session.is_none() {
             // The peer may not know of this boot, and its compact envelopes draw no challenge.
-            _ if session.is_none() => {
-                self.message_sender.expedite_resume(&mut self.engine, instant, source, is_urgent)
-            }
-            _ => {}
+            self.message_sender.expedite_resume(&mut self.engine, instant, source, is_urgent);
         }
         let sender = match &received {
             Some(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
