@@ -96,3 +96,32 @@ classified as queueing, a stale address or a timeout, and most had routes of 3 t
 
 On seed 101 the first minute had 2, 7, 16, 16, 18 and 16 on time, against 13, 17, 16, 7, 12 and 15 in 0.1.0 and 104 in all
 without a reboot. The loss now comes sooner and ends sooner, but is no smaller.
+
+## Onions and one-time keys
+
+They took the rate from 4.6 to 3.3 times LDK's. Curve arithmetic was over half of all CPU time. On 8 cores of an AMD EPYC, a fixed-base multiplication
+takes 15 µs, a variable-base one 34, a verification's double-base one 33, and compressing or decompressing a point 5.
+
+| multiplications per payment | fixed-base, before and after | variable-base, before and after | double-base | roofline, with the points' encodings |
+| --- | --- | --- | --- | --- |
+| payer | 5, 2 | 3, 2 | 2 | 0.19 ms |
+| relay | 0, 0 | 2, 1 | 1 | 0.09 ms |
+| payee | 7, 4 | 1, 1 | 0 | 0.12 ms |
+
+Each row below adds to the one above. Three alternating runs of 5 s, 110 payments in flight per payer.
+
+| change | payments/s | CPU ms per payment, median | the relay's part |
+| --- | --- | --- | --- |
+| before | 3,062, 2,975, 3,001 | 1.61 | 0.31 |
+| each one-time key is derived once, and a channel's view opens no outgoing onion | 3,856, 3,529, 3,578 | 1.39 | 0.25 |
+| a verification does not decompress R, and 64 decompressed keys are cached | 3,912, 3,826, 3,981 | 1.24 | 0.24 |
+| LDK | 969, 883, 912 | 3.60 | |
+
+Reading the code found the repeated derivations, about 10% of the payer's profile and 20% of the payee's. Only the call graph showed the view, which
+took 22% of the relay's time and 7% of the payer's.
+
+Not adopted:
+
+- Building the curve library without overflow checks gains 1 to 4% per multiplication.
+- A table per hop key would make the payer's two key agreements fixed-base, and save 38 µs of about 500. It takes 30 kB per key.
+- Batch verification accepts some signatures that the ledger's strict verification rejects, so a relay could hold a proof that does not pay.
