@@ -117,6 +117,8 @@ Each row below adds to the one above. Three alternating runs of 5 s, 110 payment
 | a verification does not decompress R, and 64 decompressed keys are cached | 3,912, 3,826, 3,981 | 1.24 | 0.24 |
 | LDK | 969, 883, 912 | 3.60 | |
 
+A later series, with other changes of the mesh, gave 3,544, 3,300 and 3,621 against 835, 893 and 840 for LDK, and 2,809 before.
+
 Reading the code found the repeated derivations, about 10% of the payer's profile and 20% of the payee's. Only the call graph showed the view, which
 took 22% of the relay's time and 7% of the payer's.
 

@@ -9,10 +9,28 @@
 | Encrypted probes overflowed a 24 KiB link queue, and a lost probe costs almost 4 s | The queue grows with the link's rate | From 20 or 100 wallets, 1,000 take 0.5 to 0.8 s instead of 4 to 4.9 s, and 200 take 0.2 to 0.5 s |
 | The kernel dropped a quarter of the datagrams | A receive buffer of 2 MiB | An eighth of those drops; closes from 1,000 wallets take 1.3 to 1.7 s instead of 1.8 to 5.7 s |
 
-**Still open.** With one wallet per reservation on 8 cores, 1,000 take 1.7 to 6.9 s and 200 take 0.3 s. Some datagrams are still dropped, and probably a lost
-probe sets the time.
+**Still open.** With one wallet per reservation on 8 cores, 1,000 take 1.7 to 6.9 s and 200 take 0.3 s. The next section has the cause.
 
 Pausing the relay to make the burst simultaneous misled: the pause itself outlasts a probe's timeout.
+
+## One wallet per reservation
+
+The links' retransmissions are what is superlinear. The relay needs about 0.25 s for 1,000 probes, but each wallet repeats its frame after 20 ms and soon stalls its link.
+The relay's socket then dropped 8,000 to 17,000 datagrams, and its own links stalled 600 to 700 times. It got 1,800 probes or more, of which about 700 reached the vendor.
+A wallet whose probe was lost waits almost 4 s.
+
+| variant, on 8 cores | 1,000 open, s |
+| --- | --- |
+| unchanged (200 take 0.26 to 0.29 s) | 4.6, 2.0, 1.6, 6.3, 1.8, 6.2 |
+| read 2,048 datagrams at once, and before each timeout | 5.8 |
+| the same, with 32 payloads between reads and larger queues | 2.8 |
+| larger queues and a larger hold buffer | 4.4 |
+| every link timeout is at least 200 ms | 1.3, with no drop and no stall |
+| the second timeout is 400 ms where a frame's airtime is below 0.1 ms | 1.4, 4.3, 4.9 |
+| every timeout but the first is 400 ms where it is below 1 ms | 1.4, 1.3, 1.3 |
+
+The last variant is linear, but is not adopted: it makes `forced_close_of_a_middle_channel_settles_a_payment_on_every_hop` fail in every run. There a link's delay jumps to 700 ms
+just after a restart, and the payment times out. That test passed with 100 ms, but not with 200, and exempting new links did not help. The cause was not traced.
 
 ## A close that takes 140 s
 
