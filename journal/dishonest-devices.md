@@ -2,21 +2,14 @@
 
 **Problem.** The first doubles of the four faults only did what the defences expected. Stronger ones were written from the defences' code:
 
-- `blackhole` also uses each way to prevent a detour that the [threat model](../docs/threat-model.md#what-one-dishonest-device-can-still-do) lists.
+- `blackhole` also tells each lie that [prevented a detour](dropping-neighbors.md#a-neighbor-that-also-lies).
 - `forge_routes` does the same, changes its offers every second, replays bindings as departures, and claims congestion toward 16 kiosks a second.
 - `impersonate` also spreads replicas with the victim as their source.
 - `jam` also sends 22 kB a second on each link in the class `Resolve`, toward unknown phones at random kiosks, and 50 searches.
 
-They are in d44127e, and the tree has the plain ones: with the stronger ones, the remote payment of
-`dishonest_kiosk_fails_no_payment_that_has_a_path_without_it` times out under every fault but `impersonate`. That weakness is still open.
+They are in d44127e. The [last section](#with-reputations) has today's results, and [jamming.md](jamming.md) those of `jam`.
 
-## Results
-
-```sh
-git revert --no-commit 46c40d9 && cargo build --release
-lab/scripts/dishonest_devices.py port-halder --out out/port-halder
-lab/scripts/dishonest_devices.py scattered --out out/scattered
-```
+## First results
 
 Change in the other payments' on-time share, in points. Each is one run of seed 201 with about 700 counter and 300 remote payments, and no
 finished run had a violation. The targets are 1 point for one device and 3 for 2% of the nodes.
@@ -65,3 +58,36 @@ needs a cost per source, which a packet that hides its source does not offer.
 - A kiosk that counted each neighbor's overdue packets against its timely ones, and from 3 on ignored its claims, lowered the `blackhole` costs to 6.3 / 2.4 for the
   kiosk and 13.1 / 2.8 for 2%. The double was not adapted to it, it also acts in honest towns, and in a town of 7 nodes it failed a counter payment under `jam`.
 - A congested remote payment that locks after half its timeout without a probe's answer was on time in that town under `forge_routes`, but not under `blackhole` or `jam`.
+
+## With reputations
+
+[Reputations](dropping-neighbors.md#a-neighbor-that-also-lies) soon avoid a device that drops everything, so the doubles were adapted again. `blackhole` now drops every
+packet that needs no proof and a sixth of the others, claims congestion in the rest, and passes on the proof of a copy as its own. `forge_routes` also keeps its offers for 17 s.
+On seed 2, dropping a third cost 2.0 counter points, a sixth 4.8 and a twelfth 3.3.
+
+```sh
+lab/scripts/dishonest_devices.py port-halder --out out/port-halder
+lab/scripts/dishonest_devices.py scattered --out out/scattered
+```
+
+Seed 201 as above, with the rate labels of [jamming.md](jamming.md), and no violation. Without those labels, the floods of 2% forgers alone cost 11 / 63 on seed 1.
+
+| `port-halder` | `blackhole` | as in d44127e | `forge_routes` | as in d44127e | `impersonate` |
+| --- | --- | --- | --- | --- | --- |
+| kiosk | -0.3 / -0.7 | -0.6 / -0.3 | -1.2 / -1.7 | -0.4 / -1.0 | +0.1 / +0.3 |
+| phone | +0.1 / -0.3 | | 0.0 / +0.3 | | 0.0 / 0.0 |
+| 2% | -4.1 / -1.7 | -1.1 / -1.7 | -5.6 / -2.8 | -2.9 / -2.1 | -0.3 / -0.7 |
+| uncertified 2% | 0.0 / -0.3 | | 0.0 / 0.0 | | |
+| kiosk, seed 1, no drain | -1.9 / -0.7 | | -2.2 / -0.7 | | |
+| kiosk, seed 2, no drain | -9.1 / -4.1 | | -6.5 / -3.7 | | |
+
+| `scattered`, remote, from 47% | `blackhole` | `forge_routes` | `impersonate` |
+| --- | --- | --- | --- |
+| kiosk | -3.1 | -6.5 | -2.4 |
+| 2% | -4.1 | did not finish in 20 minutes | -2.6 |
+
+So the doubles of d44127e meet the targets on `port-halder`, and the adapted ones miss them. What remains:
+
+- A relay that drops a sixth looks like a congested one. Stricter reputations took it from 4.8 to 3.2 points on seed 2, and cost an honest `burst` 0.6 / 1.5.
+- Answers to queries, location updates and tables have no proof.
+- Nothing changed for carried messages: ages and locations are not signed, and replicas have no proof.
