@@ -85,5 +85,7 @@ Not built: replacing a queued message at a relay. Repeats were 3% of the new loc
 ## Seen only in the release's measurements
 
 - The rebooted kiosk with 4,000 channels relayed 9 and 14 of 20 payments in its first two 10 s on an earlier build. At 748c280, seed 201, it relays 7 to 13 for at least 90 s,
-  against 15 to 19 without a reboot. The cause is not known.
-- On real processes, a power loss of a quarter of the nodes within the burst left the counter at 13, 22, 39, 60 and 52% in the following minutes. That case was never simulated.
+  against 15 to 19 without a reboot.
+- On real processes, a power loss of a quarter of the nodes within the burst left the counter at 13, 22, 39, 60 and 52% in the following minutes.
+
+[reboot-storms.md](reboot-storms.md) has the causes of both, and [overload-traffic.md](overload-traffic.md) the later work on bursts.
