@@ -64,6 +64,14 @@ With working replays, all at 0.6 and from seed 200000 on:
 - Two earlier changes did not help against replays: on the code of 35017b5, 49 of 200 seeds failed without
   them, 54 with a flow for stored packets, and 48 with priority for a neighbor's locks.
 
+## A lock index that was used twice
+
+On d690436, 1 of 3,000 seeds (9200511) left a lock open for 1,878 s, until the relay's next boot. Both ends of a channel had lost their
+disks, so a new lock took index 0, to which the forward of a lost lock still referred. The queue of resolutions had one entry per index. The
+old forward's release took it, the relay skipped the new lock as decided, and the next list discarded the entry for its other condition.
+In a test the same entry displaced a settlement. The queue is now keyed by index and condition, as that of funding locks already was. The
+seed's history is the same until the lock's release, which comes after 1 s.
+
 ## What remains
 
 The time bound of an exchange is computed for an idle link without reordering. The search also saturates

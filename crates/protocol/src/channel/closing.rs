@@ -168,7 +168,7 @@ impl Channel {
     /// late: nothing is lost while they stay open, so they wait for the ledger to end the next hop (V9).
     pub fn find_first_claim_expiry(&self) -> Option<Timestamp> {
         let incoming = self.iter_locks(self.peer_side()).filter(|known| {
-            !matches!(self.get_resolution(known.index), Some(Resolution::Release(_)))
+            !matches!(self.get_resolution(known.index, known.lock), Some(Resolution::Release(_)))
                 && !self.is_resolution_countersigned(known.index)
         });
         let ordinary = incoming.map(|known| known.lock).chain(self.iter_unresolved_locks());

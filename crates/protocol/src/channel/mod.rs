@@ -125,8 +125,9 @@ pub(crate) struct Channel {
     pub queued_locks: Vec<QueuedLock>,
     /// The [`QueuedLock::advice`] of each lock that this boot signed and may still transmit.
     pub signed_advice: BTreeMap<SecretHash, LockAdvice>,
-    /// By index of the incoming lock. An entry applies only to a lock with the same condition.
-    pub resolutions: BTreeMap<u64, (Condition, Resolution)>,
+    /// By index and condition of the incoming lock. If both ends lose their copies, a forward of a
+    /// lost lock refers to an index that another lock takes.
+    pub resolutions: BTreeMap<(u64, Condition), Resolution>,
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
     /// its resume, because a node with an old disk learns only later which locks need that.
     pub needs_fence: bool,
@@ -265,8 +266,8 @@ impl Channel {
         self.own_state().balance.saturating_sub(signed)
     }
 
-    /// How this end resolves the open incoming lock `index`, if it has decided.
-    pub fn get_resolution(&self, index: u64) -> Option<Resolution> {
+    /// How this end resolves the open incoming `lock` at `index`, if it has decided.
+    pub fn get_resolution(&self, index: u64, lock: &Lock) -> Option<Resolution> {
         let signed =
             self.replica.iter_unconfirmed_operations().find_map(|operation| match operation {
                 Operation::Settle { index: other, proof } if *other == index => {
@@ -277,7 +278,7 @@ impl Channel {
                 }
                 _ => None,
             });
-        signed.or_else(|| self.resolutions.get(&index).map(|(_, resolution)| resolution.clone()))
+        signed.or_else(|| self.resolutions.get(&(index, lock.condition)).cloned())
     }
 
     /// Whether the peer, or the ledger in its stead, has signed that the incoming lock `index` is

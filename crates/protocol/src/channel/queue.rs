@@ -22,7 +22,7 @@ impl Channel {
         nonce: BootNonce,
     ) -> OperationList {
         let mut list = Vec::new();
-        for (index, (condition, resolution)) in std::mem::take(&mut self.resolutions) {
+        for ((index, condition), resolution) in std::mem::take(&mut self.resolutions) {
             if self
                 .peer_state()
                 .get_open_lock(index)

@@ -173,7 +173,7 @@ fn list_resolutions(services: &Services, channel: &Channel) -> impl Iterator<Ite
     let locks = channel.iter_locks(channel.peer_side());
     locks.filter(|known| !channel.is_resolution_countersigned(known.index)).filter_map(|known| {
         let committed = known.proof.cloned().map(Resolution::Settle);
-        let action = match committed.or_else(|| channel.get_resolution(known.index))? {
+        let action = match committed.or_else(|| channel.get_resolution(known.index, known.lock))? {
             Resolution::Settle(_) if is_filing_premature(services, channel, known.lock) => {
                 return None;
             }

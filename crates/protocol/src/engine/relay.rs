@@ -192,7 +192,8 @@ fn check_forward(
 fn list_relayed_locks(channels: &ChannelSet) -> Vec<(LockReference, Arc<Lock>, Address)> {
     let locks = channels.iter_busy().flat_map(|channel| {
         let open = channel.iter_locks(channel.peer_side()).filter(|known| {
-            known.proof.is_none() && !channel.resolutions.contains_key(&known.index)
+            known.proof.is_none()
+                && !channel.resolutions.contains_key(&(known.index, known.lock.condition))
         });
         open.filter_map(|known| {
             let reference = LockReference { channel: channel.id, index: known.index };

@@ -94,7 +94,7 @@ impl Engine {
             let open = channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none());
             open.filter(|it| it.lock.get_next_hop(&self.services.identity).is_some())
                 .filter(|it| {
-                    matches!(channel.get_resolution(it.index), Some(Resolution::Settle(_)))
+                    matches!(channel.get_resolution(it.index, it.lock), Some(Resolution::Settle(_)))
                 })
                 .map(|it| it.lock.amount)
         });
@@ -242,7 +242,7 @@ fn describe_funding(channel: &Channel) -> FundingView {
 fn describe_lock(channel: &Channel, is_outgoing: bool, index: u64, lock: &Lock) -> LockView {
     let wait = if channel.is_frozen() {
         LockWait::Ledger
-    } else if is_outgoing || channel.get_resolution(index).is_some() {
+    } else if is_outgoing || channel.get_resolution(index, lock).is_some() {
         LockWait::Peer
     } else {
         let next_hop = lock.get_next_hop(&channel.identity);

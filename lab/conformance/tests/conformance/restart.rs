@@ -316,3 +316,47 @@ fn wiped_payee_shows_a_sale_whose_drop_has_crossed_its_own_list() {
     assert_eq!(world.count_sales(sale), 1);
     world.assert_heals();
 }
+
+/// Both ends of the first channel lost its lock 0, whose forward is still open. They have resumed,
+/// and the payer has signed another lock 0.
+fn create_reused_index() -> World {
+    let mut world = create_started();
+    world.deliver_one(PAYER, Kind::Update);
+    world.reboot(RELAY_2);
+    world.exchange(RELAY_1, RELAY_2);
+    world.drop_packets();
+    world.wipe(PAYER);
+    world.wipe(RELAY_1);
+    world.exchange(PAYER, RELAY_1);
+    world.pay(&PATH, AMOUNT);
+    assert_eq!(count_added_locks(&world, PAYER, RELAY_1), 0);
+    assert_eq!(count_locks(&world, RELAY_2, RELAY_1), 1);
+    world
+}
+
+#[test]
+fn release_of_a_lost_lock_does_not_hide_a_recovered_lock_with_its_index() {
+    let mut world = create_reused_index();
+    world.reboot(RELAY_1);
+    // The relay's fence stays pending, so its resolutions stay queued.
+    world.deliver_matching(|packet| packet.involves(RELAY_1) && !is_update(packet.get_message()));
+    world.exchange(RELAY_2, PAYEE);
+    world.exchange(RELAY_1, RELAY_2);
+    assert_eq!([PAYER, RELAY_2].map(|peer| count_locks(&world, RELAY_1, peer)), [1, 0]);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
+}
+
+#[test]
+fn release_of_a_lost_lock_does_not_displace_a_settlement_with_its_index() {
+    let mut world = create_reused_index();
+    world.exchange(RELAY_1, RELAY_2);
+    world.exchange(PAYER, RELAY_1);
+    // The relay's list with this lock stays pending, so its resolutions stay queued.
+    world.pay(&[RELAY_1, PAYER], 5);
+    world.run_until_stable(|packet| (packet.sender, packet.receiver) != (RELAY_1, PAYER)).unwrap();
+    assert_eq!(world.compute_gain(PAYEE), AMOUNT as i64);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), [-7, -4, 1, 10]);
+}

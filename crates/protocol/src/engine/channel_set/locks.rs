@@ -77,13 +77,13 @@ impl ChannelSet {
             return;
         }
         let channel = self.touch(reference.channel);
-        channel.resolutions.entry(reference.index).or_insert((lock.condition, resolution));
+        channel.resolutions.entry((reference.index, lock.condition)).or_insert(resolution);
         self.has_ledger_work |= channel.is_frozen();
     }
 
     /// Forgets the resolution that is queued for the incoming lock at `reference`.
     pub fn withdraw_resolution(&mut self, reference: LockReference) {
-        self.touch(reference.channel).resolutions.remove(&reference.index);
+        self.touch(reference.channel).resolutions.retain(|(index, _), _| *index != reference.index);
     }
 
     /// Whether channel `id` may show a lock as open that was resolved long ago.

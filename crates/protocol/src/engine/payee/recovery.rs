@@ -94,5 +94,5 @@ pub(super) fn find_earlier_resolution(
         _ => None,
     };
     let committed = proof.cloned().map(Resolution::Settle);
-    committed.or_else(|| channel.get_resolution(reference.index)).or_else(stored)
+    committed.or_else(|| channel.get_resolution(reference.index, lock)).or_else(stored)
 }
