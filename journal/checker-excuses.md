@@ -36,6 +36,10 @@ The `checking` invoice cannot be avoided. Let a vendor be backed up with an open
 while the funder stays away. Every other node and the ledger are then as after a plain reboot, and `expired` would break promise 2. Only a third party in each
 voucher could tell the two apart, and a reservation exists to do without one. The wait ends with the lock (V14), and a replacement (V15) finishes the sale.
 
+The narrower excuse found a wait that could be avoided (seed 9212584 on 506a81d, 1 of 7,000). A vendor rebooted so often that no boot heard from all its channel
+peers. A reservation arrived several boots after the invoice, and its funder left for good. Only the boot that creates an invoice accepts a voucher for it, so the
+vendor now stores the boot in which a funding lock was added, and older invoices do not wait for that funder. A lock that first shows in a resume gets no such record.
+
 ## A relay that sits on a lock
 
 A lock was due only after an exchange, and in a quiet channel whose ends rarely meet, a relay that did nothing produced none.

@@ -227,6 +227,9 @@ impl Beneficiary {
         }
         let mut beneficiary = Self { reservations, ..Self::default() };
         for (key, total) in totals {
+            if let Some(boot) = scope.load(Key::ReservationBoot(key))? {
+                scope.services.completeness.set_arrival_boot(key, boot);
+            }
             beneficiary.start_query(scope.services, key, total);
             beneficiary.retransmit(scope.services, key);
         }
@@ -298,6 +301,9 @@ impl Beneficiary {
         });
         if old.is_none() && step != FundingStep::Added {
             self.start_query(scope.services, new.get_key(), Amount::ZERO);
+        } else if old.is_none() {
+            let boot = scope.services.completeness.get_current_boot();
+            scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
         }
         if let Some(claim) = entry.claim.clone() {
             new.adopt_claim(scope, payee, claim)?;
@@ -463,6 +469,9 @@ impl Beneficiary {
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
         if old.is_none_or(|old| old.status != new.status) || is_finished != was_finished {
             scope.services.outbox.push(Effect::Reservation(Box::new(new.describe(scope.channels))));
+        }
+        if is_finished && !was_finished {
+            scope.services.outbox.delete(Key::ReservationBoot(new.get_key()));
         }
         if old != Some(new) || is_finished != was_finished {
             self.reservations.put(scope, new.clone(), is_finished);

@@ -95,6 +95,8 @@ pub(super) struct Completeness {
     loss_sequence: Option<u64>,
     /// The sources that have not answered in this boot.
     unverified: BTreeSet<Source>,
+    /// The [`Key::ReservationBoot`] of each funder among them that has one.
+    arrival_boots: BTreeMap<Source, BootIndex>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
     /// Whether the store held no channel at the boot although the channel list did: it is new or lost.
@@ -143,6 +145,7 @@ impl Completeness {
             record,
             loss_sequence: outbox.get(store, Key::LossSequence)?,
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
+            arrival_boots: BTreeMap::new(),
             has_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
             restored_boot,
@@ -170,13 +173,20 @@ impl Completeness {
         self.unverified.insert(source);
     }
 
+    /// Notes that no boot before `boot` knew the incoming reservation `key`.
+    pub fn set_arrival_boot(&mut self, key: ReservationKey, boot: BootIndex) {
+        self.arrival_boots.insert(Source::Funder(key), boot);
+    }
+
     /// Notes that `source` has shown all that an earlier boot can have done there. If the store
     /// lacked any of it, call [`Services::record_history_loss`] first.
     pub fn verify_source(&mut self, source: Source) {
         self.unverified.remove(&source);
+        self.arrival_boots.remove(&source);
     }
 
-    /// Whether the store has a record of every payment in `scope` from the boot `since` on.
+    /// Whether the store has a record of every payment in `scope` from the boot `since` on. For
+    /// [`HistoryScope::Received`], a `since` above [`BootIndex::MIN`] selects that boot's invoices.
     pub fn get_state(&self, scope: HistoryScope, since: BootIndex) -> HistoryState {
         assert!(since <= self.record.boot, "a record is not newer than its store");
         let mut losses = self.record.losses.iter();
@@ -186,7 +196,7 @@ impl Completeness {
             HistoryState::Lost
         } else if !self.has_answer
             || self.restored_boot.is_some_and(|boot| since < boot)
-            || self.has_unverified_source(scope)
+            || self.has_unverified_source(scope, since)
         {
             HistoryState::Unverified
         } else {
@@ -206,13 +216,17 @@ impl Completeness {
         self.was_empty && !self.has_answer
     }
 
-    fn has_unverified_source(&self, scope: HistoryScope) -> bool {
+    fn has_unverified_source(&self, scope: HistoryScope, since: BootIndex) -> bool {
+        // Only the boot that created an invoice accepts a voucher for it (P6).
+        let may_have_paid = |source| {
+            since == BootIndex::MIN || self.arrival_boots.get(source).is_none_or(|it| *it <= since)
+        };
         let has_reservation = |source: fn(ReservationKey) -> Source, peer: Option<Address>| {
             let [first, last] = [0, u8::MAX].map(|byte| {
                 let peer = peer.unwrap_or(Address([byte; 6]));
                 source(ReservationKey { peer, digest: Digest([byte; 32]) })
             });
-            self.unverified.range(first..=last).next().is_some()
+            self.unverified.range(first..=last).any(may_have_paid)
         };
         matches!(self.unverified.first(), Some(Source::Channel(_)))
             || match scope {

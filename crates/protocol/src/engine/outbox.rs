@@ -76,6 +76,8 @@ pub(crate) enum Key {
     InvoiceBoot(InvoiceId),
     /// The sequence of the first history entry after the last loss of history that was found.
     LossSequence,
+    /// The boot that first saw the lock of an active incoming virtual channel, if that is known (V15).
+    ReservationBoot(ReservationKey),
 }
 
 impl Key {
