@@ -27,6 +27,7 @@ Each part was removed in turn, in a temporary build.
 | draining: freeze at the first visit | `idle-close`, after 553 states | The upstream lock waits although every node is in reach. |
 | refunds after an idle consent | `idle-close`, after 1,614 states | A lock that was under way at the close waits for its offerer to reach the ledger. |
 | the limit of an idle consent to outcomes with no pending lock | `forgotten-consent`, after 15,855 states | A relay declares an undelivered lock, consents, is restored from a backup, fences the lock with its peer and refunds upstream. The ledger then pays that lock. All are honest, and the relay loses the amount. |
+| a full consent when a secret arrives after an idle one | `mixed-honest`, walk 5249 | A payee closes on an old copy, and gets a committed lock back in the resume. It can neither settle nor release it, so the path waits for the offerer to reach the ledger. |
 | the payee's refusal to sign a receipt after an idle consent | a regression test | The payer gets a receipt for a lock on a channel that is already paid out. |
 
 The last test passed at first even without the rule, because P12 withheld the receipt too. Its dishonest peer now

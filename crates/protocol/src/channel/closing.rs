@@ -131,6 +131,7 @@ impl Channel {
             (Some(Draining), _) if can_drain && self.is_resolving_directly(ledger_time) => Draining,
             // A lock waits, at this end or at the peer.
             (Some(Draining | Full), _) | (Some(_), true) => Full,
+            (None, true) if self.has_unenforceable_commit => Full,
             (None, true) if self.is_refund_only() => Withheld,
             (None, true) if can_drain => Draining,
             (None, true) => Full,

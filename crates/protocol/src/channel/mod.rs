@@ -111,6 +111,8 @@ pub(crate) struct Channel {
     pub consent_since: Option<Timestamp>,
     /// Whether the peer has said that it no longer uses the channel.
     pub has_close_notice: bool,
+    /// Whether a payer has committed to a lock that this end can enforce only with a full consent (L8).
+    pub has_unenforceable_commit: bool,
     pub session: Session,
     pub is_resumed: bool,
     /// Whether the durable record is out of date.
@@ -165,6 +167,7 @@ impl Channel {
             consent: None,
             consent_since: None,
             has_close_notice: false,
+            has_unenforceable_commit: false,
             session,
             is_resumed: false,
             is_dirty: false,

@@ -187,3 +187,23 @@ fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
     world.deliver_matching(|packet| !packet.involves(2));
     assert_eq!(world.get_channel(0, 1).phase, ChannelPhase::Open);
 }
+
+/// The payee consents to an idle close on an old copy, and then gets a lock and its secret back.
+#[test]
+fn committed_lock_on_a_refund_only_channel_is_paid_without_a_visit_of_its_offerer() {
+    let mut world = create_line();
+    world.back_up(PAYEE);
+    world.pay(&PATH, AMOUNT);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.drop_packets();
+    world.restore_store(PAYEE);
+    world.close_channel(PAYEE, RELAY_2, false);
+    for _ in 0..4 {
+        world.visit_ledger(PAYEE);
+        world.fail_visit(RELAY_2);
+        world.run_until_stable(|_| true).unwrap();
+    }
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!(world.compute_gain(RELAY_1), 1);
+    assert_eq!(world.assert_heals(), PAID);
+}

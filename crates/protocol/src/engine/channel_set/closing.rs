@@ -33,6 +33,17 @@ impl ChannelSet {
         (channel.consent, channel.consent_since) = (Some(consent), Some(ledger_time));
     }
 
+    /// Whether the ledger will honour a committed lock on channel `id`. If not, no refund can end the
+    /// lock either, so the next visit freezes the channel (L8).
+    pub fn check_enforceable(&mut self, id: ChannelId) -> bool {
+        let is_enforceable = self[id].can_enforce_locks();
+        if !is_enforceable && !self[id].has_unenforceable_commit && !self[id].is_frozen() {
+            self.touch(id).has_unenforceable_commit = true;
+            self.has_ledger_work = true;
+        }
+        is_enforceable
+    }
+
     /// Advances every close after a visit at `ledger_time`, and forces that of each channel with a lock
     /// that nears its claim expiry. The caller stores the consents before the next visit.
     pub fn advance_closes(&mut self, services: &mut Services, ledger_time: Timestamp) {

@@ -81,9 +81,13 @@ impl Payee {
 
     /// Whether a settlement of `lock` can be enforced, since it gives the receipt away. If not, a
     /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
-    pub(super) fn can_settle(scope: &Scope<'_>, reference: LockReference, lock: &Lock) -> bool {
+    pub(super) fn check_settleable(
+        scope: &mut Scope<'_>,
+        reference: LockReference,
+        lock: &Lock,
+    ) -> bool {
         scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
-            && scope.channels[reference.channel].can_enforce_locks()
+            && scope.channels.check_enforceable(reference.channel)
     }
 
     /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
@@ -95,7 +99,7 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        if !Self::can_settle(scope, reference, &lock) {
+        if !Self::check_settleable(scope, reference, &lock) {
             return Ok(());
         }
         if self.invoices.check_commit(scope, &terms)?.is_none()

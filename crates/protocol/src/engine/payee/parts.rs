@@ -75,7 +75,7 @@ impl Payee {
                 let tracked = &self.locks[reference];
                 tracked.phase.get_timeout().is_none()
                     && is_same_order(&tracked.terms, &terms)
-                    && Self::can_settle(scope, *reference, &tracked.lock)
+                    && Self::check_settleable(scope, *reference, &tracked.lock)
             });
             self.settle_parts(scope, key, &open)?;
         } else if record.is_none() && open.len() == hashes.len() {
@@ -127,7 +127,7 @@ impl Payee {
             == terms.amount
             && locks.clone().all(|(reference, tracked)| {
                 is_same_order(&tracked.terms, &terms)
-                    && Self::can_settle(scope, reference, &tracked.lock)
+                    && Self::check_settleable(scope, reference, &tracked.lock)
             });
         if !is_payable {
             return Ok(());
