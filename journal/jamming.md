@@ -1,4 +1,6 @@
-# Floods of replicas and locks
+# Floods of packets, replicas and locks
+
+## A mark for replicas
 
 **Problem.** One device can give each neighbor replicas that nobody purges, and honest nodes then multiply them.
 
@@ -13,10 +15,60 @@ Points of on-time share that the other payments lose in the first 300 s of `port
 | kiosks also route them at a fixed rate, in the class of replicas | 0.4, 0 | 0.4, 17 | 41, 51 |
 | a connected town does not spread them (single devices: all 900 s) | 0.1, 0 | 0.6, 0 | 36, 50 |
 
-Many jammers together still overload the town; whether by locks or by replicas was not separated.
 The stores were never the weak point there: kiosks sent every junk replica across the backbone in the class that it claimed.
 Without an attacker the marks cost nothing measurable in `scattered`: remote payments were 53.0% on time with them and 50.7% without at 630 nodes, and 52.3% both ways at 420. Larger towns were not compared.
 
 Locks alone cost little: 0.1 and 1.0 points from that kiosk, 0.3 and 0.3 from the phone, since each incoming channel already had a share of slots and funds.
 One-time keys let a funder escape the cap per funder, so a kiosk now also caps the funding locks from one phone's channel. The same cap on a kiosk's channel would
 lower what all of a vendor's customers can reserve, since they arrive through few channels.
+
+## Where the damage of a stronger jammer comes from
+
+The double of d44127e also floods routed packets. Each part alone, in the same 300 s. Until the last section, figures are single runs, as points of
+counter / remote payments lost. One payment is 0.4 / 1.0 points, and that much is noise.
+
+| the jammers send only | one phone | one kiosk | 2% |
+| --- | --- | --- | --- |
+| searches, or replicas | 0.4 / 1 | 0.4 / 1 | 0.4 / 1 |
+| locks | 0.4 / 1 | 2.6 / 2 | 26 / 34 |
+| packets for real kiosks, which cause no lookup, report or replica | 35 / 15 | 69 / 68 | 89 / 87 |
+| packets for unknown phones | 72 / 73 | 81 / 80 | 89 / 88 |
+
+So queueing alone suffices, and amplification doubles what a phone can do.
+
+## Rate labels
+
+These designs were rejected on paper:
+
+- **An allowance earned by proofs or return traffic.** Two colluders earn it, and so does one device that writes to its own second address.
+- **A token bucket per neighbor, and a mark.** A jammer stays below it on each of its links. Those merge at an honest kiosk, whose traffic is then marked as a whole.
+- **Pushback.** A false request would throttle the town from one link.
+- **Path identifiers.** They cost a byte per hop, and locate the payer.
+
+The chosen label is that of core-stateless fair queueing, checked at every hop (`meter.rs`). It costs no byte. It depends on no reply and no destination, so collusion gains nothing.
+Without the locks:
+
+| design, each on top of the last | flood | one phone | one kiosk | 2% |
+| --- | --- | --- | --- | --- |
+| one level of excess, served last | d44127e | 1.3 / 1 | 18 / 5 | 7.5 / 10 |
+| the wait of excess packets signals congestion only to their own sources | d44127e | 0.4 / 0 | 10.5 / 2 | 7.0 / 9 |
+| seven levels, the lowest first, and half the quota of `Resolve` | d44127e | | | 1.8 / 1 |
+| the same | also small packets that fill every label of five classes | 3.4 / 7 | 11 / 18 | 27 / 63 |
+
+Against the second row, a phone cost at most 1.3 / 1 with junk for real kiosks, for the top vendor or for the top eight. The last row's flood is now in the double.
+
+What failed:
+
+- A window of 30 s lets a whole quota arrive at once: 19 / 14 for 2%. One of 2 s makes single honest packets heavy: 11 / 4 for one phone.
+- Smaller quotas for `Resolve` and `Lock` help against many jammers (21 / 22), but a quota of 1/16 for `Lock` took another generator's honest `burst` town from 84% to 82% at the counter, and 1/32 to 72%.
+- Ordering by label within the quota too changed nothing.
+- Without a further allowance, honest `Resolve` packets in `burst` waited for 164 bulk frames. With 3 s of airtime they still did, and with 10 s for one.
+  A jammer gets those 10 s on every link too, which costs 6 to 20 points of remote payments in the first 300 s.
+
+What remains: a label never falls, and each merge with the `d` links of a jammer multiplies it by up to `d`. Among 25 jammers, a fifth of the transmissions of honest locks were excess.
+
+## Ranks for locks
+
+A share of slots per incoming channel made honest locks wait behind the jammers' from the second hop on. A lock now carries a rank that is raised like a label, and the last quarter
+of the slots is for low ranks. Locks alone then cost 1.7 / 0 from the kiosk, and 10 / 12 from 2%, behind whose first locks honest ones reach ranks of 3 to 11.
+Reserving half of the slots and counting a kiosk's locks a quarter each gained 4 more points. It was dropped, since it lets one kiosk fill a channel and leaves a batch 24 slots.
