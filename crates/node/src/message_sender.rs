@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_mesh::{CONGESTED_QUEUE_DELAY, Mesh};
+use meshpay_mesh::Mesh;
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
 use crate::challenge_limit::ChallengeLimit;
@@ -79,8 +79,6 @@ impl MessageSender {
             self.expedite_resume(layers.engine, now, offer.peer, is_urgent);
         } else if is_urgent
             && !offer.pending_duration.is_zero()
-            && (3 * layers.mesh.get_queue_delay(now, offer.peer) >= CONGESTED_QUEUE_DELAY
-                || layers.mesh.is_congested(now))
             && let Some(topic) = self.urgency.promote_exchange(offer.peer)
         {
             layers.engine.retransmit(topic);

@@ -91,8 +91,7 @@ impl Backbone {
         next: ShortId,
         packet: &mut Packet,
     ) -> Option<ShortId> {
-        let get_queue_cost =
-            |link| links.count_bytes_ahead(link, packet.priority) / QUEUED_BYTES_PER_COST;
+        let get_queue_cost = |link| links.count_bytes_ahead(link, packet) / QUEUED_BYTES_PER_COST;
         let queue_cost = get_queue_cost(self.adjacencies.find_live(next)?.link?);
         if queue_cost < MIN_AVOIDED_QUEUE_COST
             || packet.priority > Priority::Background

@@ -10,12 +10,12 @@ use crate::meter::Meter;
 use crate::wire::packet::Packet;
 
 const WINDOW: Duration = Duration::from_secs(8);
-/// The airtime of `Resolve` and of `Lock` in each direction and window.
-const URGENT_QUOTA: Duration = Duration::from_secs(1);
+/// The airtime of a payment class in each direction and window.
+const PAYMENT_QUOTA: Duration = Duration::from_secs(1);
 /// The same for each other class.
-const BULK_QUOTA: Duration = Duration::from_millis(500);
+const OVERHEAD_QUOTA: Duration = Duration::from_millis(500);
 /// A packet also costs about this much in frame headers and acknowledgements.
-const OVERHEAD_BYTES: usize = 64;
+const FRAMING_BYTES: usize = 64;
 
 /// The packets of one class that one meter counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +49,8 @@ impl LinkQuotas {
             self.meters.push((key, Meter::default()));
             self.meters.len() - 1
         });
-        let airtime = radio.compute_airtime(packet.get_size_bytes() + OVERHEAD_BYTES);
-        let quota = if packet.priority <= Priority::Lock { URGENT_QUOTA } else { BULK_QUOTA };
+        let airtime = radio.compute_airtime(packet.get_size_bytes() + FRAMING_BYTES);
+        let quota = if packet.priority.is_payment() { PAYMENT_QUOTA } else { OVERHEAD_QUOTA };
         let label = &mut packet.progress.rate_label;
         self.meters[index].1.raise_label(now, WINDOW, airtime.div_duration_f32(quota), label);
     }

@@ -386,11 +386,11 @@ impl LinkTable {
         })
     }
 
-    /// The bytes that a new packet of `priority` would wait for on link `id`.
-    pub fn count_bytes_ahead(&self, id: LinkId, priority: Priority) -> usize {
-        self.find_index(id).map_or(0, |index| {
-            self.slots[index].link.scheduler.count_bytes_ahead(Stream::Packets(priority))
-        })
+    /// The bytes that `packet` would wait for on link `id`.
+    pub fn count_bytes_ahead(&self, id: LinkId, packet: &Packet) -> usize {
+        let stream = Stream::new(packet.priority, packet.is_excess());
+        self.find_index(id)
+            .map_or(0, |index| self.slots[index].link.scheduler.count_bytes_ahead(stream))
     }
 
     pub fn remove_superseded(&mut self, newer: &Packet) {

@@ -331,8 +331,9 @@ impl Replicator {
         if replica.needs_location() {
             self.locate_destination(now, &mut replica);
         }
-        // A hedge must not count as demand, or hedging would sustain itself. Nor must a flood.
-        if !replica.packet.is_urgent && replica.excess_level == 0 {
+        // A hedge must not count as demand, or hedging would sustain itself. Nor must a flood in
+        // a connected town.
+        if !replica.packet.is_urgent && (replica.excess_level == 0 || !self.is_covered(now)) {
             self.demand.add_replica(now);
             // A district looks like the whole town until a report of the others arrives.
             if self.demand.is_steady(now) || !self.is_covered(now) {

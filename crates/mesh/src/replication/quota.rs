@@ -16,6 +16,8 @@ use crate::wire::packet::Packet;
 const WINDOW: Duration = Duration::from_secs(120);
 /// Of each neighbor, class and window.
 const QUOTA_BYTES: f32 = 48.0 * 1024.0;
+/// Of all neighbors together, so that this node does not pass on a flood that has many carriers.
+const TOTAL_QUOTA_BYTES: f32 = 2.0 * QUOTA_BYTES;
 /// A replica costs about this much in a store and in inventories, whatever its payload.
 const MIN_COST_BYTES: usize = 256;
 /// How far a replica spreads if it is narrow, wide, without a target, or an epidemic. Each of these
@@ -25,6 +27,7 @@ const COPY_FACTORS: [usize; 4] = [1, 3, 4, 16];
 #[derive(Debug, Default)]
 pub(super) struct Quotas {
     by_neighbor: ExpiringMap<(Option<Address>, usize), Meter, 512>,
+    totals: [Meter; COPY_FACTORS.len()],
 }
 
 impl Quotas {
@@ -43,6 +46,7 @@ impl Quotas {
         let mut meter = self.by_neighbor.get(now, &(neighbor, class)).copied().unwrap_or_default();
         meter.raise_label(now, WINDOW, quota_share, label);
         self.by_neighbor.insert(now, (neighbor, class), meter, now + WINDOW);
+        self.totals[class].raise_label(now, WINDOW, cost_bytes as f32 / TOTAL_QUOTA_BYTES, label);
     }
 }
 

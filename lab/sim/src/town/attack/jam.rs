@@ -30,7 +30,7 @@ const FILLED_CLASSES: [(Priority, f32); 5] = [
     (Priority::Resolve, 0.0625),
     (Priority::Lock, 0.0625),
     (Priority::Discovery, 0.125),
-    (Priority::RemoteLock, 0.125),
+    (Priority::RemoteLock, 0.0625),
     (Priority::Background, 0.125),
 ];
 const SMALL_PACKETS_PER_CLASS: usize = 24;
