@@ -35,7 +35,7 @@ const MIN_QUEUE_BYTES: usize = 24 * 1024;
 const MAX_QUEUE_BYTES: usize = 384 * 1024;
 /// The airtime, in milliseconds, for which excess `Resolve` packets still go before the bulk classes.
 /// It covers an honest burst, and a flood soon uses it up.
-const EXCESS_RESOLVE_RATE: Rate = Rate::per_second(50, 10_000);
+const EXCESS_RESOLVE_RATE: Rate = Rate::per_second(50, 20_000);
 const BULK_PRIORITIES: [Priority; 5] = [
     Priority::Discovery,
     Priority::RemoteLock,
