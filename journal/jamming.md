@@ -64,6 +64,9 @@ What failed:
 - Ordering by label within the quota too changed nothing.
 - Without a further allowance, honest `Resolve` packets in `burst` waited for 164 bulk frames. With 3 s of airtime they still did, and with 10 s for one.
   A jammer gets those 10 s on every link too, which costs 6 to 20 points of remote payments in the first 300 s.
+  On a later build `burst` needed 20 s, which cost another 3 points at the counter against the kiosk and 5 against 2%. **In `disbursement` one still waits for 53 frames.**
+- Excess packets that took no detour around a long queue, with 1/16 for `RemoteLock`: 69.2% of the remote payments of `disbursement`. With detours, 1/8, and
+  a deferred list promoted without a congestion signal, 72.9%. Runs of like settings differ by 2 points there.
 
 What remains: a label never falls, and each merge with the `d` links of a jammer multiplies it by up to `d`. Among 25 jammers, a fifth of the transmissions of honest locks were excess.
 
@@ -72,3 +75,44 @@ What remains: a label never falls, and each merge with the `d` links of a jammer
 A share of slots per incoming channel made honest locks wait behind the jammers' from the second hop on. A lock now carries a rank that is raised like a label, and the last quarter
 of the slots is for low ranks. Locks alone then cost 1.7 / 0 from the kiosk, and 10 / 12 from 2%, behind whose first locks honest ones reach ranks of 3 to 11.
 Reserving half of the slots and counting a kiosk's locks a quarter each gained 4 more points. It was dropped, since it lets one kiosk fill a channel and leaves a batch 24 slots.
+
+## Replicas in a scattered town
+
+The quota per neighbor became the same meter. Remote payments on time in `scattered` (630 nodes, a storm of 900 s, 150 payments) against one phone without locks; 33 to 39% without it:
+
+| meters | junk | % |
+| --- | --- | --- |
+| one per neighbor, and a total | epidemic | 27 |
+| the same for each spread (chosen) | epidemic | 35 |
+| the same | every spread, toward real kiosks, as in the double now | 12 to 15 |
+| a window of 10 minutes | the same | 11 |
+| no total | the same | 1 to 4 |
+
+A carrier hands over at once what it has collected, so every hop raises the labels of junk and honest replicas alike. When an oracle exempted the honest ones, the first row was 37%.
+A jammer looks like a busy carrier there. We found no remedy short of a signed source.
+
+## Results
+
+```sh
+lab/scripts/dishonest_devices.py port-halder --faults jam --placements phone kiosk many --out out/jam
+```
+
+Points of counter / remote payments lost, from 93% / 88%. Each is one run of seed 201, with no violation. **The targets of 1 point for one device and 3 for 2% are missed.**
+
+| | one phone | one kiosk | 2% |
+| --- | --- | --- | --- |
+| before, with the double of d44127e | 50.3 / 30.8 | 61.2 / 63.8 | 92.5 / 86.9 |
+| 4e625e7, with its stronger double | 1.3 / 0.0 | 10.8 / 2.8 | 43.8 / 40.3 |
+
+The start of an attack is worse: in the first 300 s of seed 1, with an allowance of 10 s, the kiosk took all counter payments from 90% to 64%.
+In `scattered` at 420 nodes (seed 1, a storm of 900 s, 100 remote payments), one phone takes 41% to 6% without labels, and 39% to 22% with them.
+
+On-time shares of another generator's honest towns, counter / remote, one run each. The last column also has unrelated changes.
+
+| | just before the labels | b8e5020 | later |
+| --- | --- | --- | --- |
+| `burst`, until 1,700 s | 87.2 / 47.7 | 86.4 / 47.8 | 86.3 / 55.5 |
+| `disbursement` | 92.2 / 73.7 | 90.9 / 69.0 | 92.5 / 70.9 |
+| `lossy` | 88.9 / 86.8 | 88.3 / 86.8 | 89.0 / 87.6 |
+| `thin` | 80.2 / 85.6 | 80.3 / 86.5 | 80.4 / 86.5 |
+| `patchy` | 25.0 / 78.6 | 24.3 / 80.4 | |
