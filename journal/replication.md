@@ -150,3 +150,17 @@ Onions made locks larger, and replicas beyond a neighbor's quota get only part o
 `patchy`, with reservations off: 70.2% in cdf1f41, and then 65.5%. Without the quota they were 68.5%, and with 60 MB an hour 70.2%, for 7% more bytes. Knowing every key,
 ignoring congestion, or not charging for silent kiosks each gained under a point. The default rose from 10 to 24 MB. That leaves the shares of `burst` and `outage` within a point,
 adds 12% to the bytes of `outage`, and 23% in `port-halder` with three jamming phones.
+
+## A full store requested what it had just evicted
+
+On `scattered` at 1,575 nodes, the release after cdf1f41 sent twice the bytes for no gain. A message's mean delay beyond its earliest journey grew from 14 s in the second ten minutes to 48 s in the fifth.
+About 40% of a phone's replicas were beyond some neighbor's quota, and a full store evicted those first, while their holders still offered them.
+
+| seed 1, one run each | commits | MB an hour |
+| --- | --- | --- |
+| until 4,200 s, in % of the ceiling: as it was, with the second list of `stop-and-wait.md` | 41.9 | 10.9 |
+| the same with no quota, and a far larger store and budget | 46.2 | 7.6 |
+
+Such a replica now only counts as older. With that the budget hardly bound (92% of the burst unspent), but the store did: 1,340 of 1,770 replicas had spread within five minutes.
+So it reaches 2 MiB at 64 kiosks, not at 256. A larger town probably needs more; 6,300 such nodes would not fit the simulator's 32 GB.
+A slack of 120 s with no budget gained nothing at 630 nodes.

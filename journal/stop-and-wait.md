@@ -67,3 +67,23 @@ model of cdf1f41, and were not reproduced here.
 | the last hop sends the receipt to the payer | 1 and 2 | it would have to know the payer |
 | a relay chooses the remaining route | 5 and 4 | it would have to know the payee |
 | stored routes, bundling, no hedges | 0 | no gain |
+
+## Operations that join the peer's version
+
+The first model above had constant delays, and found no gain in this. A second one, over the contacts of two scattered towns with the simulator's
+spread of delays, did. When a list arrives at an end that has none pending, the end used to merge it with an empty list, and spend the next version on what had waited.
+It now puts that into the same version, and can sign once more before the answer. The states are those of two lists that cross, so promise 3 is unchanged.
+
+| model, % of the ceiling committed and saved | `scattered` at 1,575 nodes | another generator's `scattered` |
+| --- | --- | --- |
+| reference | 64.2, 40.1 | 79.1, 66.8 |
+| **waiting operations join the peer's version** | 70.7, 46.2 | 81.9, 69.3 |
+| and the next list waits for 0.7 trips | 72.1, 46.5 | 81.4, 69.4 |
+| upstream settlements wait up to 20 minutes for a lock | 65.6, 40.7 | 78.8, 66.5 |
+| two pending lists, against promise 3 | 73.7, 49.2 | 85.7, 73.7 |
+
+The simulator gained less: 5% more commits in the first hour of the first town, and 3.4% in the second. In the first, two thirds of the lists that met waiting locks had crossed anyway.
+Omitting the last answers of a crossing, together with a longer carried timeout, gained nothing.
+
+**What the model check found.** With two faults, a wiped payee kept the money of a sale but never showed it. The peer's `Drop` had crossed the payee's own list, so the lock was only
+in the state that the adopted copy follows from. Any crossing could cause that; no earlier model had three payments on one channel.
