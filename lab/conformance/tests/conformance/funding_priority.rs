@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshpay_conformance::{DEPOSIT, Setup, Status, World};
-use meshpay_protocol::ReservationPhase;
+use meshpay_conformance::{DEPOSIT, Kind, Setup, Status, World};
+use meshpay_protocol::{Message, ReservationPhase};
 
 use crate::funding::{BENEFICIARY, FUNDER, FUNDING_PATH, RELAY, get_phase, list_totals};
 
@@ -62,5 +62,23 @@ fn partitioned_relay_refuses_a_funding_lock_that_leaves_too_little_for_payments(
         world.reserve(&FUNDING_PATH, DEPOSIT / 10);
         world.deliver_channel_messages();
         assert_eq!(list_totals(&world, FUNDER).len(), expected_count);
+    }
+}
+
+#[test]
+fn refusal_of_a_funding_lock_leaves_a_carried_channel_its_second_list() {
+    for is_reachable in [true, false] {
+        let mut world = World::new(&Setup::build_line(3));
+        world.set_reachable(RELAY, is_reachable);
+        world.pay(&[RELAY, FUNDER], 1);
+        world.take_packet(RELAY, Kind::Update);
+        world.reserve(&FUNDING_PATH, DEPOSIT * 9 / 10);
+        world.deliver_one(FUNDER, Kind::Update);
+        let has_list = world.get_packets().iter().any(|packet| {
+            matches!(packet.get_message(), Message::Update { update, .. } if update.pending_list.is_some())
+        });
+        assert_eq!(has_list, is_reachable);
+        world.deliver_all();
+        assert_eq!(world.get_channel(FUNDER, RELAY).own_balance.0, DEPOSIT + 1);
     }
 }
