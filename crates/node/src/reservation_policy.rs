@@ -60,7 +60,7 @@ const SPECULATIVE_BUDGET_PERCENT: u64 = 50;
 const PAYEE_BUDGET_PERCENT: u64 = 50;
 /// What a plan leaves of that for fees. A relay with as much money takes no more than that share.
 const FEE_MARGIN_PERCENT: u64 = 2;
-/// No advert is followed while this many reservations are opening or have just failed.
+/// No stranger's advert is followed while this many reservations are opening or have just failed.
 const MAX_OPENING_COUNT: usize = 4;
 
 /// The settings of the wallet's reservation policy.
@@ -325,7 +325,7 @@ impl ReservationPolicy {
         let failed = history
             .iter_recent_attempts(time)
             .filter(|payee| funds.reservations.iter().all(|view| view.peer.to_address() != *payee));
-        if opening.count() + failed.count() >= MAX_OPENING_COUNT {
+        if opening.count() + failed.count() >= MAX_OPENING_COUNT && !history.has_paid(address) {
             return Vec::new();
         }
         self.refill(&funds, advert.vendor, advert.typical_amount)

@@ -17,7 +17,7 @@ use crate::fifo_map::FifoMap;
 /// A node with fewer sales in about a day, and fewer reservations, is no vendor.
 const MIN_CUSTOMER_COUNT: u32 = 10;
 /// A node that is cut off from most of the town advertises from this many sales on.
-const MIN_PARTITIONED_SALE_COUNT: u32 = 4;
+const MIN_PARTITIONED_SALE_COUNT: u32 = 3;
 /// Customers reserve where purchases are slow. Any other vendor advertises once it has this many
 /// funding locks per recent sale, so nobody does in a connected town.
 const MIN_LOCKS_PER_SALE: f32 = 0.1;

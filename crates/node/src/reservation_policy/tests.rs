@@ -485,7 +485,7 @@ fn busy_vendor_advertises_if_it_is_partitioned_or_its_customers_reserve() {
     assert_eq!(admit_advert(9, 20, 5000, false), None);
     assert_eq!(admit_advert(100, 9, 5000, false), None);
     assert_eq!(admit_advert(100, 20, 9000, false), Some(false));
-    assert_eq!([3, 4].map(|count| admit_advert(count, 0, 0, true)), [None, Some(true)]);
+    assert_eq!([2, 3].map(|count| admit_advert(count, 0, 0, true)), [None, Some(true)]);
 }
 
 #[test]

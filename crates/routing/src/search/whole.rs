@@ -28,7 +28,7 @@ const MIN_IMPROVABLE_DELAY: Duration = Duration::from_millis(120);
 /// Carry delays have a long tail, so many locks take far less than expected.
 const MIN_DELAY_FACTOR: f32 = 0.15;
 /// The hedge delay starts after this multiple of the expected delay of a live and a carried route.
-const HEDGE_DELAY_FACTORS: [f32; 2] = [1.5, 2.0];
+const HEDGE_DELAY_FACTORS: [f32; 2] = [1.5, 1.2];
 /// A hop that failed on a carried route is excluded for at least this share of the route's delay.
 const CARRIED_RETRY_DELAY_FACTOR: f32 = 0.06;
 /// No probe goes to a node whose report is older. A younger one may only be late in spreading.
