@@ -30,3 +30,14 @@ would have to know the payee, which the onion hides. That is the price of the on
 
 Pricing a graph asked the mesh about each node, and each answer scanned all links. `Mesh::estimate_paths` sorts the links once. At a kiosk with 500
 links, 500 estimates take 108 µs, against 373 µs one at a time (test build).
+
+## Busy and narrow channels
+
+On `scattered` at 1,575 nodes, a lock waited 162 s for its turn between two kiosks, and 63 to 81 s on other inner hops. Counting such a channel 1.5 times gave about 4% more commits in the first 48 minutes.
+On the other generator's town, a higher charge for scarcity, a lower one for the last hop's carry delay and wider channels for funding locks gave 2 points together with a headroom of 8 for payments.
+With a headroom of 5 and one more retry of funding locks they gave nothing, and cost the first town a point. They were not kept.
+A hedge after 1.2 expected delays, not 2, gave 0.1 and 0.7.
+
+In the model, knowing every phone with channels to two kiosks gains 9 and 7 points on the first town, and a fifth of them 3.5 and 2.4. The backbone fills the table there, so that was not built.
+
+Remote payments on `patchy` stayed at 78 to 80% when the first lock did not wait for probes in a partition, when a search resumed as soon as a missing key arrived, and when nodes ignored congestion. None was kept.

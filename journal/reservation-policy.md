@@ -166,3 +166,30 @@ another generator's towns, in percent, by seed from 1; the measured build also d
 | displacement | 51.53, 51.24, 51.80, 51.40 | 68.41, 67.98 |
 
 It lost in all six pairs, and started 1.4 to 2.5% more reservations on `scattered-days`. The test now states exactly which reservations remain.
+
+## Refusals replace the pacing
+
+The limit per hour and the rule of eight sales cost the main job. On `scattered` at 1,575 nodes, over half of the funding locks were queued while they held funds upstream,
+and the busiest vendors invited nobody. The model of `stop-and-wait.md` got adverts and funding locks; it matched the simulator within 2 points on the other generator's town.
+Cells are the counter's share on time, then the percent of the ceiling committed. Under a point is noise.
+
+| model | other `scattered` | `scattered` at 1,575 nodes |
+| --- | --- | --- |
+| reservations off | 2.3; 79.2 | 0.7; 68.4 |
+| the limit per hour, and eight sales | 4.7; 74.5 | 2.8; 66.9 |
+| neither | 6.6; 69.9 | 8.3; 62.7 |
+| the same with unlimited funds, against 85.9 and 72.3 with reservations off | 9.2; 84.4 | 13.4; 73.3 |
+| **no retry, and a relay refuses a lock that leaves under 4 times its open payments** (5 was built) | 6.2; 74.0 | 6.4; 64.7 |
+| 10 times | 5.6; 75.5 | 4.3; 66.1 |
+| neither, and the three busiest vendors' adverts spread over the town | 8.9; 67.3 | 8.9; 61.2 |
+
+So the cost is liquidity, not turns, and no rule raised the counter's share for free. Adverts across the town were not built, since one liar would reach every wallet.
+
+On the other generator's `patchy`, 26% of the counter payments found their reservation still opening, and 24% had not met the vendor a minute earlier. A phone now passes an advert to its next six neighbors.
+With that and adverts from the third sale, vouchers pay about 230 payments, against 167 to 186. The vendor signs it, or anyone could fill another's channels with third parties' money.
+
+| tried in the simulator, one run each | result |
+| --- | --- |
+| no retry after a refusal | `scattered-days` fell from 59 to 56% from day 3. Retries only at payees that the user has paid give 58% (kept); one retry everywhere gives 59%, for a quarter more funding locks at 1,575 nodes |
+| funding locks also wait on idle channels | about 1.4 points more committed on `scattered`, but `patchy`'s counter fell to 25%, and with the full wait to 22.5% |
+| a wallet follows no stranger's advert after four failures in an hour; funding operations leave a channel's second list to payments | kept, but measured only together with other changes |
