@@ -31,3 +31,7 @@ Parts that never time out would leave only the payer's aborts, which an honest p
 route, and a lying one could get a receipt for a part of the amount from any restored payee.
 
 The checker excused every part of a set with an absent node. It now does so only if the payee lost power while a part was open, and neither end has a receipt.
+
+The wait also ends when the channel freezes, but the payee took the waiting secrets only at a fence, and otherwise relied on the payer to repeat them.
+In seed 9390004 (on 11819c4) a relay left for good, the payee never took the secrets, and the committed payment was refunded at the claim expiry. It now
+keeps them until the ledger has its full consent, takes them then, and that payment is saved.

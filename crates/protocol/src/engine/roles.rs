@@ -198,6 +198,7 @@ impl Roles {
     ) -> Result<(), StoreError> {
         for id in ids {
             self.reconcile_own_locks(scope, *id)?;
+            self.payee.handle_deferred_secrets(scope, *id)?;
         }
         self.relay.reconcile_locks(scope, ids);
         self.funder.reconcile(scope, &mut self.payer);

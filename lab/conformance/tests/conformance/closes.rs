@@ -207,3 +207,17 @@ fn committed_lock_on_a_refund_only_channel_is_paid_without_a_visit_of_its_offere
     assert_eq!(world.compute_gain(RELAY_1), 1);
     assert_eq!(world.assert_heals(), PAID);
 }
+
+#[test]
+fn secret_that_waits_for_a_fence_is_taken_when_the_channel_freezes() {
+    let mut world = create_committed();
+    world.reboot(PAYEE);
+    world.deliver_one(PAYER, Kind::Secret);
+    world.drop_packets();
+    world.close_channel(RELAY_2, PAYEE, true);
+    for node in [RELAY_2, PAYEE, RELAY_2, PAYEE] {
+        world.visit_ledger(node);
+    }
+    assert_eq!((world.count_sales(PAYMENT), world.compute_gain(PAYEE)), (1, AMOUNT as i64));
+    assert_eq!(world.assert_heals(), PAID);
+}

@@ -7,7 +7,7 @@ use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::store::StoreError;
-use crate::terms::{Proof, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{Proof, Receipt, Secret, SecretHash};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
 /// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
@@ -24,7 +24,7 @@ impl Payee {
         let hash = secret.to_hash();
         let accepted = self.select_accepted(scope, key, secret, last_hop);
         if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
-            if self.is_awaiting_fence(scope, *reference) {
+            if self.must_defer_secret(scope, *reference) {
                 self.payments.entry(key).or_default().deferred_secret = Some((secret, last_hop));
             } else {
                 self.settle_payment(scope, *reference, secret)?;
@@ -51,23 +51,27 @@ impl Payee {
         accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
     }
 
-    /// Whether a list on another copy of the disk may still release the lock at `reference` (P12).
-    pub(super) fn is_awaiting_fence(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
+    /// Whether a list on another copy of the disk may still release the lock at `reference` (P12), or
+    /// the ledger lacks the consent that froze its channel (L8).
+    pub(super) fn must_defer_secret(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
         let channel = &scope.channels[reference.channel];
         let is_recovered = self.locks[&reference].phase.get_timeout().is_none();
-        is_recovered && channel.needs_fence && !channel.is_frozen()
+        if channel.is_frozen() {
+            !channel.can_enforce_locks()
+        } else {
+            is_recovered && channel.needs_fence
+        }
     }
 
-    /// Takes the secrets that waited for the fence on channel `id`.
+    /// Takes the secrets that waited for the fence or the freeze of channel `id`.
     pub fn handle_deferred_secrets(
         &mut self,
         scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
-        for reference in self.list_locks_on(id) {
-            let Terms { payer, payment_id, .. } = self.locks[&reference].terms;
-            let key = (payer, payment_id);
-            let payment = self.payments.entry(key).or_default();
+        let terms = self.list_locks_on(id).into_iter().map(|it| &self.locks[&it].terms);
+        for key in Vec::from_iter(terms.map(|it| (it.payer, it.payment_id))) {
+            let Some(payment) = self.payments.get_mut(&key) else { continue };
             let (secret, set) = (payment.deferred_secret.take(), payment.deferred_set.take());
             if let Some((secret, last_hop)) = secret {
                 self.handle_secret(scope, key, secret, last_hop)?;

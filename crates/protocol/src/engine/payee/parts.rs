@@ -64,7 +64,7 @@ impl Payee {
         }
         let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
         // Only the first receipt needs every part's fence. After it, each part needs its own.
-        if open.extract_if(.., |(reference, _)| self.is_awaiting_fence(scope, *reference)).count()
+        if open.extract_if(.., |(reference, _)| self.must_defer_secret(scope, *reference)).count()
             > 0
         {
             self.payments.entry(key).or_default().deferred_set = Some(set);
