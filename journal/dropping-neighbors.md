@@ -75,3 +75,16 @@ The price in honest towns was meant to fall, and has not. Counter / remote payme
 | and a rate for each neighbor's new offers | 1.0 / 0.3 | 0.9 / 0.3, with new ones every 17 s |
 
 Not built: signed offers. A hash chain can be replayed wherever its forger walks, and a challenge of each new route would add an estimated half to a phone's bytes.
+
+## A neighbor that drops everything
+
+The adapted double forwards five of six tracked packets, and so hid a regression against the plain one. After a first loss a neighbor was avoided for only 5 s, and later
+remote locks never started a search. A neighbor that has lost a packet and then falls silent now counts as faulty. Seeds of 20 in which both payments of the seven-node test town are on time:
+
+| double | before reputations | with them | with this rule |
+| --- | --- | --- | --- |
+| drops everything | 20 | 3 | 18 |
+| also claims congestion, as a channel peer of the sender | not run | 0 | 0 |
+
+In the one of the two remaining seeds that was traced, the dropped packets are the counter payment's queries, whose proofs are overdue only after 3 s. Letting any class start a trial search
+around a silent neighbor gained nothing. In four honest towns, the rule moves the counter's share by at most 0.5 points.

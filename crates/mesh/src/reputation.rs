@@ -55,9 +55,10 @@ impl Reputation {
         now < self.avoided_until
     }
 
-    /// Whether the neighbor is avoided for repeated losses.
+    /// Whether the neighbor is avoided for repeated losses, or has lost a packet and proven none since.
     pub fn is_faulty(self, now: Instant) -> bool {
         self.is_avoided(now) && self.suspicion > LOSS_PENALTY + 2 * OVERTAKEN_PENALTY
+            || self.is_silent() && self.suspicion >= LOSS_PENALTY
     }
 
     pub fn record_proof(&mut self, is_timely: bool) {

@@ -221,6 +221,23 @@ fn packets_go_around_a_node_that_drops_them() {
 }
 
 #[test]
+fn remote_locks_go_around_a_node_that_still_drops_after_its_first_avoidance() {
+    let mut network = Network::new("KKKP");
+    network.connect_path(&[0, 1, 2]);
+    network.connect_path(&[0, 3, 2]);
+    network.run_for_ms(60_000);
+    network.set_filter(1, drop_messages);
+    assert!(network.is_payment_delivered(0, 2, 1200));
+    network.run_for_ms(10_000);
+    for index in 0..3 {
+        let (priority, carry) = (Priority::RemoteLock, Some(Carry::default()));
+        network.send(0, Message { priority, carry, ..create_message(2, &[index]) });
+        network.run_for_ms(5000);
+    }
+    assert!(network.find_delivery(2, &[2]).is_some());
+}
+
+#[test]
 fn claim_of_congestion_prevents_no_detour() {
     for (kinds, priority) in
         [("KKKKK", Priority::Lock), ("KKKPP", Priority::Lock), ("KKKKK", Priority::Discovery)]
@@ -361,7 +378,7 @@ fn flood_from_an_uncertified_neighbor_is_demoted_and_limited() {
     }
     // At most 8 packets stay within the quota, which kiosk 1 drops, and the later ones are refused.
     let demoted_count = network.iter_deliveries(2).count();
-    assert!((56..=180).contains(&demoted_count), "{demoted_count}");
+    assert!((100..=120).contains(&demoted_count), "{demoted_count}");
     let refused_count = network.meshes[0].get_statistics().rate_limited_count as usize;
     assert!(demoted_count + refused_count >= 292, "{refused_count}");
 }

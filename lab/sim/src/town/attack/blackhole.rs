@@ -1,6 +1,6 @@
 //! The fault `blackhole`: the device takes part in routing, and acknowledges and drops packets.
 //!
-//! One that dropped everything would soon be avoided. So it drops all packets that need no proof of
+//! In a busy town, one that dropped everything would soon be avoided. So it drops all packets that need no proof of
 //! delivery and some of the others, and claims congestion in the rest.
 
 use std::collections::BTreeMap;
