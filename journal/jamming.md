@@ -116,3 +116,9 @@ On-time shares of another generator's honest towns, counter / remote, one run ea
 | `lossy` | 88.9 / 86.8 | 88.3 / 86.8 | 89.0 / 87.6 |
 | `thin` | 80.2 / 85.6 | 80.3 / 86.5 | 80.4 / 86.5 |
 | `patchy` | 25.0 / 78.6 | 24.3 / 80.4 | |
+
+## The state of a full channel is excess
+
+A resume of 48 kB exceeds the quota by itself. Paced as bulk, it did not cross a link within a contact of 3 s, and in one of 24 seeds the channel did not resume in 250 s.
+A timeout that grows with the message's size made that seed pass, but only by chance, and was not kept. Excess `Resolve` packets above 16 KiB now use full frames while
+their airtime allowance lasts. The channel then resumed in all of 90 seeds, although three saved under half as many payments as the others.

@@ -25,6 +25,11 @@ impl FrameLimits {
         Self { max_bytes: mtu_bytes - MAX_HEADER_BYTES, bytes_per_s: radio.get_bytes_per_s() }
     }
 
+    /// The same limits without the short frames of bulk streams.
+    pub fn with_full_frames(self) -> Self {
+        Self { bytes_per_s: usize::MAX, ..self }
+    }
+
     /// The bytes of records up to which `stream` fills a frame.
     pub fn get_capacity(self, stream: Stream) -> usize {
         match stream {

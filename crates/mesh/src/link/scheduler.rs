@@ -36,6 +36,9 @@ const MAX_QUEUE_BYTES: usize = 384 * 1024;
 /// The airtime, in milliseconds, for which excess `Resolve` packets still go before the bulk classes.
 /// It covers an honest burst, and a flood soon uses it up.
 const EXCESS_RESOLVE_RATE: Rate = Rate::per_second(50, 20_000);
+/// An excess `Resolve` packet above this size is not paced as bulk while that airtime lasts. The state of
+/// a full channel exceeds the quota by itself, and must cross each link within one contact.
+const MAX_PACED_RESOLVE_BYTES: usize = 16 * 1024;
 const BULK_PRIORITIES: [Priority; 5] = [
     Priority::Discovery,
     Priority::RemoteLock,
@@ -199,12 +202,10 @@ impl Scheduler {
             if BULK_PRIORITIES.iter().any(|priority| self.has_backlog(*priority)) {
                 self.payment_bytes_since_bulk += body.payment_byte_count;
             }
+            if is_resolving && body.payment_byte_count == 0 {
+                self.fill_excess_resolve(now, limits, may_send_bulk, &mut body);
+            }
             if may_send_bulk && body.payment_byte_count == 0 {
-                if is_resolving {
-                    self.fill_bulk(now, limits, [Stream::Excess(Priority::Resolve)], &mut body);
-                    let airtime_ms = limits.compute_airtime_ms(body.payment_byte_count);
-                    self.excess_resolve_bucket.consume(now, EXCESS_RESOLVE_RATE, airtime_ms);
-                }
                 if !body.is_bulk {
                     self.fill_bulk(now, limits, self.iter_bulk_streams(), &mut body);
                 }
@@ -217,6 +218,26 @@ impl Scheduler {
             }
         }
         (!body.records.is_empty()).then_some(body)
+    }
+
+    /// Appends excess `Resolve` packets to `body`, which has no payment yet, and charges their airtime.
+    fn fill_excess_resolve(
+        &mut self,
+        now: Instant,
+        limits: FrameLimits,
+        may_send_bulk: bool,
+        body: &mut FrameBody,
+    ) {
+        let stream = Stream::Excess(Priority::Resolve);
+        if self.iter_waiting(stream).next().map(Packet::get_size_bytes)
+            > Some(MAX_PACED_RESOLVE_BYTES)
+        {
+            body.payment_byte_count = self.fill(now, stream, limits.with_full_frames(), body);
+        } else if may_send_bulk {
+            self.fill_bulk(now, limits, [stream], body);
+        }
+        let airtime_ms = limits.compute_airtime_ms(body.payment_byte_count);
+        self.excess_resolve_bucket.consume(now, EXCESS_RESOLVE_RATE, airtime_ms);
     }
 
     /// Appends link messages and payments to `body`.
