@@ -15,7 +15,7 @@ Counter / remote payments on time, in percent of all.
 | `outage` | 82.7 / 80.8 | 82.3 / 76.9 | 82.3 / 78.8 † |
 | `lossy` | 88.4 / 89.5 | 84.3 / 85.6 | 88.8 / 88.3 † |
 | `thin` | 79.8 / 88.7 | 80.0 / 86.2 | 80.2 / 89.0 † |
-| `patchy` | 24.1 / 79.1 | 25.8 / 78.7 | 29.2 / 79.5 |
+| `patchy` | 24.1 / 79.1 | 25.8 / 78.7 | 27.6 / 79.3 † |
 | `scattered` | 5.3 / 38.7 | 4.7 / 43.1 | 6.9 / 43.1 |
 | `scattered-days` | 51.9 / 18.1 | 52.0 / 19.9 | 52.0 / 20.4 |
 | `prepared` | 31.7 / 18.3 | 68.5 / 22.5 | 68.5 / 22.8 † |
@@ -46,7 +46,7 @@ Percent of the ceiling at the counter, unless stated.
 | with `--crowded` | 60 | 15, 17, 20 | (14 to 16) | 32, 32, 37 |
 | a kiosk with 4,000 channels is on time again | 10 s | (20 to 30 s) | (over 90 s) | relays 43 of the control's 48 in the first 10 s, then 50 of 51 |
 | 1,000 reservations against 200, from 100 wallets | 6 times | (35 to 43) | (4) | 2.8 to 4.7, all open; [slower from 1,000 wallets](reservation-bursts.md) |
-| other `burst` on real processes | recovery in 2 minutes | | (52 to 60% afterwards) | unfinished |
+| other `burst` on real processes | recovery in 2 minutes | | (52 to 60% afterwards) | No violation. Counter: 89% normally, 40% at worst, 77% from 2 to 4 minutes after the burst. |
 | against LDK: median, capacity, throughput | 4 times | | (3.2, 6.3, 3.4) | 3.49, 6.35, 3.97 |
 
 The steady load is `port-halder` at 630 nodes on 100 kbit/s, with 100 times the funds, for 20 minutes. Its capacity was not searched again: 8 a second already overloads seeds 302 and 303.
@@ -68,11 +68,11 @@ Committed / saved by the deadline, in percent of the ceiling, unless stated.
 | with reservations off | within 1 |  |  | 76.2 / 65.6 |
 | its CPU seconds, alternating, 8 threads | half | 2,322, 2,529 | | 2,584, 2,684 |
 | `scattered`, 1,575 nodes | 65 / 45 | 49.6, 48.8, 56.0 / 30.6, 29.0, 36.9 | (51 to 56 / 33 to 36) | 62.0, 60.9, 67.7 / 38.6, 38.3, 46.9 |
-| with reservations off | within 1 |  |  | 64.8, unfinished, unfinished / 39.7, unfinished, unfinished |
+| with reservations off | within 1 |  |  | 64.8, 64.0, 71.6 / 39.7, 39.9, 49.7 |
 | `scattered`, 6,300 nodes / MB an hour / locks ended 30 minutes after their deadline | both hours: 50 / 32 / 20 / 90 | | | 30 minutes of payments at d690436: unfinished |
-| other `patchy` on time: counter / remote | 80 / 90 | 65.7 / 84.7 | 70.5 / 84.3 | 79.8 / 85.1 |
-| `ten-days`, 210 nodes, counter, % of all: reservations on / off | within 0.2 | (0.9 below) | | unfinished, 80.3, unfinished / unfinished, 80.8, 42.7 |
-| an hour of `scattered` on 6,300 processes, at f6daa69 | no violation; within 2 of the simulator | (163 violations) | (500 violations) | The first had no violation, and saved 20.0% of the ceiling; the simulator saves 21.9%. The second is unfinished. |
+| other `patchy` on time: counter / remote | 80 / 90 | 65.7 / 84.7 | 70.5 / 84.3 | 75.3 / 84.9 † |
+| `ten-days`, 210 nodes, counter, % of all: reservations on / off | within 0.2 | (0.9 below) | | 66.2, 80.3, 66.3 / 63.1, 80.8, 42.7 |
+| an hour of `scattered` on 6,300 processes, at f6daa69 | no violation; within 2 of the simulator | (163 violations) | (500 violations) | No violation. They save 20.0 and 19.9% of the ceiling and commit 34%; the simulator 21.9 and 38%. |
 
 At 6,300 nodes the simulator falls to one simulated second per second on 8 cores, and takes 27 GB. Both hours with their deadlines would take about three hours, so that run was stopped.
 
@@ -105,7 +105,7 @@ The targets are 1 for one device and 3 for `many`. One remote payment is 0.3 poi
 
 | test | size | violations |
 | --- | --- | --- |
-| model checks at `47ffc56` | 111 models, 36 million states | 0 |
+| model checks † | 111 models, 36 million states | 0 |
 | fault search †, 20,000 seeds from 12,000,000 | 4,655,785 faults | 0; in 159 seeds, faults outside the guarantee caused a breach |
 | the same at `47ffc56`, 32,000 from 11,000,000 | 7,450,531 faults | **2**, also at †: an invoice stays `checking` (11024489), and a lock is 10 minutes late (11027929) |
 | load audit at `47ffc56`, seeds 601 to 606 with 2 rounds | 82,432 payments, 1,184 faults | 0 |
