@@ -69,12 +69,12 @@ Committed / saved by the deadline, in percent of the ceiling, unless stated.
 | its CPU seconds, alternating, 8 threads | half | 2,322, 2,529 | | 2,584, 2,684 |
 | `scattered`, 1,575 nodes | 65 / 45 | 49.6, 48.8, 56.0 / 30.6, 29.0, 36.9 | (51 to 56 / 33 to 36) | 62.0, 60.9, 67.7 / 38.6, 38.3, 46.9 |
 | with reservations off | within 1 |  |  | 64.8, 64.0, 71.6 / 39.7, 39.9, 49.7 |
-| `scattered`, 6,300 nodes / MB an hour / locks ended 30 minutes after their deadline | both hours: 50 / 32 / 20 / 90 | | | 30 minutes of payments at d690436: unfinished |
+| `scattered`, 6,300 nodes / MB an hour / locks ended 30 minutes after their deadline | both hours: 50 / 32 / 20 / 90 | | | 30 minutes of payments at d690436: 43.6 / 27.5 / 19.1 / 66.7 |
 | other `patchy` on time: counter / remote | 80 / 90 | 65.7 / 84.7 | 70.5 / 84.3 | 75.3 / 84.9 † |
 | `ten-days`, 210 nodes, counter, % of all: reservations on / off | within 0.2 | (0.9 below) | | 66.2, 80.3, 66.3 / 63.1, 80.8, 42.7 |
 | an hour of `scattered` on 6,300 processes, at f6daa69 | no violation; within 2 of the simulator | (163 violations) | (500 violations) | No violation. They save 20.0 and 19.9% of the ceiling and commit 34%; the simulator 21.9 and 38%. |
 
-At 6,300 nodes the simulator falls to one simulated second per second on 8 cores, and takes 27 GB. Both hours with their deadlines would take about three hours, so that run was stopped.
+At 6,300 nodes the simulator falls to one simulated second per second on 8 cores, and takes 30 GB. Both hours with their deadlines would take about three hours, so that run was stopped.
 
 ## Dishonest devices
 
@@ -105,10 +105,9 @@ The targets are 1 for one device and 3 for `many`. One remote payment is 0.3 poi
 
 | test | size | violations |
 | --- | --- | --- |
-| model checks † | 111 models, 36 million states | 0 |
-| fault search †, 20,000 seeds from 12,000,000 | 4,655,785 faults | 0; in 159 seeds, faults outside the guarantee caused a breach |
-| the same at `47ffc56`, 32,000 from 11,000,000 | 7,450,531 faults | **2**, also at †: an invoice stays `checking` (11024489), and a lock is 10 minutes late (11027929) |
-| load audit at `47ffc56`, seeds 601 to 606 with 2 rounds | 82,432 payments, 1,184 faults | 0 |
-| its episodes 6,000 to 6,399 | 42,072 answers | 0 |
+| model checks at `127e369` | 111 models, 36 million states | 0 |
+| fault search: 32,000 seeds at `47ffc56`, 20,000 at †, 12,000 at `127e369` | 14,891,509 faults | **3**: an invoice stays `checking` (seeds 11024489, 13052805); a lock is 10 minutes late (11027929). In 533 seeds, faults outside the guarantee caused a breach |
+| load audit †, seeds 601 to 606, 2 rounds | 81,109 payments, 1,184 faults | 0 |
+| episodes 6,000 to 6,399 † | 42,094 answers | 0 |
 
-On the commits just before, 3 of 35,000 seeds failed (9200511, 9212584, 9390004), and were fixed. At one failure in about 15,000 seeds, a clean search of 12,000 proves little.
+All three seeds fail at 127e369, whose towns were not measured again. On the commits just before, 3 of 35,000 seeds failed (9200511, 9212584, 9390004), and were fixed. At one failure in about 15,000 seeds, a clean search of 12,000 proves little.
