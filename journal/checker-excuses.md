@@ -38,7 +38,7 @@ voucher could tell the two apart, and a reservation exists to do without one. Th
 
 The narrower excuse found a wait that could be avoided (seed 9212584 on 506a81d, 1 of 7,000). A vendor rebooted so often that no boot heard from all its channel
 peers. A reservation arrived several boots after the invoice, and its funder left for good. Only the boot that creates an invoice accepts a voucher for it, so the
-vendor now stores the boot in which a funding lock was added, and older invoices do not wait for that funder. A lock that first shows in a resume gets no such record.
+vendor now stores the boot in which a funding lock was added, and older invoices do not wait for that funder. A lock that first shows in a resume is dated to the channel's previous resume (seed 11024489 on 47ffc56).
 
 ## A relay that sits on a lock
 

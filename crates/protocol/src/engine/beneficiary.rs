@@ -301,6 +301,11 @@ impl Beneficiary {
         });
         if old.is_none() && step != FundingStep::Added {
             self.start_query(scope.services, new.get_key(), Amount::ZERO);
+            // The previous resume showed every lock that a boot before it had seen.
+            if let Some(boot) = scope.load(Key::ResumedBoot(location.channel))? {
+                scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
+                scope.services.completeness.set_arrival_boot(new.get_key(), boot);
+            }
         } else if old.is_none() {
             let boot = scope.services.completeness.get_current_boot();
             scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);

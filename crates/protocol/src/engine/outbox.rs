@@ -76,8 +76,10 @@ pub(crate) enum Key {
     InvoiceBoot(InvoiceId),
     /// The sequence of the first history entry after the last loss of history that was found.
     LossSequence,
-    /// The boot that first saw the lock of an active incoming virtual channel, if that is known (V15).
+    /// A boot before which none saw the lock of an active incoming virtual channel (V15).
     ReservationBoot(ReservationKey),
+    /// The last boot in which a channel resumed.
+    ResumedBoot(ChannelId),
 }
 
 impl Key {

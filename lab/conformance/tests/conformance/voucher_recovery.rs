@@ -249,6 +249,20 @@ fn invoice_does_not_wait_for_the_funder_of_a_later_boot() {
 }
 
 #[test]
+fn invoice_does_not_wait_for_a_funder_whose_lock_a_later_resume_lacked() {
+    let mut world = World::new(&Setup::build_line(4));
+    let earlier = world.create_invoice(BENEFICIARY, 2);
+    world.reboot(BENEFICIARY);
+    world.exchange(RELAY, BENEFICIARY);
+    let later = world.create_invoice(BENEFICIARY, 2);
+    world.reserve(&FUNDING_PATH, CAPACITY);
+    world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
+    world.reboot(BENEFICIARY);
+    resume_channels(&mut world);
+    assert_eq!([earlier, later].map(|id| get_invoice_status(&world, id)), ["expired", "checking"]);
+}
+
+#[test]
 fn answer_to_an_earlier_boot_verifies_nothing() {
     let mut world = create_open(3);
     world.reboot(BENEFICIARY);

@@ -22,6 +22,7 @@ impl Scope<'_> {
         completeness.positions.entry(id).or_insert(position);
         if channel.is_resumed {
             completeness.has_answer = true;
+            self.services.outbox.put(Key::ResumedBoot(id), &completeness.get_current_boot());
             if channel.is_closed() && !has_ended {
                 self.services.outbox.put(Key::EndedChannel(id), &());
             }
