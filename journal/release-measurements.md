@@ -106,8 +106,12 @@ The targets are 1 for one device and 3 for `many`. One remote payment is 0.3 poi
 | test | size | violations |
 | --- | --- | --- |
 | model checks at `127e369` | 111 models, 36 million states | 0 |
-| fault search: 32,000 seeds at `47ffc56`, 20,000 at †, 12,000 at `127e369` | 14,891,509 faults | **3**: an invoice stays `checking` (seeds 11024489, 13052805); a lock is 10 minutes late (11027929). In 533 seeds, faults outside the guarantee caused a breach |
+| fault search: 32,000 seeds at `47ffc56`, 20,000 at †, 12,000 at `127e369` | 14,891,509 faults | **3**: a lock is 10 minutes late (seed 11027929); an invoice stayed `checking` (11024489 and 13052805, which pass in this release). In 533 seeds, faults outside the guarantee caused a breach |
 | load audit †, seeds 601 to 606, 2 rounds | 81,109 payments, 1,184 faults | 0 |
 | episodes 6,000 to 6,399 † | 42,094 answers | 0 |
 
 All three seeds fail at 127e369, whose towns were not measured again. On the commits just before, 3 of 35,000 seeds failed (9200511, 9212584, 9390004), and were fixed. At one failure in about 15,000 seeds, a clean search of 12,000 proves little.
+
+In 11027929, a part reaches a rebooted payee and waits for an earlier part whose last hop never returns. Releasing it at the payer's deadline would keep the bound, but fails payments that a later resume saves; it is not built.
+
+The short audit failed in one of six runs: a node answered three calls within a recorded pause of 4.5 s, one in 12 ms. So it was running, and why its SIGSTOP did not hold is not known.
