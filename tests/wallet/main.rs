@@ -15,6 +15,7 @@ mod embedding;
 mod failures;
 mod funds;
 mod impersonation;
+mod known_issues;
 mod ledger;
 mod link;
 mod network;
