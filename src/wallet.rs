@@ -38,7 +38,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The exit codes. Code 2 is a usage error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Outcome {
+pub enum Outcome {
     Success = 0,
     /// The request was invalid or refused, and had no effect.
     Error = 1,
