@@ -15,6 +15,7 @@ mod embedding;
 mod failures;
 mod funds;
 mod impersonation;
+mod key_file;
 mod known_issues;
 mod ledger;
 mod link;

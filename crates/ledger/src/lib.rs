@@ -12,6 +12,7 @@ pub mod provision;
 mod rules;
 mod server;
 pub mod system_clock;
+pub mod verified_backend;
 pub mod wire;
 
 pub use client::{Client, ClientError};

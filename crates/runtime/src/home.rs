@@ -12,18 +12,18 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use zeroize::Zeroizing;
 
-use crate::Config;
 use crate::files::{
     create_private_directory, lock_directory, read_bytes, read_optional_value, read_text,
     replace_file, write_durably,
 };
+use crate::{Config, key_file};
 
 const KEY_FILE: &str = "identity.key";
 const TOKEN_FILE: &str = "api.token";
 const API_ADDRESS_FILE: &str = "api.address";
 const API_PORT_FILE: &str = "api.port";
 const CLOCK_OFFSET_FILE: &str = "clock.offset";
-const KEY_PREFIX: &str = "meshpay-key-v1 ";
+const KEY_REMEDY: &str = "Put back a copy of identity.key, or move it away and run `meshpay restore` with the recovery phrase";
 
 /// The secret from which a node derives all of its keys.
 pub type Seed = Zeroizing<[u8; 32]>;
@@ -133,8 +133,7 @@ impl Home {
         self.write_channel_list(channel_list)?;
         let token = hex::encode(rand::random::<[u8; 32]>());
         write_durably(&self.directory.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
-        let key = Zeroizing::new(format!("{KEY_PREFIX}{}\n", *Zeroizing::new(hex::encode(seed))));
-        write_durably(&self.directory.join(KEY_FILE), key.as_bytes())
+        write_durably(&self.directory.join(KEY_FILE), key_file::encode_key_file(seed).as_bytes())
     }
 
     /// Creates the directory of a wallet whose key and configuration its host keeps.
@@ -167,16 +166,32 @@ impl Home {
         write_durably(&self.get_channel_list_path(), &channel_list.encode())
     }
 
-    /// Reads the identity key.
+    /// Reads the identity key, and fails if it is damaged.
     pub fn read_seed(&self) -> Result<Seed, HomeError> {
         let path = self.directory.join(KEY_FILE);
         let text = self.read_secret(&path)?;
-        let mut seed = Seed::default();
-        text.strip_prefix(KEY_PREFIX)
-            .and_then(|digits| hex::decode_to_slice(digits.trim_end(), &mut *seed).ok())
-            .ok_or("not a version 1 key file; `meshpay restore` rebuilds a wallet from its phrase")
-            .map_err(HomeError::wrap_invalid(&path))?;
+        let report = |cause| HomeError::wrap_invalid(&path)(format!("{cause}. {KEY_REMEDY}"));
+        let seed = key_file::decode_key_file(&text)
+            .ok_or_else(|| report("the file is damaged, or is not a key file of version 1 or 2"))?;
+        // An unreadable channel list does not block the key. The node reports it at its start.
+        if key_file::is_version_1(&text)
+            && let Ok(list) = read_channel_list(&self.get_channel_list_path())
+            && key_file::has_other_owner(&list, &seed)
+        {
+            return Err(report("the file is damaged, or channels.bin belongs to another identity"));
+        }
         Ok(seed)
+    }
+
+    /// Rewrites a key file of version 1 in the current format. Call it once the store has confirmed the key.
+    pub(crate) fn upgrade_key_file(&self) -> Result<(), HomeError> {
+        let path = self.directory.join(KEY_FILE);
+        if !self.is_initialized() || !key_file::is_version_1(&self.read_secret(&path)?) {
+            return Ok(());
+        }
+        // A key behind a symbolic link stays on its own device.
+        let target = path.canonicalize().map_err(HomeError::wrap_io(&path))?;
+        write_durably(&target, key_file::encode_key_file(&*self.read_seed()?).as_bytes())
     }
 
     /// Reads the bearer token of the API.

@@ -12,6 +12,7 @@ mod embedded;
 mod files;
 mod history_log;
 mod home;
+mod key_file;
 pub mod link;
 mod metrics;
 pub mod model;

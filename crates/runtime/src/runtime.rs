@@ -83,6 +83,12 @@ impl Fault {
             StoreError::Read(cause) => {
                 Self::from_database_error(home, DatabaseError::Device(cause))
             }
+            StoreError::ForeignIdentity => Self::from_unusable_store(
+                home,
+                format!(
+                    "{error}. Check first that identity.key is this wallet's and is not damaged"
+                ),
+            ),
             error => Self::from_unusable_store(home, error),
         }
     }
@@ -266,6 +272,9 @@ impl NodeRuntime {
         let (identity, now) = (self.identity.clone(), self.handle.clock.get_now());
         let node = Node::boot(config, identity, channel_list, &store, rand::random(), now)
             .map_err(|error| Fault::from_store_error(home, error))?;
+        if let Err(error) = home.upgrade_key_file() {
+            tracing::warn!(%error, "identity.key stays in format version 1, which has no checksum");
+        }
         Ok((node, store))
     }
 

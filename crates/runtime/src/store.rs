@@ -13,13 +13,14 @@ use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock};
 
+use meshpay_ledger::verified_backend::open_verified_database;
 use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
 use redb::backends::FileBackend;
 use redb::{
     BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
 
-use self::log::{DatabaseRegion, Log};
+use self::log::{LOG_BYTES, Log};
 use crate::files::{create_private_file, sync_parent_directory};
 
 /// The layout of the file. The records in it carry versions of their own.
@@ -117,7 +118,7 @@ impl RedbStore {
     pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
         let backend: Arc<dyn StorageBackend> = Arc::new(backend);
         let (mut log, mut changes) = Log::open(backend.clone())?;
-        let database = open_database(DatabaseRegion(backend))?;
+        let database = open_verified_database(backend, LOG_BYTES as u64, CACHE_BYTES)?;
         let generation = read_metadata(&database, GENERATION_KEY)?;
         // A crash can separate the two steps of a checkpoint. The entries that it moved are then still in
         // the log, where any later commit would have overwritten the first.
@@ -161,14 +162,6 @@ impl RedbStore {
         let open_and_read = || read(&logged, self.database.begin_read()?.open_table(RECORDS)?);
         open_and_read().map_err(|error| StoreError::Read(error.to_string()))
     }
-}
-
-fn open_database(backend: impl StorageBackend) -> Result<Database, DatabaseError> {
-    let mut builder = Database::builder();
-    Ok(builder
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .create_with_backend(backend)?)
 }
 
 /// An absent `key` has the value 0.

@@ -1,8 +1,8 @@
 //! The store's format and its behaviour on a failing device.
 
 use std::io::{self, Read};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use meshpay_protocol::{MemoryStore, Store, WriteBatch};
 use meshpay_runtime::{DatabaseError, RedbStore};
@@ -34,12 +34,19 @@ struct Device {
     sync_countdown: Arc<AtomicI64>,
     /// The writes that succeed before all others fail.
     write_budget: Arc<AtomicI64>,
+    /// The pages before the first entry, as of the last sync that succeeded.
+    synced_marker_pages: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Default for Device {
     fn default() -> Self {
         let write_budget = Arc::new(AtomicI64::new(i64::MAX));
-        Self { memory: Arc::default(), sync_countdown: Arc::default(), write_budget }
+        Self {
+            memory: Arc::default(),
+            sync_countdown: Arc::default(),
+            write_budget,
+            synced_marker_pages: Arc::default(),
+        }
     }
 }
 
@@ -66,7 +73,11 @@ impl StorageBackend for Device {
     fn sync_data(&self) -> Result<(), BackendError> {
         match self.sync_countdown.fetch_sub(1, Ordering::Relaxed) {
             1 => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
-            _ => Ok(()),
+            _ => {
+                let mut pages = self.synced_marker_pages.lock().unwrap();
+                pages.resize(FIRST_ENTRY_OFFSET, 0);
+                self.memory.read(0, &mut pages)
+            }
         }
     }
 }
@@ -161,13 +172,25 @@ fn damaged_commit_is_reported_and_a_torn_one_is_rolled_back() {
     store.commit(&create_batch(&[("a", "2"), ("b", "2")])).unwrap_err();
     let unsynced = read_bytes(&device);
 
-    for offset in list_changed_offsets(&first, &unsynced) {
-        let mut torn = unsynced.clone();
-        torn[offset] = first[offset];
-        assert_eq!(
-            read_all_records(&RedbStore::open_backend(create_device(&torn)).unwrap()),
-            old_records
-        );
+    let new_records = read_all_records(&RedbStore::open_backend(create_device(&unsynced)).unwrap());
+    assert_eq!(new_records.len(), 2);
+    let (copy_offsets, entry_offsets): (Vec<_>, Vec<_>) = list_changed_offsets(&first, &unsynced)
+        .into_iter()
+        .partition(|it| *it < FIRST_ENTRY_OFFSET);
+    assert_eq!(copy_offsets.len(), entry_offsets.len());
+    for (copy_offset, entry_offset) in copy_offsets.into_iter().zip(entry_offsets) {
+        for (offsets, expected) in [
+            (&[copy_offset, entry_offset][..], &old_records),
+            (&[copy_offset], &new_records),
+            (&[entry_offset], &new_records),
+        ] {
+            let mut torn = unsynced.clone();
+            offsets.iter().for_each(|offset| torn[*offset] = first[*offset]);
+            assert_eq!(
+                read_all_records(&RedbStore::open_backend(create_device(&torn)).unwrap()),
+                *expected
+            );
+        }
     }
     let first_offsets = list_changed_offsets(&empty, &first);
     for offset in first_offsets.into_iter().filter(|offset| *offset >= FIRST_ENTRY_OFFSET) {
@@ -176,6 +199,57 @@ fn damaged_commit_is_reported_and_a_torn_one_is_rolled_back() {
             let result = RedbStore::open_backend(create_device(&damaged));
             assert!(matches!(result, Err(DatabaseError::Corrupt(_))), "byte {offset}: {result:?}");
         }
+    }
+}
+
+#[test]
+fn confirmed_commit_that_is_damaged_after_a_power_loss_is_recovered_or_reported() {
+    for (value_bytes, has_copy) in [(1, true), (1900, true), (2100, false), (50_000, false)] {
+        let device = Device::default();
+        let store = RedbStore::open_backend(device.clone()).unwrap();
+        for key in ["first", "second", "third"] {
+            let previous = read_bytes(&device);
+            store.commit(&create_batch(&[(key, &"x".repeat(value_bytes))])).unwrap();
+            let mut damaged = read_bytes(&device);
+            let last_offset = list_changed_offsets(&previous, &damaged).pop().unwrap();
+            damaged[last_offset] ^= 1;
+            damaged[..FIRST_ENTRY_OFFSET]
+                .copy_from_slice(&device.synced_marker_pages.lock().unwrap());
+            match RedbStore::open_backend(create_device(&damaged)) {
+                Ok(reopened) => assert!(
+                    read_all_records(&reopened) == read_all_records(&store),
+                    "commit {key} is lost"
+                ),
+                Err(error) => {
+                    assert!(!has_copy && matches!(error, DatabaseError::Corrupt(_)), "{error}")
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn bit_that_flips_in_an_open_store_is_neither_read_nor_rewritten() {
+    // Each pattern matches one record: the first its key, and the second its value.
+    for pattern in [&b"key 00100 "[..], b"value 00100 "] {
+        let device = Device::default();
+        let store = RedbStore::open_backend(device.clone()).unwrap();
+        let records = (0..20_000).map(|index| {
+            (format!("key {index:05} ").into(), Some(format!("value {index:05} {:200}", "").into()))
+        });
+        store.commit(&WriteBatch { records: records.collect(), channel_list: None }).unwrap();
+        // The store is several times the size of its cache, so this evicts the first records.
+        store.scan_backward(b"key 01", b"key 2", usize::MAX).unwrap();
+        let bytes = read_bytes(&device);
+        for (offset, _) in bytes.windows(pattern.len()).enumerate().filter(|(_, it)| *it == pattern)
+        {
+            device.write((offset + pattern.len() - 1) as u64, b"!").unwrap();
+        }
+        let result = store.get(b"key 00100 ");
+        assert!(result.is_err(), "the damaged record reads as {result:?}");
+        store.commit(&create_batch(&[("key 00101 ", &"x".repeat(LARGE_VALUE_BYTES))])).unwrap_err();
+        drop(store);
+        assert!(matches!(RedbStore::open_backend(device), Err(DatabaseError::Corrupt(_))));
     }
 }
 

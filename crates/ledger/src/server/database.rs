@@ -1,12 +1,16 @@
 //! The ledger's records in redb.
 
+use std::fs::OpenOptions;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use meshpay_protocol::codec::{DecodeError, encode};
+use redb::backends::FileBackend;
 use redb::{ReadableTable, TableDefinition};
 
 use super::ServerError;
 use crate::directory::sync_parent_directory;
+use crate::verified_backend::open_verified_database;
 use crate::{Record, RecordKey};
 
 const FILE_NAME: &str = "ledger.redb";
@@ -52,8 +56,8 @@ impl Database {
             if path.metadata()?.len() == 0 {
                 return Err(redb::Error::Corrupted("the file is empty".into()));
             }
-            let mut builder = redb::Database::builder();
-            Ok(builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).open(&path)?)
+            let file = OpenOptions::new().read(true).write(true).open(&path)?;
+            Ok(open_verified_database(Arc::new(FileBackend::new(file)), 0, CACHE_BYTES)?)
         };
         match open() {
             Ok(database) => Ok(Self { path, database }),
@@ -92,5 +96,47 @@ impl Database {
 
     fn wrap_error(&self, cause: redb::Error) -> ServerError {
         ServerError::Database { path: self.path.clone(), cause }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use meshpay_protocol::{Amount, NodeKey};
+
+    use super::*;
+    use crate::wire::{Adjustment, AdjustmentKind, DepositId};
+
+    const NOTE_BYTES: usize = 256;
+
+    fn build_change(index: usize) -> (RecordKey, Record) {
+        let adjustment = Adjustment {
+            id: DepositId((index as u128).to_be_bytes()),
+            account: NodeKey([1; 32]),
+            amount: Amount(1),
+            kind: AdjustmentKind::Credit,
+            note: format!("note {index:<NOTE_BYTES$}"),
+        };
+        (RecordKey::Adjustment(adjustment.id), Record::Adjustment(adjustment))
+    }
+
+    #[test]
+    fn bit_that_flips_in_an_open_database_gets_no_valid_checksum() {
+        let directory = tempfile::tempdir().unwrap();
+        let changes = Vec::from_iter((0..3 * CACHE_BYTES / NOTE_BYTES).map(build_change));
+        Database::create(directory.path(), &changes).unwrap();
+        let database = Database::open(directory.path()).unwrap();
+        // This evicts the first records from the cache.
+        assert_eq!(database.read_records().unwrap().len(), changes.len());
+        let bytes = std::fs::read(&database.path).unwrap();
+        let offset = bytes.windows(7).position(|window| window == b"note 0 ").unwrap();
+        let file = OpenOptions::new().write(true).open(&database.path).unwrap();
+        file.write_all_at(b"o", offset as u64).unwrap();
+
+        let error = database.commit(&[build_change(1)]).unwrap_err();
+        assert!(error.to_string().contains("is damaged"), "{error}");
+        drop(database);
+        assert!(matches!(Database::open(directory.path()), Err(ServerError::Database { .. })));
     }
 }

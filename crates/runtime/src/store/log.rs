@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! page 0   magic, version, salt, checksum
-//! page 1   the end marker of an even generation: an empty entry, with the end of the synced ones
+//! page 1   the end marker of an even generation: an empty entry, with the end of the synced ones;
+//!          then two slots for copies of the last entries
 //! page 2   the same for an odd generation
 //! page 3-  entries: salt, generation, body length, next offset, checksum, body
 //! ```
@@ -10,12 +11,14 @@
 //! An entry is written only once all before it are synced, and each sync is followed by a write of the
 //! end marker, which shares no page with an entry. So a missing entry is damage if the marker or a valid
 //! entry lies beyond it, and otherwise a torn write. The salt is secret, so no record can pass for an entry.
+//!
+//! The marker is durable only after the next sync. Until then, the entry's copy replaces a damaged entry.
+//! An entry that is too large for a copy syncs its marker before the commit returns.
 
-use std::ops::Bound;
 use std::sync::Arc;
 
 use meshpay_protocol::codec::{decode, encode};
-use redb::{BackendError, StorageBackend};
+use redb::StorageBackend;
 use sha2::{Digest, Sha256};
 
 use super::{Changes, DatabaseError, STORE_VERSION, convert_backend_error};
@@ -24,10 +27,11 @@ const MAGIC: &[u8; 8] = b"meshpay\n";
 const PAGE_BYTES: usize = 4096;
 const FIRST_OFFSET: usize = 3 * PAGE_BYTES;
 /// It also bounds the records that the store keeps in memory.
-const LOG_BYTES: usize = 512 << 10;
+pub(super) const LOG_BYTES: usize = 512 << 10;
 const ALIGNMENT: usize = 8;
 const FIELD_BYTES: usize = 24;
 const HEADER_BYTES: usize = FIELD_BYTES + 16;
+const COPY_SLOT_BYTES: usize = (PAGE_BYTES - HEADER_BYTES) / 2;
 
 #[derive(Debug)]
 pub(super) struct Log {
@@ -39,6 +43,8 @@ pub(super) struct Log {
     offset: usize,
     /// The end of the last entry whose sync succeeded.
     synced_offset: usize,
+    /// The slot for the next copy. The other one holds the last entry, which a torn write must not affect.
+    copy_slot_index: usize,
 }
 
 struct LogEntry<'a> {
@@ -91,7 +97,14 @@ impl Log {
         } else if !bytes.starts_with(&encode_file_header(salt)) {
             return Err(report_damage("the file's header is invalid"));
         }
-        let mut log = Self { backend, salt, generation: 0, offset: FIRST_OFFSET, synced_offset: 0 };
+        let mut log = Self {
+            backend,
+            salt,
+            generation: 0,
+            offset: FIRST_OFFSET,
+            synced_offset: 0,
+            copy_slot_index: 0,
+        };
         let changes = log.replay_entries(&bytes)?;
         // A marker is synced before its generation's first entry, and no rewrite changes these bytes.
         let marker_prefix = [salt, log.generation.to_le_bytes()].concat();
@@ -103,7 +116,8 @@ impl Log {
 
     fn replay_entries(&mut self, bytes: &[u8]) -> Result<Changes, DatabaseError> {
         let offsets = (PAGE_BYTES..LOG_BYTES).step_by(ALIGNMENT);
-        let entries = Vec::from_iter(offsets.filter_map(|offset| self.parse_entry(bytes, offset)));
+        let entries =
+            Vec::from_iter(offsets.filter_map(|offset| self.parse_entry(&bytes[offset..], offset)));
         self.generation = entries.iter().map(|entry| entry.generation).max().unwrap_or(0);
         let mut changes = Changes::new();
         let current = entries.iter().filter(|entry| entry.generation == self.generation);
@@ -114,22 +128,42 @@ impl Log {
             if entry.offset != self.offset {
                 return Err(report_gap(self.offset));
             }
-            if !entry.body.is_empty() {
-                changes.extend(
-                    decode::<Changes>(entry.body).map_err(|it| report_damage(&it.to_string()))?,
-                );
-            }
-            self.offset = entry.next_offset;
+            self.apply_entry(entry, &mut changes)?;
         }
         self.synced_offset = markers.first().map_or(FIRST_OFFSET, |marker| marker.next_offset);
         if self.synced_offset > self.offset {
             return Err(report_gap(self.offset));
         }
+        while let Some(entry) = self.find_copy(bytes) {
+            self.apply_entry(&entry, &mut changes)?;
+        }
         Ok(changes)
     }
 
+    fn apply_entry(
+        &mut self,
+        entry: &LogEntry<'_>,
+        changes: &mut Changes,
+    ) -> Result<(), DatabaseError> {
+        if !entry.body.is_empty() {
+            changes.extend(
+                decode::<Changes>(entry.body).map_err(|it| report_damage(&it.to_string()))?,
+            );
+        }
+        self.offset = entry.next_offset;
+        Ok(())
+    }
+
+    /// The copy of the entry that belongs at `self.offset`.
+    fn find_copy<'a>(&self, bytes: &'a [u8]) -> Option<LogEntry<'a>> {
+        let slots = (0..2).map(|slot_index| &bytes[self.get_copy_offset(slot_index)..]);
+        let mut copies = slots.filter_map(|slot| self.parse_entry(slot, self.offset));
+        copies.find(|entry| entry.generation == self.generation)
+    }
+
+    /// The entry at the start of `bytes`, if it was written for `offset`.
     fn parse_entry<'a>(&self, bytes: &'a [u8], offset: usize) -> Option<LogEntry<'a>> {
-        let (fields, rest) = bytes[offset..].split_first_chunk::<FIELD_BYTES>()?;
+        let (fields, rest) = bytes.split_first_chunk::<FIELD_BYTES>()?;
         let (generation, lengths) = fields.strip_prefix(&self.salt)?.split_first_chunk()?;
         let [length, next_offset] = lengths.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
         let (checksum, rest) = rest.split_at_checked(HEADER_BYTES - FIELD_BYTES)?;
@@ -138,26 +172,19 @@ impl Log {
         (checksum == compute_checksum(offset, fields, body).as_ref()).then_some(entry)
     }
 
-    fn write_entry(
-        &self,
-        offset: usize,
-        next_offset: usize,
-        body: &[u8],
-    ) -> Result<(), BackendError> {
+    fn encode_entry(&self, offset: usize, next_offset: usize, body: &[u8]) -> Vec<u8> {
         let lengths = [body.len(), next_offset].map(|value| (value as u32).to_le_bytes()).concat();
         let fields = [&self.salt[..], &self.generation.to_le_bytes(), &lengths].concat();
         let checksum = compute_checksum(offset, &fields, body);
-        self.backend.write(offset as u64, &[&fields, checksum.as_ref(), body].concat())
+        [&fields, checksum.as_ref(), body].concat()
     }
 
-    fn sync_entry(
-        &self,
-        offset: usize,
-        next_offset: usize,
-        body: &[u8],
-    ) -> Result<(), DatabaseError> {
-        let result = self.write_entry(offset, next_offset, body);
-        result.and_then(|()| self.backend.sync_data()).map_err(convert_backend_error)
+    fn write_bytes(&self, offset: usize, bytes: &[u8]) -> Result<(), DatabaseError> {
+        self.backend.write(offset as u64, bytes).map_err(convert_backend_error)
+    }
+
+    fn sync_writes(&self) -> Result<(), DatabaseError> {
+        self.backend.sync_data().map_err(convert_backend_error)
     }
 
     pub fn get_generation(&self) -> u64 {
@@ -187,10 +214,19 @@ impl Log {
         if next_offset > LOG_BYTES {
             return Ok(false);
         }
-        self.sync_entry(self.offset, next_offset, &body)?;
+        let entry = self.encode_entry(self.offset, next_offset, &body);
+        let has_copy = entry.len() <= COPY_SLOT_BYTES;
+        self.write_bytes(self.offset, &entry)?;
+        if has_copy {
+            self.write_bytes(self.get_copy_offset(self.copy_slot_index), &entry)?;
+            self.copy_slot_index ^= 1;
+        }
+        self.sync_writes()?;
         (self.offset, self.synced_offset) = (next_offset, next_offset);
-        self.write_entry(self.get_marker_offset(), next_offset, &[])
-            .map_err(convert_backend_error)?;
+        self.write_marker()?;
+        if !has_copy {
+            self.sync_writes()?;
+        }
         Ok(true)
     }
 
@@ -198,68 +234,20 @@ impl Log {
     pub fn start_next_generation(&mut self) -> Result<(), DatabaseError> {
         self.generation += 1;
         (self.offset, self.synced_offset) = (FIRST_OFFSET, FIRST_OFFSET);
-        self.sync_entry(self.get_marker_offset(), FIRST_OFFSET, &[])
+        self.write_marker()?;
+        self.sync_writes()
+    }
+
+    fn write_marker(&self) -> Result<(), DatabaseError> {
+        let offset = self.get_marker_offset();
+        self.write_bytes(offset, &self.encode_entry(offset, self.synced_offset, &[]))
+    }
+
+    fn get_copy_offset(&self, slot_index: usize) -> usize {
+        self.get_marker_offset() + HEADER_BYTES + slot_index * COPY_SLOT_BYTES
     }
 
     fn get_marker_offset(&self) -> usize {
         PAGE_BYTES * (1 + (self.generation % 2) as usize)
-    }
-}
-
-/// The part of the file after the log. Its locks cover the whole file, so their ranges are not shifted.
-#[derive(Debug)]
-pub(super) struct DatabaseRegion(pub Arc<dyn StorageBackend>);
-
-impl StorageBackend for DatabaseRegion {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.len()?.saturating_sub(LOG_BYTES as u64))
-    }
-
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.0.read(offset + LOG_BYTES as u64, out)
-    }
-
-    fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.0.set_len(length + LOG_BYTES as u64)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        self.0.sync_data()
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        self.0.write(offset + LOG_BYTES as u64, data)
-    }
-
-    fn close(&self) -> Result<(), BackendError> {
-        self.0.close()
-    }
-
-    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
-        self.0.try_lock_range(start, end)
-    }
-
-    fn try_lock_shared_range(
-        &self,
-        start: Bound<u64>,
-        end: Bound<u64>,
-    ) -> Result<bool, BackendError> {
-        self.0.try_lock_shared_range(start, end)
-    }
-
-    fn lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
-        self.0.lock_range(start, end)
-    }
-
-    fn lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
-        self.0.lock_shared_range(start, end)
-    }
-
-    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
-        self.0.unlock_range(start, end)
-    }
-
-    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
-        self.0.query_lock_range(start, end)
     }
 }

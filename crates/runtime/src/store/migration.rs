@@ -1,9 +1,12 @@
 //! Copies a store of version 1, which is a redb database with no log, into a new store.
 
+use std::sync::Arc;
+
+use meshpay_ledger::verified_backend::open_verified_database;
 use meshpay_protocol::migration::upgrade_record;
 use redb::{ReadableDatabase, ReadableTable, StorageBackend};
 
-use super::{DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction, open_database};
+use super::{CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction};
 
 pub(super) fn is_version_1(backend: &impl StorageBackend) -> bool {
     let mut magic = [0; 4];
@@ -17,7 +20,7 @@ impl RedbStore {
         old: impl StorageBackend,
         new: impl StorageBackend,
     ) -> Result<Self, DatabaseError> {
-        let old = open_database(old)?;
+        let old = open_verified_database(Arc::new(old), 0, CACHE_BYTES)?;
         let reader = old.begin_read()?;
         let version = reader.open_table(METADATA)?.get("version")?.map_or(0, |it| it.value());
         if version != 1 {
