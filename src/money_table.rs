@@ -27,11 +27,21 @@ pub struct Columns<const N: usize> {
 pub fn read_money_table<const N: usize>(
     path: &Path,
     columns: &Columns<N>,
+    handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
+) -> anyhow::Result<()> {
+    parse_money_table(path, &read_text(path)?, columns, handle_row)
+}
+
+/// Like [`read_money_table`], for the `text` that was read from `path`.
+pub fn parse_money_table<const N: usize>(
+    path: &Path,
+    text: &str,
+    columns: &Columns<N>,
     mut handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
 ) -> anyhow::Result<()> {
-    let (text, optional) = (read_text(path)?, [columns.optional, columns.labels].concat());
+    let optional = [columns.optional, columns.labels].concat();
     let known = [columns.required, &optional].concat();
-    let table = Table::from_columns(path, &text, &known)?;
+    let table = Table::from_columns(path, text, &known)?;
     let (names, mut cell_counts) = (table.header.list_names(), BTreeSet::new());
     table.read_rows(columns.required, &optional, |row| {
         cell_counts.insert(row?.list_raw_cells()?.len());

@@ -9,13 +9,15 @@ mod recipients;
 mod results;
 mod status;
 
+use std::cell::Cell;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
+use tokio::signal::unix::{SignalKind, signal};
 
 use self::forecast::{Failures, forecast_payments};
 use self::name::BatchName;
@@ -24,8 +26,11 @@ use self::results::{ResultFile, Summary};
 use self::status::{Status, check_due_rows, find_statuses, verify_histories};
 use super::payment::{PaymentLimits, send_payment};
 use super::{Context, Outcome};
+use crate::console::print_diagnostic;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The longest time between two requests that the lowest rate limit admits.
+const RATE_LIMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct BatchArgs {
@@ -86,25 +91,23 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
     let result_path = args.out.clone().unwrap_or_else(default_path);
-    ensure!(
-        info.history != HistoryState::Lost || !result_path.exists(),
-        "{} may hold receipts that this wallet has lost; choose another --out",
-        result_path.display()
-    );
-    let result_file = ResultFile::create(result_path, &args.file)?;
+    if info.history != HistoryState::Complete {
+        results::check_replaceable(&client, &result_path, &statuses).await?;
+    }
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
+    let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
+    let result_file = ResultFile::create(result_path, &args.file, &recipients, &statuses)?;
     tokio::select! {
         () = pay_recipients(context, &client, &args, &recipients, &mut statuses) => {}
-        result = tokio::signal::ctrl_c() => result.context("cannot wait for Ctrl-C")?,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
     }
     let summary = Summary::count(&recipients, &statuses);
     // The exit code must tell the result even if the output is lost.
-    if let Err(error) = result_file
-        .write(&recipients, &statuses)
-        .and_then(|path| results::print_summary(context, &summary, &path))
-    {
-        context
-            .printer
-            .print_warnings(&[format!("{error:#}; run the command again for the results")]);
+    let written = result_file.write(&recipients, &statuses);
+    let path = written.is_ok().then_some(result_file.path.as_path());
+    if let Err(error) = written.and(results::print_summary(context, &summary, path)) {
+        print_diagnostic(format!("warning: {error:#}; run the command again for the results"));
     }
     Ok(summary.get_outcome())
 }
@@ -120,8 +123,11 @@ async fn pay_recipients(
     let rows = recipients.iter().zip(statuses);
     let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
     let mut progress = results::Progress::start(context, rows.len());
+    let limited_since = Cell::new(None);
     let mut payments = stream::iter(rows)
-        .map(async |(recipient, status)| pay_recipient(client, args, recipient, status).await)
+        .map(async |(recipient, status)| {
+            pay_recipient(client, args, recipient, status, &limited_since).await
+        })
         .buffer_unordered(args.parallel.into());
     while payments.next().await.is_some() {
         progress.advance();
@@ -129,11 +135,13 @@ async fn pay_recipients(
 }
 
 /// Keeps `status` true at every await point, so that an interrupted run reports it.
+/// `limited_since` is the time since which the node has refused every request of the run at a limit.
 async fn pay_recipient(
     client: &Client,
     args: &BatchArgs,
     recipient: &Recipient,
     status: &mut Status,
+    limited_since: &Cell<Option<Instant>>,
 ) {
     let (id, is_repeat) = match *status {
         Status::Paid { .. } => return,
@@ -154,10 +162,20 @@ async fn pay_recipient(
         is_repeat,
         ..args.limits.create_request(id, recipient.address.clone())
     };
+    let may_wait_at_limit = || {
+        let start = limited_since.get().unwrap_or_else(Instant::now);
+        limited_since.set(Some(start));
+        start.elapsed() < Duration::from_secs(args.limits.timeout) + RATE_LIMIT_INTERVAL
+    };
     loop {
         match send_payment(client, request.clone(), args.force).await {
-            Ok(payment) => *status = Status::from_payment(payment),
-            Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. })) => {
+            Ok(payment) => {
+                limited_since.set(None);
+                *status = Status::from_payment(payment);
+            }
+            Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. }))
+                if may_wait_at_limit() =>
+            {
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }

@@ -1,5 +1,7 @@
 //! An aid agency pays a spreadsheet of recipients.
 
+mod faults;
+
 use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;

@@ -18,6 +18,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a request without an effect is repeated while the node is at a limit.
+const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Well below the node's own limit, so that the node does not close a connection as it is reused.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,6 +70,25 @@ impl From<hyper::Error> for ClientError {
 
 fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(bytes).map_err(|error| ClientError::InvalidResponse(error.to_string()))
+}
+
+/// Sends a request that has no effect. Its interruption thus leaves nothing in doubt, and it can be
+/// repeated while the node limits the request rate.
+async fn run_query<T, F: Future<Output = Result<T, ClientError>>>(
+    send: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    let deadline = get_boot_time() + LIMIT_TIMEOUT;
+    loop {
+        match send().await {
+            Err(ClientError::Api(ErrorBody { code: ErrorCode::LimitReached, .. }))
+                if get_boot_time() < deadline => {}
+            Err(error) if error.is_ambiguous() => {
+                return Err(ErrorBody::new(ErrorCode::Unavailable, error).into());
+            }
+            result => return result,
+        }
+        tokio::time::sleep(REPEAT_INTERVAL).await;
+    }
 }
 
 fn format_page_query(before: Option<u64>, limit: usize) -> String {
@@ -153,7 +174,7 @@ impl Client {
 
     /// Returns what a payment would cost now, or the most that can be sent to an address.
     pub async fn create_quote(&self, request: &QuoteRequest) -> Result<Quote, ClientError> {
-        self.post("/v1/quotes", request).await
+        run_query(|| self.post("/v1/quotes", request)).await
     }
 
     /// Fails a payment if it is still pending.
@@ -163,7 +184,8 @@ impl Client {
 
     /// Returns the content of an invoice or an address, and this node's payment of the invoice.
     pub async fn decode_target(&self, text: String) -> Result<Target, ClientError> {
-        self.post("/v1/decode", &TextRequest { text }).await
+        let request = TextRequest { text };
+        run_query(|| self.post("/v1/decode", &request)).await
     }
 
     /// Sends one request to pay, with `sent_at_ms` set to now unless the caller has set it.
@@ -210,7 +232,8 @@ impl Client {
 
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.
     pub async fn prepare_refund(&self, receipt: String) -> Result<Refund, ClientError> {
-        self.post("/v1/refunds", &TextRequest { text: receipt }).await
+        let request = TextRequest { text: receipt };
+        run_query(|| self.post("/v1/refunds", &request)).await
     }
 
     /// Returns the payments that are not final.
@@ -299,7 +322,8 @@ impl Client {
         &self,
         request: &PrepareRequest,
     ) -> Result<Preparation, ClientError> {
-        self.post("/v1/prepare", request).await
+        let send = || self.post("/v1/prepare", request);
+        if request.is_dry_run { run_query(send).await } else { send().await }
     }
 
     /// Turns automatic reservations on or off.
@@ -340,13 +364,10 @@ impl Client {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        let read =
-            async { read_json(self.send_request(Method::GET, path, Vec::new()).await?).await };
-        // A read has no effect, so its interruption leaves nothing in doubt.
-        read.await.map_err(|error| match error {
-            error if error.is_ambiguous() => ErrorBody::new(ErrorCode::Unavailable, error).into(),
-            error => error,
+        run_query(|| async {
+            read_json(self.send_request(Method::GET, path, Vec::new()).await?).await
         })
+        .await
     }
 
     async fn post<T: DeserializeOwned>(

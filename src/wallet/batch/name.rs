@@ -10,6 +10,9 @@ use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use crate::names::fold_name;
 
+/// These change a name's meaning, but not its payment ids.
+const IGNORED_SYMBOLS: &str = "$%+<=>^|~";
+
 /// One spelling of a name. Letter case, spacing, punctuation and the encoding of accents do not
 /// distinguish two names.
 #[derive(Clone)]
@@ -61,6 +64,31 @@ impl BatchName {
         [canonical].into_iter().chain(others).collect()
     }
 
+    /// Returns the name in `memo` if the payment `id` to `payee` is of a batch with this name's ids.
+    pub fn match_payment(&self, payee: NodeKey, id: PaymentId, memo: &str) -> Option<Self> {
+        let name = Self(memo.to_owned());
+        let canonical = name.to_canonical();
+        let derives_id = |name: &Self| name.derive_ids(payee, 0)[0].to_retry(0) == id.to_retry(0);
+        (canonical.to_slug() == self.to_canonical().to_slug()
+            && (derives_id(&canonical) || derives_id(&name)))
+        .then_some(name)
+    }
+
+    /// Whether the names differ in a symbol, or in the punctuation within a number.
+    pub fn differs_in_symbols(&self, other: &Self) -> bool {
+        self.list_significant_characters() != other.list_significant_characters()
+    }
+
+    fn list_significant_characters(&self) -> Vec<char> {
+        let characters = Vec::from_iter(format!(" {} ", fold_name(&self.0)).chars());
+        let is_significant = |window: &&[char]| {
+            window[1].is_alphanumeric()
+                || IGNORED_SYMBOLS.contains(window[1])
+                || window[0].is_numeric() && window[2].is_numeric()
+        };
+        characters.windows(3).filter(is_significant).map(|window| window[1]).collect()
+    }
+
     pub fn derive_ids(&self, payee: NodeKey, failure_count: u64) -> [PaymentId; 2] {
         derive_payment_ids("batch", payee, failure_count, &self.to_slug())
     }
@@ -79,6 +107,20 @@ mod tests {
     fn payment_ids_are_those_of_the_first_release() {
         for name in ["January water", " january-WATER! ", "January\u{a0}– wa\u{ad}ter…"] {
             assert_eq!(derive_canonical_id(name), "0f83bd86f3217068a6276913b9cb1d67");
+        }
+    }
+
+    #[test]
+    fn symbols_and_punctuation_in_numbers_are_no_spelling_variant() {
+        for (first, second, is_different) in [
+            ("Children <5", "Children >5", true),
+            ("Age 60", "Age 60+", true),
+            ("Week 1.2", "Week 1-2", true),
+            ("Children <5", "children < 5!", false),
+            ("«Luciaʼs café» 1", "LUCIA´S CAFÉ\u{2212}1", false),
+        ] {
+            let [first_name, second_name] = [first, second].map(|it| BatchName(it.into()));
+            assert_eq!(first_name.differs_in_symbols(&second_name), is_different, "{first}");
         }
     }
 

@@ -6,8 +6,9 @@ use std::path::Path;
 use anyhow::ensure;
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::text::Contact;
+use meshpay_table::read_text;
 
-use crate::money_table::{Columns, read_money_table};
+use crate::money_table::{Columns, parse_money_table};
 
 const COLUMNS: Columns<1> = Columns {
     required: &["address", "amount"],
@@ -27,7 +28,8 @@ pub struct Recipient {
 /// Returns the rows of `path`. Any invalid row is an error, so that nobody is skipped unnoticed.
 pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
     let (mut recipients, mut indices) = (Vec::<Recipient>::new(), HashMap::new());
-    read_money_table(path, &COLUMNS, |row, [amount]| {
+    let text = read_text(path)?;
+    parse_money_table(path, &text, &COLUMNS, |row, [amount]| {
         let [name, address] = ["name", "address"].map(|it| row.get_text(it));
         let contact: Contact =
             address.parse().map_err(|cause| format!("address is {address:.20?}: {cause}"))?;
@@ -47,8 +49,7 @@ pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
         Ok(())
     })?;
     // An address in a title or in an ignored column is a recipient that would be skipped.
-    let content = std::fs::read(path)?.to_ascii_lowercase();
-    let address_count = content.windows(5).filter(|window| window == b"mpa1q").count();
+    let address_count = text.to_ascii_lowercase().matches("mpa1q").count();
     ensure!(
         address_count <= recipients.len(),
         "{} holds {address_count} addresses, but the address column below the header has {}; \

@@ -1,12 +1,15 @@
 //! What a batch reports: its plan, its progress, its result file and its summary.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
+use meshpay_daemon::Client;
+use meshpay_ledger::directory::sync_parent_directory;
 use meshpay_protocol::PaymentId;
-use meshpay_runtime::model::format_amount;
-use serde::Serialize;
+use meshpay_runtime::model::{Wait, format_amount};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -137,39 +140,88 @@ impl Row {
 
 /// Replaces the file at its path only once the new content is complete.
 pub struct ResultFile {
-    path: PathBuf,
-    temporary_file: NamedTempFile,
+    pub path: PathBuf,
 }
 
 impl ResultFile {
-    /// Fails before anything is paid if the result could not be written.
-    pub fn create(path: PathBuf, input_path: &Path) -> anyhow::Result<Self> {
-        let is_input = path.canonicalize().ok() == Some(input_path.canonicalize()?);
+    /// Writes every row that is not paid as `running`, so that the file stays true however the run
+    /// ends. Fails before anything is paid if it cannot be written.
+    pub fn create(
+        path: PathBuf,
+        input_path: &Path,
+        recipients: &[Recipient],
+        statuses: &[Status],
+    ) -> anyhow::Result<Self> {
+        let is_input =
+            path.canonicalize().is_ok_and(|it| Some(it) == input_path.canonicalize().ok());
         ensure!(
             !is_input && !path.is_dir(),
             "--out {} is the input or a directory",
             path.display()
         );
-        let directory =
-            std::path::absolute(&path)?.parent().map(Path::to_owned).unwrap_or_default();
-        let temporary_file = NamedTempFile::new_in(directory)
-            .with_context(|| format!("cannot create {}; choose another --out", path.display()))?;
-        Ok(Self { path, temporary_file })
+        let started = recipients.iter().zip(statuses).map(|(recipient, status)| match *status {
+            Status::Due { next_id: id, .. } => {
+                Status::Running { id, amount_cents: recipient.amount_cents }
+            }
+            _ => status.clone(),
+        });
+        let file = Self { path };
+        file.write(recipients, &Vec::from_iter(started))
+            .context("this run paid nothing; choose another --out")?;
+        Ok(file)
     }
 
-    /// Returns the path.
-    pub fn write(self, recipients: &[Recipient], statuses: &[Status]) -> anyhow::Result<PathBuf> {
+    pub fn write(&self, recipients: &[Recipient], statuses: &[Status]) -> anyhow::Result<()> {
         let write = || {
-            let mut writer = csv::Writer::from_writer(self.temporary_file.as_file());
+            let path = std::path::absolute(&self.path)?;
+            let temporary_file = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+            let mut writer = csv::Writer::from_writer(temporary_file.as_file());
             for (recipient, status) in recipients.iter().zip(statuses) {
                 writer.serialize(Row::describe(recipient, status))?;
             }
             writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
-            anyhow::Ok(self.temporary_file.persist(&self.path)?)
+            temporary_file.persist(&path)?;
+            anyhow::Ok(sync_parent_directory(&path)?)
         };
-        write().with_context(|| format!("cannot write {}", self.path.display()))?;
-        Ok(self.path)
+        write().with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+/// Fails if the file at `path` may be the only record of a payment, which the node has lost.
+pub async fn check_replaceable(
+    client: &Client,
+    path: &Path,
+    statuses: &[Status],
+) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct EarlierRow {
+        status: String,
+        payment_id: Option<PaymentId>,
+    }
+    if !path.is_file() {
+        return Ok(());
+    }
+    let refusal = format!(
+        "{} may hold receipts that this wallet has lost; choose another --out",
+        path.display()
+    );
+    let is_paid_by_id: HashMap<_, _> = (statuses.iter())
+        .map(|status| match *status {
+            Status::Due { next_id: id, .. } | Status::Running { id, .. } => (id, false),
+            Status::Paid { id, .. } => (id, true),
+        })
+        .collect();
+    for row in csv::Reader::from_path(path).context(refusal.clone())?.deserialize() {
+        let EarlierRow { status, payment_id } = row.context(refusal.clone())?;
+        let is_kept = |id| is_paid_by_id.get(&id).is_some_and(|it| *it || status == "running");
+        let Some(id) = payment_id.filter(|id| !is_kept(*id)) else { continue };
+        match client.wait_for_payment(id, Wait::None, Duration::ZERO).await {
+            Ok(payment) => ensure!(payment.receipt.is_some() || status == "running", refusal),
+            Err(error) if error.is_transient() => return Err(error.into()),
+            Err(_) => bail!(refusal),
+        }
+    }
+    Ok(())
 }
 
 pub fn print_plan(
@@ -208,11 +260,16 @@ pub fn print_plan(
     Ok(())
 }
 
-pub fn print_summary(context: &Context, summary: &Summary, path: &Path) -> anyhow::Result<()> {
-    let path = path.display().to_string();
+/// `path` is that of the result file, unless it could not be written.
+pub fn print_summary(
+    context: &Context,
+    summary: &Summary,
+    path: Option<&Path>,
+) -> anyhow::Result<()> {
+    let path = path.map(|path| path.display().to_string());
     context.printer.print_result(&json!({ "summary": summary, "result_file": path }), || {
         let mut lines = summary.describe();
-        lines.push(format_field("Results", &path));
+        lines.extend(path.iter().map(|path| format_field("Results", path)));
         if summary.get_outcome() != Outcome::Success {
             lines.push("Run the same command again for the rest. It pays nobody twice.".into());
         }

@@ -1,5 +1,6 @@
 //! What the node's records say of each recipient of a batch.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 
 use anyhow::ensure;
@@ -17,6 +18,7 @@ use crate::wallet::history::{visit_entries, wait_for_verification};
 const RECENT_PAYMENT_S: u64 = 86_400;
 
 /// Where one recipient of a batch stands.
+#[derive(Clone)]
 pub enum Status {
     /// No payment can still succeed. `next_id` is valid when the run starts.
     Due {
@@ -61,15 +63,24 @@ impl Status {
     }
 }
 
-/// Returns the final payments of this node to each of `recipients`.
+/// Returns the final payments of this node to each of `recipients`, and adds the payee and the name
+/// of every saved payment with the ids of `batch` to `names`.
 async fn collect_entries(
     client: &Client,
+    batch: &BatchName,
     recipients: &[Recipient],
+    names: &mut Vec<(NodeKey, BatchName)>,
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
     visit_entries(client, |entry| {
+        let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
+            return;
+        };
+        if entry.kind == HistoryKind::Sent {
+            names.extend(batch.match_payment(key, id, &entry.memo).map(|name| (key, name)));
+        }
         if matches!(entry.kind, HistoryKind::Sent | HistoryKind::Failed)
-            && let Some(list) = entry.counterparty_key.and_then(|key| entries.get_mut(&key))
+            && let Some(list) = entries.get_mut(&key)
         {
             list.push(entry);
         }
@@ -78,12 +89,48 @@ async fn collect_entries(
     Ok(entries)
 }
 
+fn parse_payment_id(entry: &HistoryEntry) -> Option<PaymentId> {
+    entry.id.as_ref()?.parse().ok()
+}
+
+/// Fails if `batch` would count the payments of another batch as its own. `names` are those of the
+/// payments with its ids. Earlier releases let two such batches start; each can still finish alone.
+fn check_name(
+    batch: &BatchName,
+    names: &[(NodeKey, BatchName)],
+    is_recipient: impl Fn(&NodeKey) -> bool,
+) -> anyhow::Result<()> {
+    let is_new = names.iter().all(|(_, name)| batch.differs_in_symbols(name));
+    for (_, name) in names.iter().filter(|(key, _)| is_new || is_recipient(key)) {
+        ensure!(
+            !batch.differs_in_symbols(name),
+            "nothing was paid: --batch {:?} differs from the earlier batch {:?} only in symbols, so \
+             both have the same payment ids. To continue that batch, pass its name; for a new one, \
+             change a letter or a digit",
+            batch.to_string(),
+            name.to_string()
+        );
+    }
+    Ok(())
+}
+
 fn find_status(
     batch: &BatchName,
     key: NodeKey,
     entries: &[HistoryEntry],
     active_payments: &HashMap<PaymentId, u64>,
 ) -> Status {
+    let describe_paid = |id, entry: &HistoryEntry| {
+        let HistoryEntry { amount_cents, fee_cents, receipt, .. } = entry.clone();
+        Status::Paid { id, amount_cents, fee_cents, receipt }
+    };
+    // A store that has lost history can have a saved retry without the failures before it.
+    let series_id = batch.derive_ids(key, 0)[0].to_retry(0);
+    for entry in entries.iter().filter(|entry| entry.kind == HistoryKind::Sent) {
+        if let Some(id) = parse_payment_id(entry).filter(|id| id.to_retry(0) == series_id) {
+            return describe_paid(id, entry);
+        }
+    }
     let (mut failure, mut failure_count) = (None, 0);
     loop {
         let ids = batch.derive_ids(key, failure_count);
@@ -98,10 +145,7 @@ fn find_status(
             (Some(HistoryEntry { failure: Some(cause), .. }), _) => {
                 (failure, failure_count) = (Some(describe_failure(cause)), failure_count + 1);
             }
-            (Some(entry), _) => {
-                let HistoryEntry { amount_cents, fee_cents, receipt, .. } = entry.clone();
-                return Status::Paid { id, amount_cents, fee_cents, receipt };
-            }
+            (Some(entry), _) => return describe_paid(id, entry),
             (None, Some(&amount_cents)) => return Status::Running { id, amount_cents },
             (None, None) => return Status::Due { next_id: id, failure },
         }
@@ -114,11 +158,16 @@ pub async fn find_statuses(
     info: &Info,
     batch: &BatchName,
     recipients: &[Recipient],
-) -> Result<(Vec<Status>, Option<String>), ClientError> {
+) -> anyhow::Result<(Vec<Status>, Option<String>)> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
-    let entries = collect_entries(client, recipients).await?;
+    let mut names = Vec::from_iter(payments.iter().filter_map(|payment| {
+        let name = batch.match_payment(payment.payee_key, payment.id, &payment.memo)?;
+        Some((payment.payee_key, name))
+    }));
+    let entries = collect_entries(client, batch, recipients, &mut names).await?;
+    check_name(batch, &names, |key| entries.contains_key(key))?;
     let memos = entries.values().flatten().map(|entry| &entry.memo);
     let spellings = batch.list_spellings(memos.chain(payments.iter().map(|it| &it.memo)));
     let find_furthest_status = |Recipient { key, .. }: &Recipient| {
@@ -159,16 +208,19 @@ pub async fn verify_histories(
     client: &Client,
     recipients: &[Recipient],
 ) -> Result<Vec<HistoryState>, ClientError> {
-    let read = async || {
-        let mut histories = vec![HistoryState::Complete; recipients.len()];
-        if client.get_info().await?.history != HistoryState::Complete {
-            for (history, recipient) in histories.iter_mut().zip(recipients) {
-                *history = client.get_sent_history(recipient.key).await?;
+    let histories = vec![Cell::new(HistoryState::Unverified); recipients.len()];
+    let read_unverified = async || {
+        let is_complete = client.get_info().await?.history == HistoryState::Complete;
+        for (history, recipient) in histories.iter().zip(recipients) {
+            if is_complete {
+                history.set(HistoryState::Complete);
+            } else if history.get() == HistoryState::Unverified {
+                history.set(client.get_sent_history(recipient.key).await?);
             }
         }
-        Ok(histories)
+        Ok(Vec::from_iter(histories.iter().map(Cell::get)))
     };
-    wait_for_verification(read, |histories| !histories.contains(&HistoryState::Unverified)).await
+    wait_for_verification(read_unverified, |it| !it.contains(&HistoryState::Unverified)).await
 }
 
 /// Fails unless the history of every recipient that is due is complete.
