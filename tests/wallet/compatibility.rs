@@ -16,6 +16,7 @@ use crate::process::{assert_contains, wait_until};
 
 const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
+const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
 
@@ -151,7 +152,16 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
 
 #[test]
 fn homes_of_version_2_open_whole() {
-    let (mut network, manifest) = unpack_town(VERSION_2);
+    assert_homes_with_reservations_open_whole(VERSION_2);
+}
+
+#[test]
+fn homes_of_version_3_open_whole() {
+    assert_homes_with_reservations_open_whole(VERSION_3);
+}
+
+fn assert_homes_with_reservations_open_whole(archive: &[u8]) {
+    let (mut network, manifest) = unpack_town(archive);
     for (index, node) in network.nodes.iter_mut().enumerate() {
         node.start();
         assert_history_starts_with(node, &manifest["histories"][index]);
@@ -163,9 +173,8 @@ fn homes_of_version_2_open_whole() {
     }
 }
 
-#[test]
-fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
-    let (mut network, manifest) = unpack_town(VERSION_2);
+fn start_town_and_redeem_claims(archive: &[u8]) -> (Network, Value) {
+    let (mut network, manifest) = unpack_town(archive);
     network.start_ledger();
     network.nodes.iter_mut().for_each(Node::start);
     let (nodes, payments) = (&network.nodes, &manifest["payments"]);
@@ -178,13 +187,11 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
         nodes[0].run_json(&["reservation", "list"])[0]["unredeemed_cents"] == 0
     });
     assert_eq!(network.pay_invoice(0, 3, "5.00")["reservation_id"], manifest["reservations"][0]);
+    (network, manifest)
+}
 
-    // One voucher cannot draw on reservations of both formats, so this payment takes a route.
-    let vendor = get_text(&manifest["addresses"][3]);
-    let top_up = get_text(&nodes[0].run_json(&["reservation", "open", &vendor, "3.00"])["id"]);
-    assert_eq!(network.pay_invoice(0, 3, "7.00")["reservation_id"], Value::Null);
-    nodes[0].run_json(&["reservation", "close", &top_up]);
-
+fn repeat_batches_and_close_reservations(network: &Network, manifest: &Value) {
+    let nodes = &network.nodes;
     let list_path = network.directory.path().join("list.csv");
     // The batches are older than the day in which equal payments make the command ask.
     set_clock_offset(&nodes[1], nodes[1].home.read_clock_offset().unwrap() + 25 * 3600);
@@ -201,12 +208,47 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
     for (payer, id) in [0, 4].into_iter().zip(manifest["reservations"].as_array().unwrap()) {
         nodes[payer].run(&["reservation", "close", &get_text(id)]);
     }
+}
+
+#[test]
+fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
+    let (network, manifest) = start_town_and_redeem_claims(VERSION_2);
+    let nodes = &network.nodes;
+
+    // One voucher cannot draw on reservations of both formats, so this payment takes a route.
+    let vendor = get_text(&manifest["addresses"][3]);
+    let top_up = get_text(&nodes[0].run_json(&["reservation", "open", &vendor, "3.00"])["id"]);
+    assert_eq!(network.pay_invoice(0, 3, "7.00")["reservation_id"], Value::Null);
+    nodes[0].run_json(&["reservation", "close", &top_up]);
+
+    repeat_batches_and_close_reservations(&network, &manifest);
     let (batches, committed, relay_fees) = (600, 400, 3 * 2);
     let expected = [
         10_000 - 4 - 1503 - 704,
         30_000 - batches - committed + relay_fees + 3,
         20_000 + batches + committed + relay_fees + 2,
         10_000 - 4 + 2000 + 700,
+        10_000 - 502,
+    ];
+    assert_eq!(close_all_channels(&network), expected);
+    network.nodes.iter().for_each(|node| drop(node.export_history()));
+}
+
+#[test]
+fn town_of_version_3_redeems_its_claims_repeats_no_batch_and_pays_out() {
+    let (network, manifest) = start_town_and_redeem_claims(VERSION_3);
+    let [proposer, vendor] = [0, 3].map(|index| get_text(&manifest["addresses"][index]));
+    network.run_ledger_command(&["fund", &vendor, "100.00"]);
+    let acceptance = ["channel", "open", &proposer, "100.00", "--peer-deposit=100.00"];
+    assert_eq!(network.nodes[3].run_json(&acceptance)["channel"]["own_balance_cents"], 10_000);
+
+    repeat_batches_and_close_reservations(&network, &manifest);
+    let (closed, batches, committed, relay_fees) = (700, 600, 400, 2 * 2);
+    let expected = [
+        30_000 - closed - 4 - 1503,
+        40_000 + closed - batches - committed + relay_fees + 3,
+        20_000 + batches + committed + relay_fees + 2,
+        20_000 - 4 + 2000,
         10_000 - 502,
     ];
     assert_eq!(close_all_channels(&network), expected);

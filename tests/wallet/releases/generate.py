@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Writes version-N.tar.gz: five homes and a ledger that lose power in mid-payment.
 
-Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, or
-of cdf1f41 for version 2. Needs libfaketime. An archive is never regenerated; this script records
-how each was made.
+Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, of
+cdf1f41 for version 2, or of a627776 for version 3. Needs libfaketime. An archive is never
+regenerated; this script records how each was made.
 """
 
 import glob
@@ -21,7 +21,7 @@ import time
 
 VERSION = int(sys.argv[1])
 CHANNELS = [(0, 1), (1, 2), (2, 3), (1, 4)]
-LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION == 2)
+LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION >= 2)
 IP = "127.77.77.77"
 LEDGER = f"{IP}:7400"
 # A ledger's time never decreases, so the stored dispute runs whenever a test opens it.
@@ -154,14 +154,18 @@ def start_town():
     read_addresses()
 
 
+def pay_and_close_channel(payer, payee):
+    closed = open_channel(payer, payee)
+    wait_until_idle(range(5))
+    assert run_wallet(payer, "pay", addresses[payee], "7.00")["status"] == "saved"
+    run_wallet(payer, "channel", "close", closed)
+    wait_until(lambda: get_phase(payer, closed) == get_phase(payee, closed) == "closed")
+
+
 def run_version_1():
     """Channels 0-1, 1-2 and 2-3 end open, 0-2 closed, 1-4 disputed and 0-3 proposed."""
     global link_delay_s, is_link_up
-    closed = open_channel(0, 2)
-    wait_until_idle(range(5))
-    assert run_wallet(0, "pay", addresses[2], "7.00")["status"] == "saved"
-    run_wallet(0, "channel", "close", closed)
-    wait_until(lambda: get_phase(0, closed) == get_phase(2, closed) == "closed")
+    pay_and_close_channel(0, 2)
     disputed = [open_channel(*link) for link in CHANNELS][-1]
     propose_channel(0, 3)
     wait_until_idle(range(5))
@@ -244,9 +248,16 @@ def run_version_2():
     assert run_wallet(3, "balance")["unredeemed_cents"] == 1000
 
 
+def run_version_3():
+    """Like version 2, but channel 0-1 was closed once before, and 0-3 is proposed."""
+    pay_and_close_channel(0, 1)
+    propose_channel(0, 3)
+    run_version_2()
+
+
 try:
     start_town()
-    {1: run_version_1, 2: run_version_2}[VERSION]()
+    {1: run_version_1, 2: run_version_2, 3: run_version_3}[VERSION]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:
     for process in processes.values():
