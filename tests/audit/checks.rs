@@ -158,13 +158,14 @@ fn check_receipts(record: &Record, order: &Order, views: &[&Payment], findings: 
 /// whichever of its clocks stood still meanwhile.
 fn check_isolated_payer(record: &Record, order: &Order, findings: &mut Findings) {
     let call = &order.calls[0];
+    // The timeout of a command counts from an unknown time after its process was started.
+    let deadline = if call.exit_code.is_some() { call.end } else { order.get_deadline() };
     let is_isolated = record.isolations.iter().any(|isolation| {
         isolation.node == order.payer
             && isolation.start <= call.start
-            && order.get_deadline() + REQUEST_DELAY_US <= isolation.end
+            && deadline + REQUEST_DELAY_US <= isolation.end
     });
-    let is_met = !(is_isolated && order.is_saved()) || call.exit_code.is_some();
-    findings.require(Check::Deadline, is_met, || {
+    findings.require(Check::Deadline, !(is_isolated && order.is_saved()), || {
         format!("its payer was isolated until its deadline, but {}", describe_order(order))
     });
 }

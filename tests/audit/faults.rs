@@ -86,7 +86,9 @@ impl Injector {
                     sleep(Duration::from_millis(500)).await;
                     node.service.stop().await;
                     sleep(Duration::from_millis(1_000 * duration_s + 100)).await;
-                    node.service.delay_monotonic_clock(duration_s);
+                    if !node.service.is_executing() {
+                        node.service.delay_monotonic_clock(duration_s);
+                    }
                 })
                 .await;
                 node.is_partitioned.store(false, Ordering::Relaxed);
@@ -125,12 +127,17 @@ impl Injector {
         }
     }
 
-    /// Records that the node is isolated while `fault` runs.
+    /// Records that the node is isolated while `fault` runs, unless its pause has ended early.
     async fn record_isolation(&self, fault: impl Future<Output = ()>) {
         let start = self.network.get_time();
         fault.await;
         let isolation = Isolation { node: self.index, start, end: self.network.get_time() };
-        self.network.lock_record().isolations.push(isolation);
+        let node = &self.network.nodes[self.index];
+        if node.is_partitioned.load(Ordering::Relaxed) || !node.service.is_executing() {
+            self.network.lock_record().isolations.push(isolation);
+        } else {
+            println!("node {} received a SIGCONT that the audit did not send", self.index);
+        }
     }
 
     async fn restart_node(&mut self, node: &Node, kind: FaultKind) {

@@ -106,14 +106,20 @@ impl Service {
     /// delay that for seconds, while the others run on.
     pub async fn stop(&self) {
         self.send_signal(Signal::STOP);
+        while self.is_executing() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Whether the process is neither stopped nor ended. The kernel continues a stopped process when
+    /// its process group is orphaned, such as by the exit of the shell that started the audit.
+    pub fn is_executing(&self) -> bool {
         let options = WaitIdOptions::STOPPED
             | WaitIdOptions::EXITED
             | WaitIdOptions::NOHANG
             | WaitIdOptions::NOWAIT;
         let pid = Pid::from_child(self.child.lock().unwrap().as_ref().unwrap());
-        while waitid(WaitId::Pid(pid), options).unwrap().is_none() {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
+        waitid(WaitId::Pid(pid), options).unwrap().is_none()
     }
 
     fn get_suspend_path(&self) -> PathBuf {

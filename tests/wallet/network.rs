@@ -103,7 +103,9 @@ impl Node {
     #[track_caller]
     pub fn wait_for_payment_status(&self, id: &str, expected_status: &str) {
         wait_until(&format!("payment {id} is {expected_status}"), || {
-            self.run(&["status", id, "--json"]).parse_json()["status"] == expected_status
+            let payment = self.run(&["status", id, "--json"]).parse_json();
+            assert!(payment["status"] != "failed" || expected_status == "failed", "{payment}");
+            payment["status"] == expected_status
         });
     }
 

@@ -420,3 +420,24 @@ fn flood_of_any_class_and_label_delays_no_other_class() {
         assert!(!network.meshes[5].is_congested(network.now));
     }
 }
+
+#[test]
+fn proof_timeout_fires_before_a_longer_one_that_started_earlier() {
+    let mut network = Network::new("KPPP");
+    let link = network.connect(0, 1);
+    // The proof timeout of node 2 exceeds 9 s, and that of node 3 is below 2 s.
+    for (silent_node, latency_ms) in [(2, 150), (3, 5)] {
+        network.links[link].latency = std::time::Duration::from_millis(latency_ms);
+        for _ in 0..50 {
+            network.send(0, create_message(1, b"round-trip sample"));
+            network.run_for_ms(10 * latency_ms);
+        }
+        network.meshes[0].add_peer(get_key(silent_node), NodeKind::Phone);
+        network.set_filter(silent_node, |_| false);
+        network.connect(0, silent_node);
+        network.run_for_ms(50);
+    }
+    assert_eq!(network.meshes[0].get_statistics().unproven_neighbor_count, 0);
+    network.run_for_ms(2000);
+    assert_eq!(network.meshes[0].get_statistics().unproven_neighbor_count, 1);
+}
