@@ -53,6 +53,16 @@ fn run_pays_over_four_hops_and_closes_every_channel() {
 }
 
 #[test]
+fn max_hops_above_the_limit_counts_as_the_limit() {
+    let town = Town::create(3, "1,0,4,100,60,invoice\n", "");
+    let path = town.get_path("scenario/scenario.toml");
+    let settings = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, format!("max_hops = 13\n{settings}")).unwrap();
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "status"), ["saved"]);
+}
+
+#[test]
 fn until_ends_the_storm_early_and_drops_later_payments() {
     let town = Town::create(600, "1,0,4,100,60,invoice\n9,4,0,30,60,address\n", "3,2,pause,500,\n");
     town.start_command(&format!("{RUN} --until 4")).expect_exit(0);

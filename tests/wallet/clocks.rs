@@ -7,6 +7,7 @@ use crate::process::{assert_contains, wait_until};
 use crate::runtime::build_clock_shim;
 
 const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 24 * HOUR_S;
 
 pub fn set_clock_offset(node: &Node, offset_s: i64) {
     node.home.write_clock_offset(offset_s).unwrap();
@@ -91,4 +92,52 @@ fn ledger_counts_the_time_of_a_suspend() {
     let min_time = jiff::Timestamp::now().as_second() - 1;
     let time = network.run_ledger_command(&["audit"]).parse_json()["time"].as_i64().unwrap();
     assert!(time >= min_time, "the ledger's time is {time}; expected at least {min_time}");
+}
+
+#[test]
+fn correct_clock_pays_long_after_the_last_ledger_visit() {
+    let (mut network, offset_s) = (Network::start_line(3), 66 * DAY_S);
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.nodes.iter().for_each(|node| node.home.write_clock_offset(offset_s).unwrap());
+    network.start_ledger();
+    network.advance_ledger_clock(std::time::Duration::from_secs(offset_s as u64));
+    network.nodes[1].start();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.kill_ledger();
+    for index in [0, 2] {
+        network.nodes[index].start();
+    }
+    network.wait_until_idle();
+    for (payer, payee) in [(0, 2), (0, 1), (1, 2)] {
+        network.pay_invoice(payer, payee, "1.00");
+    }
+}
+
+/// Starts a ledger whose system clock is `lag_days` behind, and then steps that clock to `lead_days`
+/// ahead. Returns by how many days the ledger's time has moved, unless the ledger has stopped.
+fn step_ledger_clock(lag_days: i64, lead_days: i64, options: &[&str]) -> Option<i64> {
+    let (start_s, mut network) = (jiff::Timestamp::now().as_second(), Network::start(0, &[]));
+    let library = build_clock_shim(network.directory.path());
+    let step_path = network.directory.path().join("step");
+    network.start_ledger_with(|command| {
+        command.args(options).env("LD_PRELOAD", &library).env("CLOCK_STEP_FILE", &step_path);
+        command.env("WALL_OFFSET_S", (-lag_days * DAY_S).to_string());
+    });
+    network.run_ledger_command(&["audit"]);
+    std::fs::File::create(step_path).unwrap().set_len((lag_days + lead_days) as u64).unwrap();
+    let exit = network.try_ledger_command(&["audit"]);
+    (exit.code == Some(0)).then(|| (exit.parse_json()["time"].as_i64().unwrap() - start_s) / DAY_S)
+}
+
+#[test]
+fn ledger_follows_a_clock_that_is_set_after_its_start() {
+    assert_eq!(step_ledger_clock(10_000, 3, &[]), Some(3));
+    assert_eq!(step_ledger_clock(10_000, 20, &["--accept-clock-jump"]), Some(20));
+}
+
+#[test]
+fn ledger_follows_no_other_step_and_stops_when_it_is_far_behind() {
+    assert_eq!(step_ledger_clock(0, 3, &[]), Some(0));
+    assert_eq!(step_ledger_clock(10_000, 20, &[]), None);
+    assert_eq!(step_ledger_clock(0, 20, &["--accept-clock-jump"]), None);
 }

@@ -149,7 +149,7 @@ impl Clock {
     }
 
     /// The ledger's time if it answered in this boot, else the wall clock if a node that visits the
-    /// ledger as often as it must could have that time, else the peers' time.
+    /// ledger as often as it must could have that time or the peers confirm it, else the peers' time.
     fn find_plausible_time(&self, now: Now) -> Option<Timestamp> {
         let min_time = self.get_min_time(now.monotonic);
         let max_time = min_time + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE;
@@ -162,7 +162,10 @@ impl Clock {
         } else if (min_time..=max_time).contains(&now.wall) {
             Some(now.wall)
         } else {
-            find_peer_time().map(|time| time.clamp(min_time, max_time))
+            let time = find_peer_time()?;
+            let is_confirmed =
+                now.wall > max_time && (time - now.wall).max(now.wall - time) < CLOCK_TOLERANCE;
+            Some(if is_confirmed { now.wall } else { time.clamp(min_time, max_time) })
         }
     }
 

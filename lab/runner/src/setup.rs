@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities};
 use meshpay_node::{MIN_MTU_BYTES, NodeConfig};
+use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{Amount, FeePolicy};
 use meshpay_scenario::{Contacts, Scenario};
 use serde_json::Value;
@@ -103,7 +104,8 @@ pub fn build_node_config(
         record_history: true,
         ..NodeConfig::default()
     };
-    settings.iter().try_fold(config, |config, setting| setting.apply_to(&config))
+    let config = settings.iter().try_fold(config, |config, setting| setting.apply_to(&config))?;
+    Ok(NodeConfig { max_hop_count: config.max_hop_count.min(MAX_HOP_COUNT), ..config })
 }
 
 /// Returns the nodes and channels of `scenario`, with identities that are derived from `seed`.

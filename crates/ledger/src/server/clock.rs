@@ -1,12 +1,18 @@
 //! The ledger's clock. It never runs faster than the boot-time clock, so a step of the system clock
 //! cannot end a dispute. It never goes back either: while it is ahead of the system clock, as after
-//! a correction, it runs at half speed.
+//! a correction, it runs at half speed. The one step that it follows is the setting of a system clock
+//! that was unset at the start.
 
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
+use super::ServerError;
+use crate::limits::MAX_CLOCK_JUMP;
 use crate::system_clock::{get_boot_time, get_system_time};
+
+/// A system clock that starts this far before the stored time counts as unset.
+const MIN_UNSET_LAG: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(super) fn read_system_time() -> Timestamp {
     Timestamp(get_system_time().as_secs())
@@ -19,13 +25,35 @@ pub(super) struct Clock {
     read_at: Duration,
     /// What [`skip_to`](Self::skip_to) has added.
     skipped: Duration,
+    /// Whether the system clock was unset at the start, and has not reached `time` since.
+    is_system_clock_unset: bool,
+    accepts_jump: bool,
 }
 
 impl Clock {
     /// Starts at the later of `stored` and the system clock.
-    pub fn start(stored: Timestamp) -> Self {
-        let time = get_system_time().max(Duration::from_secs(stored.0));
-        Self { time, read_at: get_boot_time(), skipped: Duration::ZERO }
+    pub fn start(stored: Timestamp, accepts_jump: bool) -> Result<Self, ServerError> {
+        let system_time = get_system_time();
+        let system = Timestamp(system_time.as_secs());
+        check_jump(stored, system, accepts_jump)?;
+        Ok(Self {
+            time: system_time.max(Duration::from_secs(stored.0)),
+            read_at: get_boot_time(),
+            skipped: Duration::ZERO,
+            is_system_clock_unset: stored - system > MIN_UNSET_LAG,
+            accepts_jump,
+        })
+    }
+
+    /// Repeats the start once an unset system clock is set. Fails if the system clock is more than
+    /// [`MAX_CLOCK_JUMP`] ahead: only the operator can tell which of the two is wrong.
+    pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
+        let (time, system) = (self.read_time(), read_system_time());
+        if self.is_system_clock_unset && system >= time {
+            *self = Self::start(time, self.accepts_jump)?;
+            return Ok(());
+        }
+        check_jump(time, system, false)
     }
 
     pub fn read_time(&mut self) -> Timestamp {
@@ -49,6 +77,13 @@ impl Clock {
     }
 }
 
+fn check_jump(stored: Timestamp, system: Timestamp, accepts_jump: bool) -> Result<(), ServerError> {
+    if system - stored > MAX_CLOCK_JUMP && !accepts_jump {
+        return Err(ServerError::ClockJump { stored, system });
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -56,8 +91,7 @@ mod tests {
     #[test]
     fn clock_returns_to_a_corrected_system_clock_and_follows_no_step() {
         let hours = |count: u64| Duration::from_secs(count * 3600);
-        let mut clock =
-            Clock { time: hours(102), read_at: get_boot_time(), skipped: Duration::ZERO };
+        let mut clock = Clock { time: hours(102), ..Clock::start(Timestamp(0), true).unwrap() };
         let times =
             [102, 104, 106, 5000].map(|system| clock.advance(hours(2), hours(system)).0 / 3600);
         assert_eq!(times, [103, 104, 106, 108]);

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::clock::{Clock, read_system_time};
 use super::database::Database;
 use super::{ServerConfig, ServerError};
-use crate::limits::{MAX_CLOCK_JUMP, MAX_CONNECTION_COUNT};
+use crate::limits::MAX_CONNECTION_COUNT;
 use crate::wire::{Command, Reply, Request, Response};
 use crate::{Ledger, Record, RequestError, key_file};
 
@@ -56,14 +56,11 @@ impl Worker {
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
         }
-        let (stored, system) = (ledger.get_time(), read_system_time());
-        if system - stored > MAX_CLOCK_JUMP && !is_new && !config.accepts_clock_jump {
-            return Err(ServerError::ClockJump { stored, system });
-        }
+        let clock = Clock::start(ledger.get_time(), is_new || config.accepts_clock_jump)?;
         Ok(Self {
             ledger,
             database,
-            clock: Clock::start(stored),
+            clock,
             committed_time: None,
             has_test_controls: config.has_test_controls,
             is_reachable: true,
@@ -88,6 +85,7 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
+            self.clock.check_system_clock()?;
             self.ledger.advance_time(self.clock.read_time());
             let jobs = first.into_iter().chain(queue.try_iter()).take(MAX_CONNECTION_COUNT);
             let responses: Vec<_> =

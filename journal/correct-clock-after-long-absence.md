@@ -1,0 +1,14 @@
+# A correct clock was rejected two months after the last ledger visit
+
+**Found by** a tester of the ledger's tools. Homes were set up 66 days before an outage, and only the kiosk had visited the ledger since. Every clock was
+right, and every payment failed with `clock`.
+
+**Cause.** A node distrusts a wall clock more than 45 days after its last signed time, and then takes its peers' median. That median is clamped to the same
+45 days, so hearing the right time from a peer made the node's own time wrong. From day 60 on, the error exceeded the tolerance of L5.
+
+**Fix.** A wall clock beyond the bound counts if the peers' median is within the tolerance of it. The failure's remedy also names a ledger visit.
+
+Rejected: removing the clamp. One dishonest peer could then give any date to a node that boots at 1970. So a node whose clock is wrong *and* whose last
+visit is over 60 days old still cannot pay, until one of the two is corrected.
+
+**Test.** `clocks::correct_clock_pays_long_after_the_last_ledger_visit`. **Cost.** None: a node without peers' readings already used such a wall clock.
