@@ -113,6 +113,8 @@ pub enum Defect {
     IgnoreFunderEcho,
     /// A funder files neither claims nor commits at the ledger.
     NoFunderFiling,
+    /// A node files only the proofs and claims that pay itself.
+    NoBackupFiling,
     /// A funder fails a voucher when the first of its virtual channels has ended without the claim.
     FailOnFirstDraw,
 }

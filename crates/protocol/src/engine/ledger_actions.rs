@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use meshpay_base::Timestamp;
+
 use super::channel_set::ChannelSet;
 use super::{Defect, Effect, Services};
 use crate::amount::Amount;
@@ -109,6 +111,7 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
     for channel in channels.iter() {
         groups.extend(iter_channel_groups(services, channel));
         groups.extend(prepare_state_filing(services, channel));
+        groups.extend(iter_backup_filings(services, channel));
         // The incoming lock of such a proof may be missing from an old copy of its channel.
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
             ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
@@ -166,6 +169,34 @@ fn prepare_state_filing(services: &Services, channel: &Channel) -> Option<Action
     let action =
         Action::FileState { channel: channel.id, lock_index, evidence: Box::new(evidence.clone()) };
     Some(ActionGroup::new(entry.get_locked_amount(), action, true))
+}
+
+/// The proofs and claims of the paid incoming locks that the peer has not dropped (C4). A peer that has
+/// lost its disk needs them for the hops before it. A closed channel's submissions have filed them.
+fn iter_backup_filings(
+    services: &Services,
+    channel: &Channel,
+) -> impl Iterator<Item = ActionGroup> {
+    let proofs = channel.iter_locks(channel.peer_side()).filter_map(|known| {
+        let is_due = is_backup_filing_due(services, known.lock.get_claim_expiry())
+            && channel.is_resolution_countersigned(known.index);
+        let action = make_proof_filing(known.lock, known.proof.filter(|_| is_due)?);
+        Some(ActionGroup::new(known.lock.amount, action, false))
+    });
+    let claims = channel.get_funding_set(channel.peer_side()).iter().filter_map(|(_, entry)| {
+        let is_due = is_backup_filing_due(services, entry.lock.condition.get_claim_expiry());
+        let action = make_claim_filing(&entry.lock, entry.claim.as_ref().filter(|_| is_due)?);
+        Some(ActionGroup::new(entry.get_payout(), action, false))
+    });
+    (!channel.is_closed()).then(|| proofs.chain(claims)).into_iter().flatten()
+}
+
+/// Whether a node files a proof or claim that only another node may need (L3). A visit is prepared with
+/// the time of the previous one, so two margins before `claim_expiry` leave room for one that is in time.
+pub(super) fn is_backup_filing_due(services: &Services, claim_expiry: Timestamp) -> bool {
+    let time = services.clock.get_signed_time();
+    (time..=time + 2 * OFF_LEDGER_MARGIN).contains(&claim_expiry)
+        && !services.config.has_defect(Defect::NoBackupFiling)
 }
 
 /// The resolutions of ordinary locks that the peer has not countersigned.

@@ -13,7 +13,7 @@ use crate::lock::ChannelId;
 use crate::reservation::ReservationKey;
 use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
-use crate::terms::{InvoiceId, PaymentId};
+use crate::terms::{InvoiceId, PaymentId, SecretHash};
 
 pub(crate) const RECORD_VERSION: u8 = 3;
 
@@ -80,6 +80,8 @@ pub(crate) enum Key {
     ReservationBoot(ReservationKey),
     /// The last boot in which a channel resumed.
     ResumedBoot(ChannelId),
+    /// The proof of a saved payment whose first hop has not settled (L3).
+    UnsettledProof(SecretHash),
 }
 
 impl Key {

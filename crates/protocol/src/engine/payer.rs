@@ -14,6 +14,7 @@
 mod attempts;
 mod outcome;
 mod parts;
+mod proofs;
 mod recovery;
 mod vouchers;
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 use meshpay_base::{Deadlines, Instant, Timestamp};
 
 use self::parts::CommittedLock;
+use self::proofs::UnsettledProof;
 use self::recovery::Provenance;
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
@@ -54,6 +56,8 @@ pub(super) struct Payer {
     refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
     /// The payments that fail once [`Completeness`](super::Completeness) confirms it.
     failing: BTreeSet<PaymentId>,
+    /// By the hash of their lock.
+    unsettled_proofs: BTreeMap<SecretHash, UnsettledProof>,
     /// Where this node is, for payees that answer it.
     locator: Vec<u8>,
 }

@@ -351,6 +351,7 @@ impl Engine {
     /// A visit that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
     pub fn prepare_visit(&mut self, mut actions: Vec<Action>) -> Signed<Visit> {
+        actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
         self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)

@@ -5,6 +5,7 @@ mod clock;
 mod closes;
 mod dishonest;
 mod exhaustion;
+mod filings;
 mod funding;
 mod funding_priority;
 mod fuzz;

@@ -24,6 +24,7 @@ impl Payer {
         let is_expected = is_possible
             && (may_differ || payment.order.is_for(terms.payee, terms.invoice_id, terms.amount));
         if is_expected && receipt.verify() {
+            self.store_proof(scope.services, &receipt);
             self.save_payment(scope, receipt);
         } else {
             scope.services.reject_message();
@@ -37,6 +38,7 @@ impl Payer {
         lock: &Lock,
         proof: &Proof,
     ) -> Result<(), StoreError> {
+        self.delete_proof(scope.services, lock.condition.hash);
         let find_payee = |id| {
             let is_committed = self.is_committed_hash(id, lock.condition.hash);
             is_committed.then(|| self.active[&id].payment.order.payee)
@@ -148,6 +150,7 @@ impl Payer {
         for (lock, proof) in settled {
             self.save_settled_payment(scope, &lock, &proof)?;
         }
+        self.prune_proofs(scope.services);
         self.fail_refused_payments(scope);
         Ok(())
     }

@@ -62,7 +62,7 @@ impl Payer {
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
         }
-        Ok(())
+        self.load_proofs(scope)
     }
 
     pub(super) fn set_provenance(

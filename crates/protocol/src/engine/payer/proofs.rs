@@ -1,0 +1,75 @@
+//! The proofs of saved payments whose first hop has not settled. If a relay loses its disk and the node
+//! after it stays off the ledger, the payer holds the only other copy (L3).
+
+use meshpay_base::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Payer;
+use crate::engine::ledger_actions::is_backup_filing_due;
+use crate::engine::outbox::Key;
+use crate::engine::{Scope, Services};
+use crate::ledger::Action;
+use crate::limits::CLAIM_PERIOD;
+use crate::store::StoreError;
+use crate::terms::{Proof, Receipt, Secret, SecretHash};
+
+/// A receipt, and the secret of its lock.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct UnsettledProof {
+    receipt: Receipt,
+    secret: Secret,
+}
+
+impl UnsettledProof {
+    fn get_claim_expiry(&self) -> Timestamp {
+        self.receipt.terms.deadline + CLAIM_PERIOD
+    }
+
+    fn to_filing(&self) -> Option<Action> {
+        let proof = Proof { secret: self.secret, receipt: self.receipt.signature };
+        Some(Action::FileProof { condition: self.receipt.terms.to_condition()?, proof })
+    }
+}
+
+impl Payer {
+    pub(super) fn load_proofs(&mut self, scope: &Scope<'_>) -> Result<(), StoreError> {
+        let [first, last] = [0, u8::MAX].map(|byte| Key::UnsettledProof(SecretHash([byte; 20])));
+        let proofs: Vec<UnsettledProof> =
+            scope.services.outbox.scan(scope.store, first, last, usize::MAX)?;
+        self.unsettled_proofs = proofs.into_iter().map(|it| (it.receipt.terms.hash, it)).collect();
+        Ok(())
+    }
+
+    /// Stores the valid `receipt` of an active payment with its secret, if it is of a committed lock.
+    pub(super) fn store_proof(&mut self, services: &mut Services, receipt: &Receipt) {
+        let (id, hash) = (receipt.terms.payment_id, receipt.terms.hash);
+        let locks = self.list_committed(services, id);
+        if let Some(lock) = locks.iter().find(|lock| lock.secret.to_hash() == hash) {
+            let proof = UnsettledProof { receipt: receipt.clone(), secret: lock.secret };
+            services.outbox.put(Key::UnsettledProof(hash), &proof);
+            self.unsettled_proofs.insert(hash, proof);
+        }
+    }
+
+    pub(super) fn delete_proof(&mut self, services: &mut Services, hash: SecretHash) {
+        if self.unsettled_proofs.remove(&hash).is_some() {
+            services.outbox.delete(Key::UnsettledProof(hash));
+        }
+    }
+
+    /// Deletes the proofs whose claim expiry has passed by the ledger's time.
+    pub(super) fn prune_proofs(&mut self, services: &mut Services) {
+        let time = services.clock.get_signed_time();
+        let expired = self.unsettled_proofs.iter().filter(|(_, it)| it.get_claim_expiry() < time);
+        for hash in Vec::from_iter(expired.map(|(hash, _)| *hash)) {
+            self.delete_proof(services, hash);
+        }
+    }
+
+    /// The filings of the stored proofs that are due.
+    pub fn list_filings(&self, services: &Services) -> Vec<Action> {
+        let proofs = self.unsettled_proofs.values();
+        let due = proofs.filter(|it| is_backup_filing_due(services, it.get_claim_expiry()));
+        due.filter_map(UnsettledProof::to_filing).collect()
+    }
+}
