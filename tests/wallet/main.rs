@@ -18,6 +18,7 @@ mod impersonation;
 mod key_file;
 mod known_issues;
 mod ledger;
+mod ledger_fence;
 mod link;
 mod network;
 mod old_disks;

@@ -17,7 +17,8 @@ use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
-    AccountView, Action, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks, Visit,
+    AccountView, Action, Fences, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks,
+    Visit,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
@@ -43,6 +44,8 @@ pub struct Ledger {
     channels: BTreeMap<ChannelId, Channel>,
     /// What the parties of each closed channel submitted. A party compares its store with it.
     submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
+    /// The boots whose releases count on each closed channel (L10).
+    fences: BTreeMap<ChannelId, Fences>,
     /// The newest state that each party has filed without a close (V9).
     filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     filings: BTreeMap<Condition, Filing>,
@@ -122,6 +125,7 @@ impl Ledger {
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
             submitted_ranks: BTreeMap::new(),
+            fences: BTreeMap::new(),
             filed_states: BTreeMap::new(),
             filings: BTreeMap::new(),
             claims: BTreeMap::new(),
@@ -211,6 +215,7 @@ impl Ledger {
         let mut channels = self.list_channels(&visit.signer);
         prune_funding(&mut channels, &visit.body.known_funding);
         let ids = self.accounts.get(&visit.signer).into_iter().flat_map(|it| &it.channels);
+        let fences = ids.clone().filter_map(|id| Some((*id, *self.fences.get(id)?)));
         let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
         let view = AccountView {
             account: visit.signer,
@@ -220,6 +225,7 @@ impl Ledger {
             credential: self.issue_credential(visit.signer),
             channels,
             submitted_ranks: ranks.collect(),
+            fences: fences.collect(),
             close_results: self.list_close_results(&visit.signer, &visit.body.actions),
             proposals: self.list_proposals(&visit.signer),
             filed,
@@ -287,7 +293,12 @@ impl Ledger {
                 self.settle_lock(visitor, *channel, *index, proof)
             }
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),
-            Action::Release { channel, index } => self.release_lock(visitor, *channel, *index),
+            Action::Release { channel, index, boot_nonce } => {
+                self.release_lock(visitor, *channel, *index, *boot_nonce)
+            }
+            Action::Fence { channel, previous, boot_nonce } => {
+                self.fence_channel(visitor, *channel, *previous, *boot_nonce)
+            }
         }
     }
 

@@ -143,8 +143,9 @@ pub enum Action {
     /// Files a proof. It pays every lock with this condition, on any channel that is closed now or
     /// later, whose claim expiry is not before the time of filing (L1).
     FileProof { condition: Condition, proof: Proof },
-    /// Refunds a pending lock that the account holder received on a closed channel (P8).
-    Release { channel: ChannelId, index: u64 },
+    /// Refunds a pending lock that the account holder received on a closed channel (P8). It has no effect
+    /// while the holder's [`Action::Fence`] of that channel is of a boot other than `boot_nonce` (L10).
+    Release { channel: ChannelId, index: u64, boot_nonce: BootNonce },
     /// Files a claim. Until the claim expiry, the highest one pays every funding lock with this
     /// condition on any channel that is closed now or later (V9).
     FileClaim { condition: FundingCondition, claim: Arc<FundingClaim> },
@@ -167,6 +168,9 @@ pub enum Action {
     /// Leaves a state of an open channel, which replaces any older one that the account holder submits
     /// later (V9). A node files one for each `lock_index`, which the ledger ignores.
     FileState { channel: ChannelId, lock_index: u64, evidence: Box<SignedState> },
+    /// Sets the account holder's fence of a closed channel to `boot_nonce`, if it is `previous` (L10).
+    /// No boot knows the nonce of a later one, so a delayed request cannot replace that one's fence.
+    Fence { channel: ChannelId, previous: Option<BootNonce>, boot_nonce: BootNonce },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -192,6 +196,7 @@ pub struct CloseResult {
     /// Whether the parties have no later channel, as of a time within the boot `boot_nonce`.
     pub is_newest: bool,
     pub boot_nonce: BootNonce,
+    pub fences: Fences,
 }
 
 impl Signable for CloseResult {
@@ -256,6 +261,8 @@ pub struct AccountView {
     pub channels: Vec<ListedChannel>,
     /// What the parties submitted for each closed channel (S10).
     pub submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
+    /// The fences of each closed channel that has one.
+    pub fences: BTreeMap<ChannelId, Fences>,
     /// The answers to the visit's [`Action::Forward`]s.
     pub close_results: Vec<Signed<CloseResult>>,
     /// The proposals by and to the account holder.
@@ -274,6 +281,9 @@ impl Signable for AccountView {
 
 /// The [`SignedState::get_rank`] of the newest state that each party of a channel submitted.
 pub type SubmittedRanks = [Option<(u64, bool)>; 2];
+
+/// The boot of each party of a closed channel whose [`Action::Fence`] is in force (L10).
+pub type Fences = [Option<BootNonce>; 2];
 
 /// An action that the ledger rejected.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

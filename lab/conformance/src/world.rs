@@ -127,6 +127,8 @@ pub struct World {
     /// Sorted by link, and within a link in the order of sending.
     network: Vec<Packet>,
     ledger: Shared<Ledger>,
+    /// The ledger requests in flight. Their senders no longer wait for an answer.
+    delayed_visits: Vec<Shared<Signed<Visit>>>,
     elapsed: Duration,
     observations: Shared<Observations>,
 }
@@ -177,6 +179,7 @@ impl World {
             })),
             network: Vec::new(),
             ledger: Shared::new(ledger),
+            delayed_visits: Vec::new(),
             elapsed: Duration::ZERO,
             observations: Shared::new(Observations::default()),
         };
@@ -302,6 +305,12 @@ impl World {
     pub fn restore_store(&mut self, node: NodeIndex) {
         let store = self.hosts[node].backup.as_ref().expect("the node has a backup").store.clone();
         self.replace_disk(node, Disk { store, list: self.hosts[node].node.disk.list.clone() });
+    }
+
+    /// Boots `node` from its current store and the channel list of its backup.
+    pub fn restore_channel_list(&mut self, node: NodeIndex) {
+        let list = self.hosts[node].backup.as_ref().expect("the node has a backup").list.clone();
+        self.replace_disk(node, Disk { store: self.hosts[node].node.disk.store.clone(), list });
     }
 
     /// Boots `node` with an empty store and its current channel list.

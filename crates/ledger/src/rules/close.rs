@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::funding::FundingEntry;
-use meshpay_protocol::ledger::{Claim, LockOutcome, OfferedLocks, Outcome, Submission};
-use meshpay_protocol::state::{ChannelState, Operation, Side, SignedState};
+use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
+use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
@@ -105,15 +105,43 @@ impl Ledger {
         }
     }
 
-    /// Refunds a pending lock at the request of its receiver (P8).
+    /// Replaces the visitor's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
+    /// no error: the answer shows the fence, and a visitor that is still running names it next time.
+    pub(super) fn fence_channel(
+        &mut self,
+        visitor: NodeKey,
+        id: ChannelId,
+        previous: Option<BootNonce>,
+        boot_nonce: BootNonce,
+    ) -> Result<(), ActionError> {
+        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        if !matches!(channel.stage, Stage::Closed(_)) {
+            return Err(ActionError::ChannelNotClosed(id));
+        }
+        if self.get_fences(id)[side] == previous {
+            self.fences.entry(id).or_default()[side] = Some(boot_nonce);
+            self.mark_changed(RecordKey::Fences(id));
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_fences(&self, id: ChannelId) -> Fences {
+        self.fences.get(&id).copied().unwrap_or_default()
+    }
+
+    /// Refunds a pending lock at the request of its receiver (P8), unless a boot other than `boot_nonce`
+    /// has fenced the channel (L10).
     pub(super) fn release_lock(
         &mut self,
         visitor: NodeKey,
         id: ChannelId,
         index: u64,
+        boot_nonce: BootNonce,
     ) -> Result<(), ActionError> {
         let (position, entry) = self.find_received_lock(visitor, id, index)?;
+        let fence = self.get_fences(id)[entry.offerer.opposite()];
         match entry.claim {
+            _ if fence.is_some_and(|fence| fence != boot_nonce) => {}
             Claim::Pending => self.set_claim(id, position, Claim::Refunded),
             Claim::Refunded => {}
             Claim::Paid(_) => return Err(ActionError::LockPaid(index)),

@@ -24,6 +24,7 @@ impl Ledger {
             Action::Submit { channel, .. }
             | Action::Settle { channel, .. }
             | Action::Release { channel, .. }
+            | Action::Fence { channel, .. }
             | Action::End { channel, .. } => *channel == id,
             _ => action.to_filing_digest().is_some(),
         };
@@ -56,8 +57,15 @@ impl Ledger {
             let is_newest = self.iter_channels(visitor).map(|it| it.get_opening()).all(|other| {
                 other.generation <= opening.generation || other.find_side(&peer).is_none()
             });
-            let outcome = outcome.clone();
-            Some(CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce })
+            let (outcome, fences) = (outcome.clone(), self.get_fences(id));
+            Some(CloseResult {
+                channel: id,
+                outcome,
+                submitted_ranks,
+                is_newest,
+                boot_nonce,
+                fences,
+            })
         });
         results.map(|result| Signed::sign(&self.identity, result)).collect()
     }

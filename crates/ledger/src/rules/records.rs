@@ -7,7 +7,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_stored, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingCondition};
 use meshpay_protocol::ledger::{
-    Certificate, Claim, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
+    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
@@ -112,6 +112,7 @@ pub enum RecordKey {
     SubmittedRanks(ChannelId),
     Commit(FundingCondition),
     FiledState((ChannelId, Side)),
+    Fences(ChannelId),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -129,6 +130,7 @@ pub enum Record {
     SubmittedRanks(ChannelId, SubmittedRanks),
     Commit(FundingCondition, Box<VoucherCommit>),
     FiledState((ChannelId, Side), Box<SignedState>),
+    Fences(ChannelId, Fences),
 }
 
 impl Record {
@@ -169,6 +171,7 @@ impl Ledger {
                     ledger.index_channel(id);
                 }
                 Record::SubmittedRanks(id, ranks) => _ = ledger.submitted_ranks.insert(id, ranks),
+                Record::Fences(id, fences) => _ = ledger.fences.insert(id, fences),
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::FiledState(key, state) => drop(ledger.filed_states.insert(key, state)),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
@@ -209,6 +212,7 @@ impl Ledger {
             RecordKey::Account(key) => Record::Account(key, self.accounts[&key].clone()),
             RecordKey::Channel(id) => Record::Channel(id, Box::new(self.channels[&id].clone())),
             RecordKey::SubmittedRanks(id) => Record::SubmittedRanks(id, self.submitted_ranks[&id]),
+            RecordKey::Fences(id) => Record::Fences(id, self.fences[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
             RecordKey::Enrollment(key) => Record::Enrollment(key),

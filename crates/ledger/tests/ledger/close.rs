@@ -8,7 +8,7 @@ use meshpay_protocol::ledger::{Action, Claim, Consent, DisputeStatus, LedgerStat
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_protocol::state::Operation::{Add, Close, Drop, Settle};
 use meshpay_protocol::state::Side::{A, B};
-use meshpay_protocol::state::{ChannelState, ListError, SignedState};
+use meshpay_protocol::state::{BootNonce, ChannelState, ListError, SignedState};
 use meshpay_protocol::{Amount, Proof};
 
 use crate::fixture::*;
@@ -224,7 +224,11 @@ fn proof_in_the_evidence_of_another_channel_counts_as_filed() {
 #[test]
 fn only_the_receiver_releases_and_a_later_proof_pays_nothing() {
     let (mut fixture, filing) = close_with_lock();
-    let release = Action::Release { channel: fixture.opening.to_channel_id(), index: 0 };
+    let release = Action::Release {
+        channel: fixture.opening.to_channel_id(),
+        index: 0,
+        boot_nonce: BootNonce([7; 8]),
+    };
     let offerer = fixture.parties[A].clone();
     fixture.assert_rejected(&offerer, release.clone(), &ActionError::UnknownLock(0));
     for action in [release.clone(), release, filing] {
@@ -234,10 +238,26 @@ fn only_the_receiver_releases_and_a_later_proof_pays_nothing() {
 }
 
 #[test]
+fn fence_voids_the_delayed_release_and_fence_of_an_earlier_boot() {
+    let (mut fixture, _) = close_with_lock();
+    let channel = fixture.opening.to_channel_id();
+    let [earlier, later] = [1, 2].map(|boot| BootNonce([boot; 8]));
+    let build_fence = |previous, boot_nonce| Action::Fence { channel, previous, boot_nonce };
+    let build_release = |boot_nonce| Action::Release { channel, index: 0, boot_nonce };
+    fixture.apply(B, build_fence(None, later));
+    fixture.apply(A, build_fence(Some(later), earlier));
+    let view = fixture.visit(B, vec![build_fence(None, earlier), build_release(earlier)]);
+    assert_eq!(view.fences[&channel], [None, Some(later)]);
+    fixture.assert_payouts([70, 100]);
+    fixture.apply(B, build_release(later));
+    fixture.assert_payouts([100, 100]);
+}
+
+#[test]
 fn release_needs_a_closed_channel_and_an_unpaid_lock() {
     let (mut fixture, locked, proof) = open_with_lock();
     let (channel, receiver) = (fixture.opening.to_channel_id(), fixture.parties[B].clone());
-    let release = Action::Release { channel, index: 0 };
+    let release = Action::Release { channel, index: 0, boot_nonce: BootNonce([7; 8]) };
     fixture.submit(A, &locked, None);
     fixture.assert_rejected(&receiver, release.clone(), &ActionError::ChannelNotClosed(channel));
     fixture.apply(B, build_filing(&locked, proof));

@@ -23,7 +23,8 @@ fn only_the_peers_own_close_actions_are_applied() {
             CloseActions { channel, boot_nonce: BootNonce([7; 8]), encoded_actions },
         )
     };
-    let release = encode(&vec![Action::Release { channel, index: 0 }]);
+    let release =
+        encode(&vec![Action::Release { channel, index: 0, boot_nonce: BootNonce([7; 8]) }]);
     let stranger = create_identity(99);
     for invalid in [
         sign(&offerer, release.clone()),

@@ -8,7 +8,7 @@ use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Request, Response, WIRE_VERSION};
 use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{Action, LedgerStatus};
-use meshpay_protocol::state::{ChannelState, Operation, Side};
+use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side};
 use meshpay_protocol::{Amount, ReleaseCause, ReleaseReason};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -22,6 +22,7 @@ enum Step {
     Submit(Side, usize, Option<Vec<Operation>>),
     FileProof(u8),
     Release(Side, u64),
+    Fence(Side, Option<u8>, u8),
     Wait(Duration),
 }
 
@@ -45,6 +46,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => (side.clone(), 0..3usize, prop::option::of(list))
             .prop_map(|(side, age, list)| Step::Submit(side, age, list)),
         1 => (0..2u8).prop_map(Step::FileProof),
+        1 => (side.clone(), prop::option::of(0..2u8), 0..2u8)
+            .prop_map(|(side, previous, boot)| Step::Fence(side, previous, boot)),
         1 => (side, 0..2u64).prop_map(|(side, index)| Step::Release(side, index)),
         1 => (0..40u64).prop_map(|days| Step::Wait(Duration::from_secs(days * 86_400))),
     ]
@@ -53,6 +56,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
 fn apply_step(fixture: &mut Fixture, states: &mut Vec<ChannelState>, step: Step) {
     let get_state = |age: usize| &states[states.len().saturating_sub(age + 1)];
     let channel = fixture.opening.to_channel_id();
+    let make_nonce = |boot| BootNonce([boot; 8]);
     let (side, action) = match step {
         Step::Advance(age, [a, b]) => {
             let next = get_state(age).advance(Side::A, &a, &b);
@@ -70,7 +74,17 @@ fn apply_step(fixture: &mut Fixture, states: &mut Vec<ChannelState>, step: Step)
             let (lock, proof) = build_lock(seed, 30);
             (Side::A, Action::FileProof { condition: lock.condition, proof })
         }
-        Step::Release(side, index) => (side, Action::Release { channel, index }),
+        Step::Release(side, index) => {
+            (side, Action::Release { channel, index, boot_nonce: make_nonce(0) })
+        }
+        Step::Fence(side, previous, boot) => (
+            side,
+            Action::Fence {
+                channel,
+                previous: previous.map(make_nonce),
+                boot_nonce: make_nonce(boot),
+            },
+        ),
     };
     let first = fixture.visit(side, vec![action.clone()]);
     let second = fixture.visit(side, vec![action]);

@@ -37,10 +37,10 @@ pub(crate) use snapshot::SnapshotMerge;
 use crate::amount::Amount;
 use crate::funding::FundingSet;
 use crate::keys::Identity;
-use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel};
-use crate::lock::{ChannelId, Lock};
+use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
+use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
-use crate::route::ReleaseReason;
+use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::{BootNonce, Operation, Party, Side, SideState};
 use crate::terms::{Condition, Proof, SecretHash};
 
@@ -132,7 +132,10 @@ pub(crate) struct Channel {
     pub resolutions: BTreeMap<(u64, Condition), Resolution>,
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
     /// its resume, because a node with an old disk learns only later which locks need that.
+    /// On a closed channel, the ledger's fence replaces it (L10).
     pub needs_fence: bool,
+    /// The boot of this end that has fenced the closed channel, as the ledger has told this boot (L10).
+    pub ledger_fence: Option<BootNonce>,
     /// Whether the next list holds a fence although the state has one of this boot (S10).
     pub repeats_fence: bool,
     pub funding_queue: FundingQueue,
@@ -179,6 +182,7 @@ impl Channel {
             signed_advice: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
+            ledger_fence: None,
             repeats_fence: false,
             funding_queue: FundingQueue::default(),
             requested_indices: [None; 2],
@@ -277,11 +281,22 @@ impl Channel {
                     Some(Resolution::Settle(proof.clone()))
                 }
                 Operation::Release { index: other, reason } if *other == index => {
-                    Some(Resolution::Release(*reason))
+                    (!self.is_release_void(lock, *reason)).then_some(Resolution::Release(*reason))
                 }
                 _ => None,
             });
         signed.or_else(|| self.resolutions.get(&(index, lock.condition)).cloned())
+    }
+
+    /// Whether the close has voided the payee's release of `lock` in a list of an earlier boot. No resume
+    /// can show any more whether a later copy of the store has signed the receipt, which only the payer's
+    /// abort rules out (L10).
+    fn is_release_void(&self, lock: &Lock, reason: ReleaseReason) -> bool {
+        self.is_closed()
+            && !self.is_resumed
+            && lock.get_next_hop(&self.identity).is_none()
+            && lock.as_reports().read_own_report(&self.identity, reason)
+                != Some(ReleaseCause::Aborted)
     }
 
     /// Whether the peer, or the ledger in its stead, has signed that the incoming lock `index` is
@@ -297,9 +312,16 @@ impl Channel {
 
     /// Whether the ledger refunded the incoming lock `index`.
     pub fn has_refunded(&self, index: u64) -> bool {
-        let LedgerStatus::Closed(outcome) = &self.listing.status else { return false };
-        let mut incoming = outcome.locks.iter().filter(|entry| entry.offerer == self.peer_side());
-        incoming.any(|entry| entry.index == index && entry.claim == Claim::Refunded)
+        self.iter_refunded_locks().any(|entry| entry.index == index)
+    }
+
+    /// The incoming locks that the ledger refunded.
+    pub fn iter_refunded_locks(&self) -> impl Iterator<Item = &LockOutcome> {
+        let locks = match &self.listing.status {
+            LedgerStatus::Closed(outcome) => &outcome.locks[..],
+            LedgerStatus::Open | LedgerStatus::Disputed(_) => &[],
+        };
+        locks.iter().filter(|it| it.offerer == self.peer_side() && it.claim == Claim::Refunded)
     }
 
     /// Whether the peer countersigned a list from the boot `nonce` (S5).

@@ -99,6 +99,8 @@ pub enum Defect {
     CloseSeriesWhenPaid,
     /// A payee files its proof although an earlier boot may have released the lock at the ledger.
     FileAfterRelease,
+    /// A payee signs the receipt for a recovered lock on a frozen channel without a fence.
+    NoLedgerFence,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.

@@ -129,7 +129,18 @@ fn iter_channel_groups(
     channel: &Channel,
 ) -> impl Iterator<Item = ActionGroup> {
     let resolutions = list_resolutions(services, channel).chain(list_funding_ends(channel));
-    prepare_close(channel).into_iter().chain(resolutions)
+    prepare_close(channel).into_iter().chain(prepare_fence(services, channel)).chain(resolutions)
+}
+
+/// This boot's fence of `channel`, if an incoming lock is pending at the ledger (L10). Its stake puts it
+/// before the channel's releases, which an earlier boot's fence would void.
+fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> {
+    let (previous, boot_nonce) = (channel.ledger_fence, services.boot_nonce);
+    let is_needed = channel.is_closed()
+        && previous != Some(boot_nonce)
+        && channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
+    let action = Action::Fence { channel: channel.id, previous, boot_nonce };
+    is_needed.then(|| ActionGroup::new(channel.replica.opening.sum_deposits(), action, true))
 }
 
 /// What this end has to do at the ledger for `channel` and its incoming locks.
@@ -215,7 +226,8 @@ fn list_resolutions(services: &Services, channel: &Channel) -> impl Iterator<Ite
             }
             Resolution::Settle(proof) => make_proof_filing(known.lock, &proof),
             Resolution::Release(_) if channel.is_closed() => {
-                Action::Release { channel: channel.id, index: known.index }
+                let boot_nonce = services.boot_nonce;
+                Action::Release { channel: channel.id, index: known.index, boot_nonce }
             }
             Resolution::Release(_) => return None,
         };

@@ -148,6 +148,13 @@ impl LedgerClient {
         for listing in listings {
             changed.extend(update_listing(scope, listing)?);
         }
+        for (id, fences) in &view.fences {
+            if scope.channels.set_ledger_fence(scope.services, *id, *fences)
+                && !changed.contains(id)
+            {
+                changed.push(*id);
+            }
+        }
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         scope.channels.advance_closes(scope.services, ledger_time);

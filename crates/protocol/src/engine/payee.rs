@@ -148,7 +148,13 @@ impl Payee {
             Phase::Settling(proof) => {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
             }
-            Phase::Releasing(cause) => scope.channels.release_lock(reference, lock, *cause),
+            Phase::Releasing(cause) => {
+                // A release in a stored list is not queued again, since a close may void it (L10).
+                if scope.channels[reference.channel].get_resolution(reference.index, lock).is_none()
+                {
+                    scope.channels.release_lock(reference, lock, *cause);
+                }
+            }
         }
     }
 

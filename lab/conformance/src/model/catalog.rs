@@ -341,7 +341,12 @@ fn list_dishonest_models() -> Vec<Model> {
 
 /// Models that combine everything, and are too large for anything but random executions.
 pub fn list_walk_models() -> Vec<Model> {
-    [list_ordinary_walk_models(), super::virtual_channels::list_walk_models()].concat()
+    [
+        list_ordinary_walk_models(),
+        super::virtual_channels::list_walk_models(),
+        super::split_catalog::list_walk_models(),
+    ]
+    .concat()
 }
 
 fn list_ordinary_walk_models() -> Vec<Model> {

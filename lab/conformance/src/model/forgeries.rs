@@ -115,7 +115,9 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
                 proofs.iter().map(|(_, proof)| Operation::Settle { index, proof: proof.clone() }),
             );
             let channel = world.get_channel(peer, node).id;
-            steps.push(Step::SubmitAction(node, Box::new(Action::Release { channel, index })));
+            let boot_nonce = world.get_engine(node).boot_nonce();
+            let release = Action::Release { channel, index, boot_nonce };
+            steps.push(Step::SubmitAction(node, Box::new(release)));
         }
         let variants = world
             .list_known_locks(node)

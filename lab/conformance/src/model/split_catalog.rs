@@ -1,8 +1,12 @@
 //! The models of split payments (M1 to M3). Node 0 pays node 2, directly and through node 1.
 
 use super::Model;
-use super::steps::Fault::{self, DiskLoss, ForgedSet, Forgery, Network, Reboot};
-use super::steps::Request::{Attempt, BackUp, CancelInvoice, Close, Part, PassDeadline, Visit};
+use super::steps::Fault::{
+    self, DelayedVisit, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
+};
+use super::steps::Request::{
+    Attempt, BackUp, CancelInvoice, Close, FailVisit, Part, PassDeadline, Visit, VisitOnce,
+};
 use crate::{Kind, World};
 
 const DIRECT: &[usize] = &[0, 2];
@@ -28,6 +32,48 @@ fn commit_parts(world: &mut World) {
     accept_first_part(world);
     world.start_part(0, DIRECT, 5);
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+}
+
+/// Two parts are committed. After one [`PassDeadline`], only the relayed one has timed out.
+fn commit_staggered_parts(world: &mut World) {
+    accept_first_part(world);
+    world.advance_time(crate::TIMEOUT / 2);
+    world.start_part(0, DIRECT, 5);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.advance_time(crate::HOLD_DURATION - crate::TIMEOUT * 5 / 4);
+}
+
+/// The relayed part is pending at the ledger and has timed out. The payee has not visited since.
+fn time_out_part_at_ledger(world: &mut World) {
+    commit_staggered_parts(world);
+    world.close_channel(1, 2, false);
+    [1, 2, 1, 2].into_iter().for_each(|node| world.visit_ledger(node));
+    world.take_packets(|packet| packet.is_channel_message());
+    world.back_up(2);
+    world.advance_time(crate::TIMEOUT);
+}
+
+/// Both channels of the payee close under a committed set, with every fault of a ledger visit (L10).
+pub(super) fn list_walk_models() -> Vec<Model> {
+    let faults =
+        [Network, Reboot, LostAnswer, DelayedVisit(&[0, 1, 2]), OldChannelList(2), DiskLoss(&[2])];
+    // No disk loss before the first close: the payee would withhold its consent (L8), and the other part
+    // wait for that channel (`journal/incomplete-sets.md`).
+    let model = create_model("mixed-ledger-faults", 8, &faults[..faults.len() - 1])
+        .with_preparation(commit_staggered_parts)
+        .with_script(&[PassDeadline]);
+    let released = create_model("mixed-ledger-release", 8, &faults).with_preparation(|world| {
+        time_out_part_at_ledger(world);
+        world.drop_packets();
+    });
+    Vec::from([model, released].map(|model| {
+        model
+            .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2), Visit(1)])
+            .with_script(&[Close { ends: [2, 0], force: false }, Visit(2), Visit(0), Visit(2)])
+            .with_script(&[FailVisit(2), VisitOnce(1), FailVisit(2), VisitOnce(1), VisitOnce(1)])
+            .with_script(&[const { VisitOnce(2) }; 5])
+            .with_script(&[const { BackUp(2) }; 3])
+    }))
 }
 
 pub(super) fn list_split_models() -> Vec<Model> {
@@ -66,14 +112,7 @@ pub(super) fn list_split_models() -> Vec<Model> {
             world.send(secrets);
         }),
         create_model("split-timeout", 1, &[DiskLoss(&[2])])
-            .with_preparation(|world| {
-                accept_first_part(world);
-                world.advance_time(crate::TIMEOUT / 2);
-                world.start_part(0, DIRECT, 5);
-                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
-                // Half a timeout from now, only the first part has been held for too long.
-                world.advance_time(crate::HOLD_DURATION - crate::TIMEOUT * 5 / 4);
-            })
+            .with_preparation(commit_staggered_parts)
             .with_script(&[PassDeadline]),
         // Three parts of an invoice, two of them on one channel.
         create_model("split-invoice", 1, &[Reboot, DiskLoss(&[2])])
@@ -89,6 +128,21 @@ pub(super) fn list_split_models() -> Vec<Model> {
         create_model("split-close", 0, &[DiskLoss(&[2])])
             .with_preparation(commit_parts)
             .with_script(&[Close { ends: [1, 2], force: true }, Visit(1)]),
+        create_model(
+            "split-ledger-release",
+            2,
+            &[DelayedVisit(&[2]), OldChannelList(2), DiskLoss(&[2])],
+        )
+        .with_preparation(time_out_part_at_ledger)
+        .with_script(&[VisitOnce(2)]),
+        // The relay holds the payee's release, and has not reached the ledger with it (L9).
+        create_model("split-forwarded-release", 1, &[OldChannelList(2), DiskLoss(&[2])])
+            .with_preparation(|world| {
+                time_out_part_at_ledger(world);
+                world.fail_visit(2);
+                world.deliver_channel_messages();
+            })
+            .with_script(&[VisitOnce(2), VisitOnce(1)]),
         create_model("split-dishonest-payer", 1, &[ForgedSet, DiskLoss(&[2])])
             .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
             .with_preparation(commit_dishonestly),

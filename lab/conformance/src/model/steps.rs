@@ -58,6 +58,8 @@ pub(super) enum Fault {
     Network,
     /// The ledger applies a visit of any honest node, and the answer is lost.
     LostAnswer,
+    /// A visit of one of these nodes reaches the ledger at any later time, and gets no answer.
+    DelayedVisit(&'static [NodeIndex]),
     /// Any honest node loses power.
     Reboot,
     /// A commit of any node takes arbitrarily long, so that inputs share the next one.
@@ -66,6 +68,8 @@ pub(super) enum Fault {
     Clock,
     /// One of these nodes is wiped, or restored from its backup.
     DiskLoss(&'static [NodeIndex]),
+    /// This node boots with its current store, and the current channel list or that of its backup.
+    OldChannelList(NodeIndex),
     /// One of these nodes is restored from its key alone.
     KeyRestore(&'static [NodeIndex]),
     /// This node is restored from a backup that its host detects as a copy.
@@ -89,6 +93,8 @@ pub(super) enum BootDisk {
     Backup,
     /// The store of the backup, with the current channel list.
     BackupStore,
+    /// The channel list of the backup, with the current store.
+    BackupList,
     BackupFiles,
     /// No store and no channel list.
     Key,
@@ -110,6 +116,9 @@ pub(super) enum Step {
     Duplicate(usize),
     Retransmit(NodeIndex),
     LoseAnswer(NodeIndex),
+    DelayVisit(NodeIndex),
+    /// Delivers the delayed visit at this index.
+    DeliverVisit(usize),
     /// With `loses_output`, the messages that the node had not transmitted yet are lost.
     Boot {
         node: NodeIndex,
@@ -149,6 +158,7 @@ impl Search {
             );
         }
         steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
+        steps.extend((0..world.count_delayed_visits()).map(Step::DeliverVisit));
         let visitors = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
         steps.extend(visitors.copied().map(Step::DueVisit));
         // Each refused repeat returns a receipt, so the messages in flight would have no bound.
@@ -178,6 +188,10 @@ impl Search {
             }
             Fault::LostAnswer => steps
                 .extend(honest_nodes.filter(|node| !world.is_stalled(*node)).map(Step::LoseAnswer)),
+            Fault::DelayedVisit(nodes) => {
+                let running = nodes.iter().copied().filter(|node| !world.is_stalled(*node));
+                steps.extend(running.map(Step::DelayVisit));
+            }
             Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
             Fault::Clock => {
                 let offsets_s = [-365, -7, 0, 7, 365].map(|days| days * DAY.as_secs() as i64);
@@ -194,6 +208,12 @@ impl Search {
                         list_boots(world, node, BootDisk::Backup, steps);
                         list_boots(world, node, BootDisk::BackupStore, steps);
                     }
+                }
+            }
+            Fault::OldChannelList(node) => {
+                list_boots(world, *node, BootDisk::Current, steps);
+                if world.has_backup(*node) && state.damaged_node.is_none_or(|it| it == *node) {
+                    list_boots(world, *node, BootDisk::BackupList, steps);
                 }
             }
             Fault::KeyRestore(nodes) => {
@@ -228,8 +248,11 @@ fn list_boots(world: &World, node: NodeIndex, disk: BootDisk, steps: &mut Vec<St
 
 impl Step {
     pub fn is_fault(&self) -> bool {
-        use Step::{Deliver, DueVisit, Repeat, Request, Unstall};
-        !matches!(self, Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueVisit(_))
+        use Step::{Deliver, DeliverVisit, DueVisit, Repeat, Request, Unstall};
+        !matches!(
+            self,
+            Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueVisit(_) | DeliverVisit(_)
+        )
     }
 
     pub fn describe(&self, world: &World) -> String {
@@ -264,6 +287,8 @@ impl Step {
             }
             Self::Retransmit(node) => world.retransmit(node),
             Self::LoseAnswer(node) => world.send_one_visit(node, false),
+            Self::DelayVisit(node) => world.delay_visit(node),
+            Self::DeliverVisit(index) => world.deliver_visit(index),
             Self::Stall(node) => world.set_stalled(node, true),
             Self::Unstall(node) => world.set_stalled(node, false),
             Self::Repeat(payment) => world.request_payment(payment, true),
@@ -278,6 +303,7 @@ impl Step {
                     BootDisk::Empty => world.wipe(node),
                     BootDisk::Backup => world.restore(node),
                     BootDisk::BackupStore => world.restore_store(node),
+                    BootDisk::BackupList => world.restore_channel_list(node),
                     BootDisk::BackupFiles => world.restore_files(node),
                     BootDisk::Key => world.restore_key(node),
                 }

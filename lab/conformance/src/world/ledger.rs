@@ -110,6 +110,22 @@ impl World {
         }
     }
 
+    /// Makes `node` send a visit that stays in flight until [`deliver_visit`](Self::deliver_visit).
+    pub fn delay_visit(&mut self, node: NodeIndex) {
+        self.delayed_visits.push(self.prepare_visit(node, &[]));
+    }
+
+    /// The number of visits in flight.
+    pub fn count_delayed_visits(&self) -> usize {
+        self.delayed_visits.len()
+    }
+
+    /// Gives the ledger the delayed visit at `index`, and drops the answer.
+    pub fn deliver_visit(&mut self, index: usize) {
+        let visit = self.delayed_visits.remove(index);
+        self.send_visit(&visit);
+    }
+
     /// Makes a visit of `node` fail to reach the ledger.
     pub fn fail_visit(&mut self, node: NodeIndex) {
         self.apply_input(node, Input::VisitFailure);
@@ -149,6 +165,10 @@ impl World {
         node: NodeIndex,
         openings: &[Opening],
     ) -> Shared<Signed<AccountView>> {
+        self.send_visit(&self.prepare_visit(node, openings))
+    }
+
+    fn prepare_visit(&self, node: NodeIndex, openings: &[Opening]) -> Shared<Signed<Visit>> {
         let current = &self.hosts[node].node;
         // The copy keeps the visit's nonce out of the engine's state.
         let prepare = || {
@@ -156,8 +176,7 @@ impl World {
                 openings.iter().map(|it| current.engine.sign_opening(it.clone())).collect();
             Shared::new(current.engine.clone().prepare_visit(actions))
         };
-        let visit = self.environment.0.visits.get_or_compute(&(current, openings), prepare);
-        self.send_visit(&visit)
+        self.environment.0.visits.get_or_compute(&(current, openings), prepare)
     }
 
     fn send_visit(&mut self, visit: &Shared<Signed<Visit>>) -> Shared<Signed<AccountView>> {

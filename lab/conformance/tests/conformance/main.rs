@@ -12,6 +12,7 @@ mod fuzz;
 mod history;
 mod invoice;
 mod ledger;
+mod ledger_fence;
 mod models;
 mod payment;
 mod pruning;

@@ -92,6 +92,8 @@ mod defects {
         dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
         closing_a_series_late_is_found: CloseSeriesWhenPaid, "series-after-restore", Violation::PaidTwice(_),
         filing_after_a_release_is_found: FileAfterRelease, "release-by-proxy", Violation::WrongBalance { .. },
+        receipt_before_the_ledger_fence_is_found: NoLedgerFence, "split-ledger-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
+        receipt_before_a_forwarded_release_is_found: NoLedgerFence, "split-forwarded-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

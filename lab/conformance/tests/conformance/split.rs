@@ -14,20 +14,20 @@ fn is_not_secret(packet: &Packet) -> bool {
     packet.get_kind() != Kind::Secret
 }
 
-fn create_pending() -> World {
+pub fn create_pending() -> World {
     let channels = [[PAYER, RELAY_1], [PAYER, RELAY_2], [RELAY_1, PAYEE], [RELAY_2, PAYEE]];
     let mut world = World::new(&Setup::build_graph(&channels));
     world.start_payment([PAYER, PAYEE], AMOUNT, None);
     world
 }
 
-fn lock_part(world: &mut World, index: usize) {
+pub fn lock_part(world: &mut World, index: usize) {
     world.start_part(PAYMENT, &PATHS[index], PART_AMOUNTS[index]);
     world.deliver_matching(is_not_secret);
 }
 
 /// Both parts are committed. Returns the secrets, which are not in flight.
-fn create_committed_parts() -> (World, Packet) {
+pub fn create_committed_parts() -> (World, Packet) {
     let mut world = create_pending();
     lock_part(&mut world, 0);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Pending));
@@ -41,7 +41,7 @@ fn get_hash(world: &World, relay: NodeIndex) -> SecretHash {
 }
 
 /// The settlement of the first part is countersigned, and that of the second is lost in flight.
-fn create_half_settled() -> World {
+pub fn create_half_settled() -> World {
     let (mut world, secrets) = create_committed_parts();
     world.deliver(&secrets);
     world.exchange(RELAY_1, PAYEE);
@@ -50,7 +50,7 @@ fn create_half_settled() -> World {
 }
 
 /// Lets the first relay drop the settled part, and wipes the payee.
-fn drop_first_part_and_wipe(world: &mut World) {
+pub fn drop_first_part_and_wipe(world: &mut World) {
     world.exchange(PAYER, RELAY_1);
     world.reboot(RELAY_1);
     for peer in [PAYER, PAYEE] {

@@ -6,7 +6,7 @@ use super::ChannelSet;
 use crate::channel::{Channel, CloseIntent, adds_funding_lock};
 use crate::engine::{Effect, Services, Topic};
 use crate::keys::NodeKey;
-use crate::ledger::Consent;
+use crate::ledger::{Consent, Fences};
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
 use crate::message::{Message, Snapshot, Update};
@@ -31,6 +31,15 @@ impl ChannelSet {
         let channel = self.touch(id);
         assert!(channel.consent <= Some(consent), "a consent never falls");
         (channel.consent, channel.consent_since) = (Some(consent), Some(ledger_time));
+    }
+
+    /// Takes over the ledger's `fences` of channel `id`, whose listing must be at least as new as they
+    /// are. Returns whether that is the first fence of this boot (L10).
+    pub fn set_ledger_fence(&mut self, services: &Services, id: ChannelId, fences: Fences) -> bool {
+        let Some(channel) = self.channels.get_mut(&id) else { return false };
+        channel.ledger_fence = fences[channel.replica.side];
+        channel.ledger_fence == Some(services.boot_nonce)
+            && std::mem::take(&mut channel.needs_fence)
     }
 
     /// Whether the ledger will honour a committed lock on channel `id`. If not, no refund can end the

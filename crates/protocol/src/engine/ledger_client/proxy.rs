@@ -5,7 +5,7 @@
 //! A         <--- B's signed submission and consent --- B freezes too
 //! A visits the ledger with them
 //! A         ----- the ledger's signed outcome -------> B resolves its locks by it
-//! A         <------ B's settlements and releases ----- B
+//! A         <--- B's fence, settlements and releases -- B
 //! ```
 //!
 //! A can only withhold these messages, and B goes on trying to reach the ledger itself.
@@ -146,7 +146,7 @@ impl LedgerClient {
             scope.services.reject_message();
             return Ok(());
         }
-        let CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce } =
+        let CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce, fences } =
             signed.body;
         let Some(channel) = scope.channels.get(id) else { return Ok(()) };
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
@@ -168,6 +168,10 @@ impl LedgerClient {
         }
         if is_newest && boot_nonce == scope.services.boot_nonce {
             scope.channels.mark_peer_complete(peer);
+        }
+        // Results arrive in any order, and none is newer than one with this boot's fence.
+        if scope.channels[id].ledger_fence != Some(scope.services.boot_nonce) {
+            scope.channels.set_ledger_fence(scope.services, id, fences);
         }
         scope.verify_store_by_close(id, submitted_ranks)?;
         roles.reconcile_channels(scope, &[id])

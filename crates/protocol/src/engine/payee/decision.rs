@@ -3,6 +3,7 @@
 use meshpay_base::{Address, Rate};
 
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
@@ -29,13 +30,25 @@ impl Payee {
             } else {
                 self.settle_payment(scope, *reference, secret)?;
             }
-        } else if !scope.channels.check_up_to_date(scope.services, last_hop)
+        } else if !Self::check_lock_absent(scope, hash, last_hop)
             && load_record(scope, key)?.is_none()
         {
             // The lock may be missing only because this node's disk is old.
             return Ok(());
         }
         self.request_outcome(scope, key, Some(hash))
+    }
+
+    /// Whether no channel with `last_hop` can hold an open lock with `hash` that this node does not see.
+    pub(super) fn check_lock_absent(
+        scope: &mut Scope<'_>,
+        hash: SecretHash,
+        last_hop: Address,
+    ) -> bool {
+        let mut refunded =
+            scope.channels.iter_with(last_hop).flat_map(Channel::iter_refunded_locks);
+        refunded.any(|entry| entry.lock.condition.hash == hash)
+            || scope.channels.check_up_to_date(scope.services, last_hop)
     }
 
     /// The accepted lock of `secret`. One that came by the payer's route, from `last_hop`, is
@@ -51,16 +64,16 @@ impl Payee {
         accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
     }
 
-    /// Whether a list on another copy of the disk may still release the lock at `reference` (P12), or
-    /// the ledger lacks the consent that froze its channel (L8).
+    /// Whether a list or a ledger request of an earlier boot may still release the lock at `reference`
+    /// (P12), or the ledger lacks the consent that froze its channel (L8).
     pub(super) fn must_defer_secret(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
         let channel = &scope.channels[reference.channel];
         let is_recovered = self.locks[&reference].phase.get_timeout().is_none();
-        if channel.is_frozen() {
-            !channel.can_enforce_locks()
-        } else {
-            is_recovered && channel.needs_fence
-        }
+        let defects = [Defect::NoLedgerFence, Defect::FileAfterRelease];
+        let skips_fence =
+            channel.is_frozen() && defects.iter().any(|it| scope.services.config.has_defect(*it));
+        is_recovered && channel.needs_fence && !skips_fence
+            || channel.is_frozen() && !channel.can_enforce_locks()
     }
 
     /// Takes the secrets that waited for the fence or the freeze of channel `id`.

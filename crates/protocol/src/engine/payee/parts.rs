@@ -54,7 +54,7 @@ impl Payee {
             let reference = reference.filter(|reference| self.locks[reference].part.is_some());
             open.extend(reference.map(|reference| (reference, secret)));
             // A lock may be missing only because this node's disk is old.
-            if reference.is_some() || scope.channels.check_up_to_date(scope.services, last_hop) {
+            if reference.is_some() || Self::check_lock_absent(scope, secret.to_hash(), last_hop) {
                 requests.push(Some(secret.to_hash()));
             }
         }

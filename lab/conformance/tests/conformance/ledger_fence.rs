@@ -1,0 +1,111 @@
+//! A release by another boot of the payee never refunds a part of a saved payment (L10, P12).
+
+use meshpay_conformance::{DAY, HOLD_DURATION, Packet, Status, TIMEOUT};
+use meshpay_protocol::ChannelPhase;
+
+use crate::split::{create_pending, lock_part};
+use crate::*;
+
+/// Both parts are committed, and one [`TIMEOUT`] from now only the first has timed out. Returns the
+/// secrets, which are not in flight.
+fn create_staggered_parts() -> (World, Packet) {
+    let mut world = create_pending();
+    lock_part(&mut world, 0);
+    world.advance_time(TIMEOUT / 2);
+    lock_part(&mut world, 1);
+    let secrets = world.take_packet(PAYER, Kind::Secret);
+    world.advance_time(HOLD_DURATION - TIMEOUT * 5 / 4);
+    (world, secrets)
+}
+
+/// Closes the last channel of the first part at the ledger, without an exchange.
+fn close_first_channel(world: &mut World) {
+    world.close_channel(RELAY_1, PAYEE, false);
+    [RELAY_1, PAYEE, RELAY_1, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+    world.drop_packets();
+    assert!(matches!(world.get_channel(PAYEE, RELAY_1).phase, ChannelPhase::Closed { .. }));
+}
+
+/// The first part is pending at the ledger, and the payee's next visit releases it.
+fn create_timed_out_part() -> World {
+    let (mut world, _) = create_staggered_parts();
+    close_first_channel(&mut world);
+    world.back_up(PAYEE);
+    world.advance_time(TIMEOUT);
+    world
+}
+
+const BOOTS: [fn(&mut World, NodeIndex); 5] =
+    [World::reboot, World::wipe, World::restore, World::restore_channel_list, World::restore_key];
+
+#[test]
+fn payee_that_has_forgotten_a_refund_by_the_ledger_signs_no_receipt() {
+    for (boot, is_answered) in BOOTS.into_iter().flat_map(|boot| [(boot, false), (boot, true)]) {
+        let mut world = create_timed_out_part();
+        world.send_one_visit(PAYEE, is_answered);
+        boot(&mut world, PAYEE);
+        assert_eq!(world.assert_heals(), REFUNDED);
+    }
+}
+
+#[test]
+fn release_that_reaches_the_ledger_after_the_receipt_refunds_nothing() {
+    for boot in BOOTS {
+        let mut world = create_timed_out_part();
+        world.delay_visit(PAYEE);
+        world.fail_visit(PAYEE);
+        world.deliver_channel_messages();
+        boot(&mut world, PAYEE);
+        world.visit_ledger(PAYEE);
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+        world.deliver_visit(0);
+        world.visit_ledger(RELAY_1);
+        assert_eq!(world.assert_heals(), PAID);
+    }
+}
+
+#[test]
+fn payee_without_the_ledger_replaces_an_earlier_fence_through_its_peer() {
+    let mut world = create_timed_out_part();
+    world.reboot(PAYEE);
+    world.fail_visit(PAYEE);
+    for _ in 0..4 {
+        world.run_until_stable(|_| true).unwrap();
+        world.visit_ledger(RELAY_1);
+    }
+    assert_eq!(world.compute_gain(PAYEE), AMOUNT as i64);
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn old_copy_of_a_frozen_channel_gives_no_receipt() {
+    let (mut world, secrets) = create_staggered_parts();
+    world.back_up(PAYEE);
+    world.advance_time(TIMEOUT);
+    world.exchange(RELAY_1, PAYEE);
+    world.restore(PAYEE);
+    world.close_channel(PAYEE, RELAY_1, true);
+    world.visit_ledger(PAYEE);
+    world.advance_time(2 * DAY);
+    world.visit_ledger(PAYEE);
+    assert!(world.get_channel(PAYEE, RELAY_1).is_frozen);
+    world.exchange(RELAY_2, PAYEE);
+    world.deliver(&secrets);
+    assert_eq!(world.assert_heals(), REFUNDED);
+}
+
+#[test]
+fn release_on_a_backup_is_not_repeated_at_the_ledger() {
+    let (mut world, secrets) = create_staggered_parts();
+    world.advance_time(TIMEOUT);
+    world.drop_packets();
+    world.back_up(PAYEE);
+    world.wipe(PAYEE);
+    world.deliver_channel_messages();
+    world.deliver(&secrets);
+    world.exchange(RELAY_2, PAYEE);
+    world.restore(PAYEE);
+    close_first_channel(&mut world);
+    assert_eq!(world.assert_heals(), PAID);
+}
