@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ChannelId;
 use meshpay_protocol::text::Contact;
 use meshpay_runtime::model::{
-    Channel, ChannelPhase, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse,
-    format_amount, get_variant_name,
+    Channel, ChannelPhase, CloseChannelRequest, ErrorBody, ErrorCode, OpenChannelRequest,
+    OpenChannelResponse, format_amount, get_variant_name,
 };
 
 use super::output::{format_local_time, format_table};
@@ -93,7 +92,7 @@ pub(super) async fn manage_channels(
                         .printer
                         .print_result(&channel, || vec![describe_close(&channel, force)])?;
                 }
-                None => close_all_channels(context, &client, request).await?,
+                None => return close_all_channels(context, &client, request).await,
             }
         }
         command @ (ChannelCommand::List | ChannelCommand::Sync) => {
@@ -109,13 +108,13 @@ pub(super) async fn manage_channels(
     Ok(Outcome::Success)
 }
 
-/// Closes what can be closed, and then fails if the node refused any channel.
+/// Closes what can be closed, and reports a partial result as undecided.
 async fn close_all_channels(
     context: &Context,
     client: &Client,
     request: CloseChannelRequest,
-) -> anyhow::Result<()> {
-    let (mut channels, mut refused_count) = (Vec::new(), 0);
+) -> anyhow::Result<Outcome> {
+    let (mut channels, mut errors) = (Vec::new(), Vec::new());
     for channel in client.list_channels().await? {
         if channel.phase == ChannelPhase::Closed
             || channel.proposal.is_some_and(|it| !it.is_outgoing)
@@ -124,20 +123,29 @@ async fn close_all_channels(
         }
         match client.close_channel(channel.id, request).await {
             Ok(channel) => channels.push(channel),
-            Err(ClientError::Api(error)) => {
+            Err(error) => {
                 context.printer.print_note(&format!("Channel {}: {error}", channel.id));
-                refused_count += 1;
+                let has_answered = matches!(error, ClientError::Api(_));
+                errors.push(error);
+                if !has_answered {
+                    break;
+                }
             }
-            Err(error) => return Err(error.into()),
         }
     }
     context.printer.print_result(&channels, || {
         let lines = channels.iter().map(|channel| describe_close(channel, request.force));
         lines.chain(channels.is_empty().then(|| "No channel was closed.".into())).collect()
     })?;
-    let total_count = refused_count + channels.len();
-    ensure!(refused_count == 0, "{refused_count} of {total_count} channels were not closed");
-    Ok(())
+    let Some(error) = errors.into_iter().max_by_key(ClientError::is_ambiguous) else {
+        return Ok(Outcome::Success);
+    };
+    if channels.is_empty() {
+        return Err(error.into());
+    }
+    let message = format!("only {} of the channels were closed: {error}", channels.len());
+    context.printer.print_error(&ErrorBody::new(ErrorCode::Interrupted, message));
+    Ok(Outcome::Undecided)
 }
 
 fn describe_opening(response: &OpenChannelResponse, needs_acceptance: bool) -> Vec<String> {

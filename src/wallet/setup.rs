@@ -3,10 +3,11 @@
 use std::io::{self, BufRead, IsTerminal, Read};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
-use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::ledger::{ChannelList, Signed, Visit, VisitNonce};
 use meshpay_protocol::{Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::{
@@ -19,6 +20,8 @@ use super::output::format_field;
 use super::{Context, NoArgs, Outcome};
 
 const MAX_PHRASE_BYTES: u64 = 4096;
+/// How long `restore` waits for the ledger, which may be out of reach.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The settings that a new home's `config.toml` starts with.
 #[derive(clap::Args)]
@@ -52,6 +55,9 @@ pub struct RestoreArgs {
     /// A copy of the wallet's channels.bin, of any age. Without it, the node asks its neighbors and the ledger
     #[arg(long, value_name = "FILE")]
     channel_list: Option<PathBuf>,
+    /// Restore without --ledger. Set `ledger` in config.toml within 30 days, or money can be lost
+    #[arg(long, conflicts_with = "ledger")]
+    no_ledger: bool,
     #[command(flatten)]
     settings: InitArgs,
 }
@@ -123,9 +129,21 @@ pub(super) async fn restore_wallet(
     let own_parties: Vec<_> = own_parties
         .collect::<Option<_>>()
         .context("the channel list belongs to another wallet than the recovery phrase")?;
-    let was_kiosk = own_parties.iter().any(|party| party.kind == NodeKind::Kiosk);
+    ensure!(
+        args.settings.ledger.is_some() || args.no_ledger,
+        "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
+         lose money. Other wallets have the address in config.toml. To set it later, pass --no-ledger"
+    );
+    let was_kiosk = match args.settings.ledger {
+        Some(ledger) if own_parties.is_empty() && !args.settings.kiosk => {
+            fetch_certified_kind(ledger, &seed).await == Some(NodeKind::Kiosk)
+        }
+        _ => own_parties.iter().any(|party| party.kind == NodeKind::Kiosk),
+    };
     let channel_count = list.channels.len();
     let settings = InitArgs { kiosk: args.settings.kiosk || was_kiosk, ..args.settings };
+    let kind =
+        if settings.kiosk { "kiosk" } else { "phone (for a kiosk, set `kind` in config.toml)" };
     let home = settings.create_home(context, &seed, ChannelList { is_restored: true, ..list })?;
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
@@ -133,6 +151,7 @@ pub(super) async fn restore_wallet(
         vec![
             format!("Restored the wallet into {directory}."),
             format_field("Account key", key),
+            format_field("Kind", kind),
             format_field("Channels", channel_count),
             format!(
                 "Start it with `{}`; the balances come back as the channel peers answer.",
@@ -142,6 +161,15 @@ pub(super) async fn restore_wallet(
         ]
     })?;
     Ok(Outcome::Success)
+}
+
+/// Asks the ledger for the wallet's kind in its newest channel, by a visit without actions.
+async fn fetch_certified_kind(ledger: SocketAddr, seed: &Seed) -> Option<NodeKind> {
+    let identity = Identity::from_seed(seed);
+    let visit = Signed::sign(&identity, Visit::new(VisitNonce(rand::random()), Vec::new()));
+    let client = meshpay_ledger::Client::new(ledger).with_timeout(LEDGER_TIMEOUT);
+    let opening = client.visit(visit).await.ok()?.body.channels.pop()?.certificate.body.opening;
+    Some(opening.parties[opening.find_side(&identity.key())?].kind)
 }
 
 /// Reads the phrase from standard input, which keeps it out of the shell's history and the

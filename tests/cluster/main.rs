@@ -230,6 +230,20 @@ fn start_worker(town: &Town, name: &str, address: &str) -> (Runner, String) {
 }
 
 #[test]
+fn worker_deletes_no_homes_that_it_did_not_create() {
+    let town = Town::create(3, "1,0,4,100,60,invoice\n", "");
+    let (worker, address) = start_worker(&town, "site", "127.0.0.1:0");
+    town.start_command("init --home site/homes/ana").expect_exit(0);
+    let output =
+        town.start_command(&format!("{RUN} --host 127.0.0.1 --worker {address}")).expect_exit(1);
+    assert!(output.contains("is not from a run"), "{output}");
+    drop(worker);
+    let arguments = "cluster worker scenario --data-dir site --listen 127.0.0.1:0";
+    assert!(town.start_command(arguments).expect_exit(1).contains("is not from a run"));
+    assert!(town.get_path("site/homes/ana/identity.key").exists());
+}
+
+#[test]
 fn killed_worker_resumes_its_run() {
     // The first worker has the even nodes. The frozen relay keeps the second payment open.
     let town =

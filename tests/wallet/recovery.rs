@@ -32,7 +32,7 @@ fn restore_recovers_balances_from_the_peers() {
     network.nodes[1] =
         Node { home: Home::new(network.directory.path().join("new")), process: None };
     let node = &mut network.nodes[1];
-    let arguments = ["restore", "--channel-list", backup.to_str().unwrap()];
+    let arguments = ["restore", "--no-ledger", "--channel-list", backup.to_str().unwrap()];
     run_with_input(node, &arguments, &other_phrase).expect_error(1, "another wallet");
     run_with_input(node, &arguments, "one two").expect_error(1, "has 2 words");
     assert!(!node.home.is_initialized());

@@ -1,8 +1,8 @@
-//! Directories that survive a power loss.
+//! Private directories that survive a power loss.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 /// Creates `path` and its missing ancestors with mode 700, and syncs the parent of each.
@@ -11,6 +11,26 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     let missing = Vec::from_iter(path.ancestors().take_while(is_missing));
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     missing.into_iter().try_for_each(sync_parent_directory)
+}
+
+/// Sets the mode of an existing directory to 700 if other users can replace its files, or if it is
+/// empty. Fails if they still can. It never changes a directory that is shared by design, like `/tmp`.
+pub fn restrict_directory(path: &Path) -> io::Result<()> {
+    const WRITABLE_BY_OTHERS: u32 = 0o022;
+    const STICKY: u32 = 0o1000;
+    let read_mode = || fs::metadata(path).map(|it| it.permissions().mode() & 0o7777);
+    let (mode, is_empty) = (read_mode()?, path.read_dir()?.next().is_none());
+    if mode & STICKY == 0 && (mode & WRITABLE_BY_OTHERS != 0 || is_empty) {
+        // The check below decides whether a failure matters.
+        fs::set_permissions(path, Permissions::from_mode(0o700)).ok();
+    }
+    match read_mode()? {
+        mode if mode & WRITABLE_BY_OTHERS == 0 => Ok(()),
+        mode => Err(io::Error::other(format!(
+            "the directory has mode {mode:03o}, so other users can write to it; use one that you own, \
+             with mode 700"
+        ))),
+    }
 }
 
 /// Makes the name of `path` durable.

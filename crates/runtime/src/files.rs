@@ -30,8 +30,10 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
 }
 
 /// Locks the directory itself, which needs no free space and leaves no stale file. The
-/// standard library's locks fail on Android before Rust 1.98.
+/// standard library's locks fail on Android before Rust 1.98. The lock is advisory, so this also
+/// removes other users' write access.
 pub(crate) fn lock_directory(path: &Path) -> Result<DirectoryLock, HomeError> {
+    directory::restrict_directory(path).map_err(HomeError::wrap_io(path))?;
     let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
     let start = Instant::now();
     loop {

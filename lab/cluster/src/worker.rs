@@ -10,6 +10,7 @@ mod payee;
 mod payer;
 mod preparation;
 mod run;
+mod run_directory;
 mod supervisor;
 mod survey;
 
@@ -36,6 +37,7 @@ use self::log::{Line, Log};
 use self::node::Node;
 pub(crate) use self::node::remove_path;
 use self::run::Run;
+use self::run_directory::{check_run_directory, reset_run_directory};
 use crate::child::compute_node_niceness;
 use crate::clock::Clock;
 use crate::control::{self, Assignment, Request, encode_response};
@@ -67,6 +69,11 @@ impl Directories {
 
     fn get_node_log_directory(&self) -> PathBuf {
         self.logs.join("node-logs")
+    }
+
+    /// The directories that each run replaces.
+    fn list_run_directories(&self) -> [PathBuf; 2] {
+        [self.data.join("homes"), self.get_node_log_directory()]
     }
 
     fn get_log_path(&self) -> PathBuf {
@@ -216,6 +223,10 @@ impl Worker {
                 &mut *worker.tasks.lock().await,
             );
             worker.run.get_or_init(|| run);
+        } else {
+            for directory in worker.directories.list_run_directories() {
+                check_run_directory(&directory)?;
+            }
         }
         Ok(Arc::new(worker))
     }
@@ -329,9 +340,9 @@ impl Worker {
             self.directories.get_log_path().display()
         );
         let scenario = self.build_assigned_scenario(&assignment)?;
-        remove_path(fs::remove_dir_all, &self.directories.data.join("homes"))?;
-        remove_path(fs::remove_dir_all, &self.directories.get_node_log_directory())?;
-        fs::create_dir(self.directories.get_node_log_directory())?;
+        for directory in self.directories.list_run_directories() {
+            reset_run_directory(&directory)?;
+        }
         let log = Log::create(&self.directories.get_log_path(), assignment.clone())?;
         let site = Site::new(scenario, self.directories.clone(), assignment, log).await?;
         let site = self.site.get_or_init(|| site);

@@ -9,19 +9,19 @@ use meshpay_protocol::Identity;
 use super::ServerError;
 use super::clock::read_system_time;
 use super::database::Database;
-use crate::directory::create_private_directory;
+use crate::directory::{create_private_directory, restrict_directory};
 use crate::{Ledger, key_file};
 
 /// Creates a ledger with the key of `seed` if `directory` has none. Returns whether it did.
 pub(super) fn create_if_missing(directory: &Path, seed: &[u8; 32]) -> Result<bool, ServerError> {
+    let wrap_error = |cause| ServerError::Directory { path: directory.to_owned(), cause };
+    create_private_directory(directory).map_err(wrap_error)?;
+    restrict_directory(directory).map_err(wrap_error)?;
     if key_file::exists(directory) {
         return Ok(false);
     }
-    let lock = create_private_directory(directory)
-        .and_then(|()| File::open(directory))
-        .and_then(|file| file.lock().map(|()| file));
-    let _lock =
-        lock.map_err(|cause| ServerError::Directory { path: directory.to_owned(), cause })?;
+    let lock = File::open(directory).map_err(wrap_error)?;
+    lock.lock().map_err(wrap_error)?;
     let has_database = Database::exists(directory);
     // A database without any key is an error, never a reason to create one.
     if key_file::exists(directory) || has_database && !key_file::is_staged(directory) {

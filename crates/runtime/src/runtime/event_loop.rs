@@ -22,6 +22,9 @@ use crate::witness::save_channel_list;
 /// Requests that the node has not answered, including those whose client has disconnected.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
 
+const NO_LEDGER_WARNING: &str = "This wallet has no ledger address, so it cannot open a channel or \
+    contest a close. Set `ledger` in its configuration.";
+
 pub(super) struct EventLoop<'a, L> {
     runtime: &'a mut NodeRuntime,
     links: &'a mut L,
@@ -133,8 +136,11 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
             if matches!(request, Request::GetInfo) {
-                let links = &self.links;
-                self.runtime.handle.set_link_status((links.list_links(), links.list_warnings()));
+                let (links, mut warnings) = (self.links.list_links(), self.links.list_warnings());
+                if self.runtime.config.ledger.is_none() {
+                    warnings.push(NO_LEDGER_WARNING.into());
+                }
+                self.runtime.handle.set_link_status((links, warnings));
             }
             let delay = get_system_time().saturating_sub(sent_at);
             match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
