@@ -39,5 +39,6 @@ mod runtime;
 mod split;
 mod storage;
 mod tutorial;
+mod upgraded_close;
 mod vendor;
 mod vouchers;

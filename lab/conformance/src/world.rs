@@ -9,6 +9,7 @@ mod network;
 mod oracle;
 mod payments;
 mod reservations;
+mod upgrade;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;

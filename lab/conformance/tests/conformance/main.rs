@@ -21,6 +21,7 @@ mod restart;
 mod split;
 mod timeout;
 mod top_up;
+mod upgrade;
 mod voucher;
 mod voucher_recovery;
 

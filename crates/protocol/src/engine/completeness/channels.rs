@@ -4,8 +4,10 @@ use super::Source;
 use crate::channel::Channel;
 use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
-use crate::ledger::{AccountView, LedgerStatus, SubmittedRanks};
+use crate::funding::FundingEntry;
+use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, SubmittedRanks};
 use crate::lock::ChannelId;
+use crate::state::{ChannelState, Side};
 use crate::store::StoreError;
 
 impl Scope<'_> {
@@ -38,10 +40,10 @@ impl Scope<'_> {
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
         self.services.completeness.has_answer = true;
-        self.services.completeness.restored_boot = None;
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }
+        self.services.completeness.restored_boot = None;
         Ok(())
     }
 
@@ -57,8 +59,16 @@ impl Scope<'_> {
         }
         let is_complete = match ranks {
             Some(ranks) => !has_newer_signature(channel, ranks) && !has_unknown_offer(channel),
-            // A ledger of format 2 kept no ranks. A void channel has no history.
-            None => is_void(channel),
+            // A void channel has no history.
+            None if is_void(channel) => true,
+            // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
+            // so the state of a restored home must also be final.
+            None => {
+                let is_restored = self.services.completeness.restored_boot.is_some();
+                (!is_restored || channel.replica.state.is_final())
+                    && has_deciding_state(channel)
+                    && !has_unknown_offer(channel)
+            }
         };
         if !is_complete && !self.services.config.has_defect(Defect::TrustClosedChannel) {
             self.services.record_history_loss(Source::Channel(id));
@@ -84,6 +94,69 @@ fn has_unknown_offer(channel: &Channel) -> bool {
     let ordinary = outcome.locks.iter().filter(|it| it.offerer == side).map(|it| it.index);
     let mut indices = ordinary.chain(outcome.funding[side].iter().map(|(index, _)| index));
     indices.any(|index| index >= own.next_lock_index + signed_count)
+}
+
+/// Whether the outcome of `channel` follows from a state that its stored copy can have led to.
+fn has_deciding_state(channel: &Channel) -> bool {
+    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
+    let (replica, evidence) = (&channel.replica, &channel.replica.record.evidence);
+    // The submissions may lack either list of the last version, and the pending one.
+    let [own_list, peer_list] =
+        [&replica.record.last_list, &evidence.list].map(|it| it.as_deref().unwrap_or(&[]));
+    let states = [
+        (&evidence.state, &[][..], &[][..]),
+        (&evidence.state, own_list, &[]),
+        (&evidence.state, &[], peer_list),
+        (&replica.state, &[], &[]),
+        (&replica.state, replica.get_pending_operations(), &[]),
+    ]
+    .map(|(state, own_list, peer_list)| state.advance(replica.side, own_list, peer_list));
+    let payout = i128::from(outcome.payouts[replica.side].0);
+    states
+        .iter()
+        .flatten()
+        .any(|state| compute_payout(state, outcome, replica.side) == Some(payout))
+}
+
+/// The cents that `side` is paid from `state` with the decisions on locks in `outcome`. `None` if `outcome`
+/// lacks an open lock of `state`, or pays `side` for a lock that `state` lacks.
+fn compute_payout(state: &ChannelState, outcome: &Outcome, side: Side) -> Option<i128> {
+    for offerer in Side::BOTH {
+        for (index, _) in state.sides[offerer].iter_open_locks() {
+            outcome.locks.iter().find(|it| (it.offerer, it.index) == (offerer, index))?;
+        }
+        for (index, _) in state.sides[offerer].funding.iter().filter(|(_, it)| !it.is_ended) {
+            outcome.funding[offerer].get(index)?;
+        }
+    }
+    let (own, peer) = (&state.sides[side], &state.sides[side.opposite()]);
+    let (mut credits, mut debits) = (vec![own.balance], Vec::new());
+    // A lock that `state` lacks below its next index was dropped or released by a list that the ledger never saw.
+    for LockOutcome { offerer, index, lock, claim } in &outcome.locks {
+        let is_paid = matches!(claim, Claim::Paid(_));
+        if *offerer == side {
+            let is_in_balance =
+                *index >= own.next_lock_index || !is_paid && !own.locks.contains_key(index);
+            debits.extend(is_in_balance.then_some(lock.amount));
+            credits.extend((*claim == Claim::Refunded).then_some(lock.amount));
+        } else if is_paid {
+            (*index < peer.next_lock_index).then_some(())?;
+            credits.extend(peer.get_open_lock(*index).map(|lock| lock.amount));
+        }
+    }
+    let list_spent = |entry: &FundingEntry| [entry.get_locked_amount(), entry.get_payout()];
+    for (index, entry) in outcome.funding[side].iter() {
+        credits.extend(own.funding.get(index).into_iter().flat_map(list_spent));
+        debits.extend(list_spent(entry));
+    }
+    for (index, entry) in outcome.funding[side.opposite()].iter() {
+        (index < peer.next_lock_index || entry.claim.is_none()).then_some(())?;
+        credits.push(entry.get_payout());
+        debits.push(peer.funding.get(index).unwrap_or(entry).get_payout());
+    }
+    let [credit, debit] =
+        [credits, debits].map(|amounts| amounts.iter().map(|it| i128::from(it.0)).sum::<i128>());
+    Some(credit - debit)
 }
 
 /// Whether the ledger never funded `channel` (S9).
