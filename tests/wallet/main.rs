@@ -21,6 +21,7 @@ mod known_issues;
 mod ledger;
 mod ledger_exit_codes;
 mod ledger_fence;
+mod ledger_limits;
 mod link;
 mod network;
 mod old_disks;

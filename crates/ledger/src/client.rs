@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE};
+use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
 use crate::wire::{
     AccountSummary, Adjustment, Command, Deposit, Provisioned, Reply, Request, Response, Statement,
     WIRE_VERSION,
@@ -19,6 +19,8 @@ use crate::wire::{
 use crate::{Audit, RequestError};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The slowest uplink for which a request does not time out.
+const MIN_UPLINK_BYTES_PER_S: usize = 2000;
 
 /// Why a call failed. Every request is idempotent, so the caller may repeat it.
 #[derive(Debug, thiserror::Error)]
@@ -229,15 +231,18 @@ impl Client {
     /// The timeout applies to each chunk, so a large response also arrives over a slow connection.
     async fn exchange_bytes(&self, request: &[u8]) -> io::Result<Vec<u8>> {
         let mut stream = timeout(self.timeout, TcpStream::connect(&self.address)).await??;
-        timeout(self.timeout, stream.write_all(request)).await??;
+        // The write returns while the request is still in buffers, so the first read waits as long.
+        let mut step_timeout =
+            self.timeout + Duration::from_secs((request.len() / MIN_UPLINK_BYTES_PER_S) as u64);
+        timeout(step_timeout, stream.write_all(request)).await??;
         stream.shutdown().await?;
         let (mut stream, mut response) = (stream.take(MAX_RESPONSE_BYTES as u64), Vec::new());
         loop {
-            let mut chunk = (&mut stream).take(CHUNK_BYTES as u64);
-            match timeout(self.timeout, chunk.read_to_end(&mut response)).await?? {
+            let mut chunk = (&mut stream).take(TRANSFER_BYTES as u64);
+            match timeout(step_timeout, chunk.read_to_end(&mut response)).await?? {
                 0 if response.is_empty() => return Err(io::ErrorKind::UnexpectedEof.into()),
                 0 => return Ok(response),
-                _ => {}
+                _ => step_timeout = self.timeout,
             }
         }
     }

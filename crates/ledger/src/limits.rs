@@ -16,13 +16,17 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 pub const MAX_RESPONSE_BYTES: usize = 512 << 20;
 /// Connections that the server handles at once. Further ones wait in the listen queue.
 pub const MAX_CONNECTION_COUNT: usize = 512;
-/// Request bytes that the server holds at once, over all connections.
+/// Bytes of requests and responses that the server holds at once, over all connections.
 pub const MAX_BUFFERED_BYTES: usize = 8 * MAX_REQUEST_BYTES;
-/// The unit in which messages are transferred. A request of one chunk needs no share of
+/// The unit in which requests are buffered. A message of one chunk needs no share of
 /// [`MAX_BUFFERED_BYTES`], so large ones cannot starve it.
 pub const CHUNK_BYTES: usize = 256 << 10;
-/// The time to receive one request, and the time to send one chunk of a response.
+/// The unit in which messages are transferred.
+pub const TRANSFER_BYTES: usize = 4096;
+/// The time to receive or send [`TRANSFER_BYTES`].
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Replaces [`TRANSFER_TIMEOUT`] at [`MAX_CONNECTION_COUNT`] or [`MAX_BUFFERED_BYTES`].
+pub const OVERLOAD_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far the system clock may be ahead of the stored time when the server starts.
 pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// Accounts, or entries of a statement, in one response.

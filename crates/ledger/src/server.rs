@@ -16,12 +16,11 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::DecodeError;
 use meshpay_protocol::{Identity, NodeKey};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use self::worker::Worker;
 use crate::key_file::{self, KeyFileError};
-use crate::limits::{MAX_BUFFERED_BYTES, MAX_CONNECTION_COUNT};
+use crate::limits::{MAX_CONNECTION_COUNT, OVERLOAD_TRANSFER_TIMEOUT};
 
 /// Every node of a town may connect at once when the internet returns.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -137,7 +136,9 @@ impl Server {
         // Each connection has at most one job in the queue.
         let (jobs, queue) = std::sync::mpsc::channel();
         let mut worker = tokio::task::spawn_blocking(move || self.worker.run(&queue));
-        let byte_budget = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
+        let resources = Arc::new(connection::Resources::new());
+        let mut eviction_timer = tokio::time::interval(OVERLOAD_TRANSFER_TIMEOUT / 10);
+        eviction_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut connections = JoinSet::new();
         tokio::pin!(shutdown);
         let result = loop {
@@ -149,12 +150,15 @@ impl Server {
                     break worker.await;
                 }
                 Some(_) = connections.join_next() => {}
+                _ = eviction_timer.tick(), if connections.len() >= MAX_CONNECTION_COUNT => {
+                    resources.evict_stalled_connections();
+                }
                 accepted = self.listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
                     let Ok((stream, _)) = accepted else {
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                         continue;
                     };
-                    connections.spawn(connection::serve(stream, jobs.clone(), byte_budget.clone()));
+                    connections.spawn(connection::serve(stream, jobs.clone(), resources.clone()));
                 }
             }
         };

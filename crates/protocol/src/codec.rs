@@ -1,9 +1,18 @@
 //! The binary encoding of every stored, signed and transmitted value, and hashing over it.
 
+mod budget;
+
+use std::cell::Cell;
+
 use meshpay_base::define_bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest as _, Sha256};
+
+use self::budget::Budgeted;
+
+/// The elements of a decoded value's sequences occupy at most this, plus twice the length of the input.
+const BASE_DECODING_BUDGET_BYTES: usize = 8 << 20;
 
 define_bytes! {
     /// A SHA-256 hash.
@@ -39,7 +48,19 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes exactly one value from `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::Malformed(format!("{} bytes follow the value", rest.len()))),
+    }
+}
+
+/// Decodes one value from the start of `bytes`, in bounded memory, and returns the rest too.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    let remaining_bytes = Cell::new(BASE_DECODING_BUDGET_BYTES + 2 * bytes.len());
+    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
+    T::deserialize(Budgeted::new(&mut deserializer, &remaining_bytes))
+        .and_then(|value| Ok((value, deserializer.finalize()?)))
+        .map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
 /// Encodes `value`, and appends zeros up to a multiple of `block_bytes`, so that its length tells little.
@@ -51,7 +72,7 @@ pub(crate) fn encode_padded<T: Serialize>(value: &T, block_bytes: usize) -> Vec<
 
 /// Decodes one value from the start of `bytes`.
 pub(crate) fn decode_padded<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+    decode_prefix(bytes).ok().map(|(value, _)| value)
 }
 
 /// Encodes `value` after one byte of format `version`.
@@ -80,4 +101,24 @@ pub fn decode_stored<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T
 pub fn hash<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
     let hasher = Sha256::new().chain_update("meshpay/1/").chain_update(domain).chain_update([0]);
     Digest(hasher.chain_update(encode(value)).finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::limits::MAX_OPERATION_COUNT;
+    use crate::state::{Operation, OperationList};
+
+    #[test]
+    fn nested_sequences_share_one_memory_limit() {
+        type Lists = BTreeMap<usize, Option<Result<Box<OperationList>, ()>>>;
+        let list = Box::new(vec![Operation::Close; MAX_OPERATION_COUNT]);
+        let build_lists =
+            |count| Lists::from_iter((0..count).map(|index| (index, Some(Ok(list.clone())))));
+        assert!(decode(&encode(&build_lists(50))) == Ok(build_lists(50)));
+        let error = decode::<Lists>(&encode(&build_lists(500))).map(drop).unwrap_err();
+        assert!(error.to_string().contains("memory limit"), "{error}");
+    }
 }

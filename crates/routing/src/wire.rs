@@ -205,7 +205,7 @@ pub fn decode_hints(bytes: &[u8], now: Tick) -> Result<Graph, DecodeError> {
 }
 
 fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
-    postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(format!("{error:?}")))
+    meshpay_protocol::codec::decode(body).map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {

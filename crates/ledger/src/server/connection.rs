@@ -4,65 +4,117 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
-use tokio::time::timeout;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::time::{sleep, timeout};
 
-use super::worker::Job;
+use super::worker::{Job, encode_response};
 use crate::RequestError;
-use crate::limits::{CHUNK_BYTES, MAX_REQUEST_BYTES, TRANSFER_TIMEOUT};
-use crate::wire::{Request, Response, WIRE_VERSION};
+use crate::limits::{
+    CHUNK_BYTES, MAX_BUFFERED_BYTES, MAX_REQUEST_BYTES, OVERLOAD_TRANSFER_TIMEOUT, TRANSFER_BYTES,
+    TRANSFER_TIMEOUT,
+};
 
-/// Serves `stream`. An error only means that the client is gone, or that the server is stopping.
+/// What all connections share.
+pub(super) struct Resources {
+    byte_budget: Semaphore,
+    overload: Notify,
+}
+
+impl Resources {
+    pub fn new() -> Self {
+        Self { byte_budget: Semaphore::new(MAX_BUFFERED_BYTES), overload: Notify::new() }
+    }
+
+    /// Closes each connection that has waited for its client for [`OVERLOAD_TRANSFER_TIMEOUT`].
+    pub fn evict_stalled_connections(&self) {
+        self.overload.notify_waiters();
+    }
+
+    fn reserve_bytes(&self, byte_count: usize) -> Option<SemaphorePermit<'_>> {
+        let permit = self.byte_budget.try_acquire_many(byte_count as u32);
+        permit.inspect_err(|_| self.evict_stalled_connections()).ok()
+    }
+
+    /// Waits for `transfer`, which moves at most [`TRANSFER_BYTES`].
+    async fn await_transfer<T>(
+        &self,
+        transfer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let eviction = async {
+            sleep(OVERLOAD_TRANSFER_TIMEOUT).await;
+            self.overload.notified().await;
+        };
+        tokio::select! {
+            biased;
+            result = timeout(TRANSFER_TIMEOUT, transfer) => result?,
+            () = eviction => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    /// Appends up to [`TRANSFER_BYTES`] to `bytes`. Returns whether the input may continue.
+    async fn read_input(&self, stream: &mut TcpStream, bytes: &mut Vec<u8>) -> io::Result<bool> {
+        let read_count =
+            self.await_transfer(stream.take(TRANSFER_BYTES as u64).read_to_end(bytes)).await?;
+        Ok(read_count == TRANSFER_BYTES)
+    }
+}
+
+/// Serves `stream`. An error only means that the client is gone or too slow, or that the server is
+/// overloaded or stopping.
 pub(super) async fn serve(
     mut stream: TcpStream,
     jobs: Sender<Job>,
-    byte_budget: Arc<Semaphore>,
+    resources: Arc<Resources>,
 ) -> io::Result<()> {
     let mut permits = Vec::new();
-    let reading = read_request(&mut stream, &byte_budget, &mut permits);
-    let response: Response = match timeout(TRANSFER_TIMEOUT, reading).await?? {
+    let response = match read_request(&mut stream, &resources, &mut permits).await? {
         Ok(request) => {
             let (responder, response) = oneshot::channel();
             jobs.send(Job { request, responder }).map_err(|_| io::ErrorKind::BrokenPipe)?;
             response.await.map_err(io::Error::other)?
         }
-        Err(error) => Err(error),
+        Err(error) => encode_response(&Err(error)),
     };
-    drop(permits);
-    let bytes = encode_versioned(WIRE_VERSION, &response);
-    drop(response);
-    for chunk in bytes.chunks(CHUNK_BYTES) {
-        timeout(TRANSFER_TIMEOUT, stream.write_all(chunk)).await??;
+    permits.clear();
+    if response.len() > CHUNK_BYTES {
+        // The request has taken effect, so an overload must look like a lost response and not like a refusal.
+        let permit = resources.reserve_bytes(response.len().min(MAX_BUFFERED_BYTES / 2));
+        permits.push(permit.ok_or(io::ErrorKind::OutOfMemory)?);
     }
+    for part in response.chunks(TRANSFER_BYTES) {
+        resources.await_transfer(stream.write_all(part)).await?;
+    }
+    drop((response, permits));
+    stream.shutdown().await?;
+    // Closing with unread input would reset the connection and discard the response.
     timeout(TRANSFER_TIMEOUT, async {
-        stream.shutdown().await?;
-        // Closing with unread input would reset the connection and discard the response.
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
+        while resources.read_input(&mut stream, &mut Vec::new()).await? {}
+        Ok(())
     })
     .await?
 }
 
 async fn read_request<'a>(
     stream: &mut TcpStream,
-    byte_budget: &'a Semaphore,
+    resources: &'a Resources,
     permits: &mut Vec<SemaphorePermit<'a>>,
-) -> io::Result<Result<Request, RequestError>> {
+) -> io::Result<Result<Vec<u8>, RequestError>> {
     let mut bytes = Vec::new();
     loop {
-        let read_count = (&mut *stream).take(CHUNK_BYTES as u64).read_to_end(&mut bytes).await?;
+        let may_continue = resources.read_input(stream, &mut bytes).await?;
         if bytes.len() > MAX_REQUEST_BYTES {
             return Ok(Err(RequestError::TooLarge));
         }
-        if read_count < CHUNK_BYTES {
-            let request = decode_versioned(WIRE_VERSION, &bytes);
-            return Ok(request.map_err(|error| RequestError::Malformed(error.to_string())));
+        if !may_continue {
+            return Ok(Ok(bytes));
         }
-        match byte_budget.try_acquire_many(CHUNK_BYTES as u32) {
-            Ok(permit) => permits.push(permit),
-            Err(_) => return Ok(Err(RequestError::Overloaded)),
+        if bytes.len() / CHUNK_BYTES > permits.len() {
+            match resources.reserve_bytes(CHUNK_BYTES) {
+                Some(permit) => permits.push(permit),
+                None => return Ok(Err(RequestError::Overloaded)),
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::NodeKey;
+use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::Signed;
 use tokio::sync::oneshot;
 
@@ -13,17 +14,24 @@ use super::clock::{Clock, read_system_time};
 use super::database::Database;
 use super::{ServerConfig, ServerError};
 use crate::limits::MAX_CONNECTION_COUNT;
-use crate::wire::{Command, Reply, Request, Response};
+use crate::wire::{Command, Reply, Request, Response, WIRE_VERSION};
 use crate::{Ledger, Record, RequestError, key_file};
 
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
 const MAX_VISITOR_COUNT: usize = 65_536;
+/// The size of the waiting responses from which on the worker commits and sends them.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 pub(super) struct Job {
-    pub request: Request,
-    pub responder: oneshot::Sender<Response>,
+    /// Encoded, so that only one request at a time occupies the memory of its decoded form.
+    pub request: Vec<u8>,
+    pub responder: oneshot::Sender<Vec<u8>>,
+}
+
+pub(super) fn encode_response(response: &Response) -> Vec<u8> {
+    encode_versioned(WIRE_VERSION, response)
 }
 
 pub(super) struct Worker {
@@ -88,8 +96,15 @@ impl Worker {
             self.clock.check_system_clock()?;
             self.ledger.advance_time(self.clock.read_time());
             let jobs = first.into_iter().chain(queue.try_iter()).take(MAX_CONNECTION_COUNT);
-            let responses: Vec<_> =
-                jobs.map(|job| (job.responder, self.handle_request(&job.request))).collect();
+            let (mut responses, mut byte_count) = (Vec::new(), 0);
+            for Job { request, responder } in jobs {
+                let response = encode_response(&self.handle_request(&request));
+                byte_count += response.len();
+                responses.push((responder, response));
+                if byte_count > MAX_BATCH_BYTES {
+                    break;
+                }
+            }
             self.commit_changes()?;
             for (responder, response) in responses {
                 // A client that is gone repeats its request.
@@ -110,8 +125,9 @@ impl Worker {
         Ok(())
     }
 
-    fn handle_request(&mut self, request: &Request) -> Response {
-        match request {
+    fn handle_request(&mut self, bytes: &[u8]) -> Response {
+        let request = decode_versioned(WIRE_VERSION, bytes);
+        match &request.map_err(|error| RequestError::Malformed(error.to_string()))? {
             Request::Visit(_) if !self.is_reachable => Err(RequestError::Unreachable),
             Request::Visit(visit) => {
                 let view = self.ledger.handle_visit(self.clock.read_time(), visit)?;

@@ -52,12 +52,13 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {
-    postcard::from_bytes_exact(bytes).map_err(|_| WireError::Malformed)
+    meshpay_protocol::codec::decode(bytes).map_err(|_| WireError::Malformed)
 }
 
 /// Decodes a value from the start of `bytes` and advances `bytes` past it.
 fn decode_prefix<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, WireError> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| WireError::Malformed)?;
+    let (value, rest) =
+        meshpay_protocol::codec::decode_prefix(bytes).map_err(|_| WireError::Malformed)?;
     *bytes = rest;
     Ok(value)
 }
