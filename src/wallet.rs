@@ -26,8 +26,8 @@ use std::time::Duration;
 use anyhow::Context as _;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_runtime::Home;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
+use meshpay_runtime::{Home, PayeeError};
 
 use self::output::Printer;
 use crate::amount::parse_amount;
@@ -185,6 +185,9 @@ fn run_command<A: clap::Args>(
 }
 
 fn classify_error(error: &anyhow::Error) -> (Outcome, ErrorCode) {
+    if let Some(PayeeError::NotDurable(_)) = error.downcast_ref() {
+        return (Outcome::Undecided, ErrorCode::Interrupted);
+    }
     match error.downcast_ref::<ClientError>() {
         Some(error) if error.is_ambiguous() => (Outcome::Undecided, ErrorCode::Interrupted),
         Some(error) if error.is_transient() => (Outcome::Unreachable, ErrorCode::Unavailable),

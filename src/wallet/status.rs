@@ -3,12 +3,15 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
+use meshpay_daemon::ClientError;
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{InvoiceId, PaymentId};
-use meshpay_runtime::model::Wait;
+use meshpay_runtime::model::{ErrorCode, HistoryEntry, HistoryKind, Wait, format_amount};
+use serde_json::json;
 
 use super::invoice::{report_invoice, show_invoice};
+use super::output::{describe_memo, format_field, format_local_time};
 use super::overview::show_node;
 use super::payee::Payees;
 use super::payment::report_payment;
@@ -51,12 +54,44 @@ pub(super) async fn show_status(context: &Context, args: StatusArgs) -> anyhow::
     let wait = if args.wait { timeout } else { Duration::ZERO };
     match id.parse()? {
         Id::Payment(id) => {
-            let payment =
-                context.create_client(wait)?.wait_for_payment(id, Wait::Final, wait).await?;
-            Ok(report_payment(context, &payment, &Payees::load(context)?))
+            let client = context.create_client(wait)?;
+            match client.wait_for_payment(id, Wait::Final, wait).await {
+                Err(ClientError::Api(error))
+                    if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) =>
+                {
+                    let mut entries = client.find_history_entries(id).await?.entries;
+                    entries.retain(|entry| entry.kind == HistoryKind::Received);
+                    ensure!(!entries.is_empty(), ClientError::Api(error));
+                    report_received_payments(context, &entries)
+                }
+                result => Ok(report_payment(context, &result?, &Payees::load(context)?)),
+            }
         }
         Id::Invoice(id) => show_invoice(context, id, wait).await,
     }
+}
+
+/// Several payers can choose one id.
+fn report_received_payments(
+    context: &Context,
+    entries: &[HistoryEntry],
+) -> anyhow::Result<Outcome> {
+    let payees = Payees::load(context)?;
+    let describe_entry = |entry: &HistoryEntry| {
+        let payer = entry.counterparty_key.map(|key| payees.format_node(key)).unwrap_or_default();
+        let mut lines = vec![
+            format!("Received {} from {payer}.", format_amount(entry.amount_cents)),
+            format_field("Time", format_local_time(entry.time)),
+        ];
+        lines.extend(describe_memo(&entry.memo));
+        lines.extend(entry.refunded_by.map(|id| format_field("Refunded by", id)));
+        lines.extend(entry.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
+        lines
+    };
+    context.printer.print_result(&json!({ "received": entries }), || {
+        entries.iter().flat_map(describe_entry).collect()
+    })?;
+    Ok(Outcome::Success)
 }
 
 #[derive(clap::Args)]

@@ -5,6 +5,7 @@
 
 mod agency;
 mod api;
+mod books;
 mod browser;
 mod clocks;
 mod closes;
@@ -32,8 +33,11 @@ mod page_faults;
 mod page_outage;
 mod privacy;
 mod process;
+mod quoted_fees;
 mod quotes;
 mod recovery;
+mod repeats;
+mod request_effects;
 mod reservations;
 mod routes;
 mod runtime;

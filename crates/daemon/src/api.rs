@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -106,16 +106,17 @@ async fn admit_request(
     let is_preparation = head.uri.path() == PREPARE_PATH;
     let max_byte_count = if is_preparation { MAX_PREPARE_BODY_BYTES } else { MAX_BODY_BYTES };
     let body = read_body(body, max_byte_count).await?;
-    Ok(next.run(Request::from_parts(head, body)).await)
+    routes::check_unread_input(&head, &body)?;
+    Ok(next.run(Request::from_parts(head, body.into())).await)
 }
 
-async fn read_body(body: Body, max_byte_count: usize) -> Result<Body, ErrorBody> {
+async fn read_body(body: Body, max_byte_count: usize) -> Result<Bytes, ErrorBody> {
     let reject = |cause: &dyn std::fmt::Display| {
         ErrorBody::new(ErrorCode::InvalidRequest, format!("cannot read the body: {cause}"))
     };
     let result = tokio::time::timeout(IO_TIMEOUT, to_bytes(body, max_byte_count)).await;
     match result.map_err(|cause| reject(&cause))?.map_err(axum::Error::into_inner) {
-        Ok(bytes) => Ok(bytes.into()),
+        Ok(bytes) => Ok(bytes),
         Err(cause) if cause.is::<http_body_util::LengthLimitError>() => {
             let message = format!("the body exceeds {max_byte_count} bytes");
             Err(ErrorBody::new(ErrorCode::TooLarge, message))

@@ -322,14 +322,13 @@ impl Node {
         self.engine.set_locator(encode_locator(self.mesh.get_locator()));
         let original = request.target.parse::<Invoice>().ok().and_then(|invoice| invoice.original);
         let started = self.call_engine(now, store, |engine, context| {
-            engine.admit_invoice_payment(context, &order, original)?;
+            engine.admit_invoice_payment(context, &order, original, request.id_use)?;
             engine.start_payment(context, order, timeout, request.id_use)
         });
         let needs_attempts = started.map_err(convert_request_error)?;
         if needs_attempts {
-            let (address, limit) = (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
-            let quoted_fee = self.pathfinder.router.find_quoted_fee(now.monotonic, address, amount);
-            let max_fee = request.max_fee.or(quoted_fee).map_or(limit, |fee| fee.min(limit));
+            let (address, max_fee) =
+                (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
             self.transport.remember_key(address, payee.key);
             self.policy_driver.observe_payment(
                 &borrow_scope!(self),

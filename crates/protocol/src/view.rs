@@ -108,6 +108,11 @@ pub enum Refusal {
     /// The payment with this id is for the same invoice, and has not failed.
     #[error("payment {0} of this wallet is for the same invoice, and may have paid it")]
     InvoiceBeingPaid(PaymentId),
+    /// Only an invoice of this node can be replaced.
+    #[error(
+        "this wallet has created no invoice with id {0}; check the id of the invoice to replace"
+    )]
+    ForeignInvoice(InvoiceId),
     /// A replacement must be for the amount of the invoice `id` that it replaces.
     #[error("invoice {id} is for {expected}, so its replacement cannot be for {given}")]
     ReplacementAmount { id: InvoiceId, given: Amount, expected: Amount },

@@ -12,7 +12,7 @@ use crate::bridges::{MAX_REPORT_EDGE_COUNT, estimate_phone_delays};
 use crate::cache::Cache;
 use crate::checkpoint::{Checkpointer, restore_table};
 use crate::context::{QueryTokens, Shared};
-use crate::fees::{FeeDemands, sum_fees};
+use crate::fees::FeeDemands;
 use crate::graph::Graph;
 use crate::neighbors::Neighbors;
 use crate::probe::{ProbeResult, ProbeTerms, RelayReport, check_hop};
@@ -355,12 +355,6 @@ impl Router {
         resuming
             .sort_by_key(|own| (own.peer == payee, own.peer_kind == NodeKind::Kiosk, own.outbound));
         resuming.iter().rev().take(MAX_PART_COUNT).map(|own| own.peer).collect()
-    }
-
-    /// The fee of the recent quote that the next payment of `amount` to `payee` follows.
-    pub fn find_quoted_fee(&self, now: Instant, payee: Address, amount: Amount) -> Option<Amount> {
-        let parts = self.shared.cache.find_quote(now, payee, amount)?;
-        Some(parts.iter().map(|part| sum_fees(&part.hops)).sum())
     }
 
     /// Finds out what a payment would cost, and locks nothing.

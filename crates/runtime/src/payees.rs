@@ -17,7 +17,7 @@ const FORMAT_VERSION: u32 = 1;
 const MAX_PAYEE_COUNT: usize = 1000;
 const MAX_NAME_CHARACTER_COUNT: usize = 40;
 
-/// Why the address book was not changed.
+/// Why a change of the address book failed.
 #[derive(Debug, thiserror::Error)]
 pub enum PayeeError {
     /// The name is empty or too long, or has a control character.
@@ -32,6 +32,9 @@ pub enum PayeeError {
     /// The address book is full.
     #[error("the limit of {MAX_PAYEE_COUNT} payees is reached")]
     LimitReached,
+    /// The file has the change, but a power loss may undo it.
+    #[error("the address book was changed, but the change may not be durable: {0}")]
+    NotDurable(HomeError),
     /// The file cannot be read or written.
     #[error(transparent)]
     Home(#[from] HomeError),
@@ -119,7 +122,10 @@ impl AddressBook {
             payees.into_iter().map(|Payee { name, address, .. }| PayeeRequest { name, address });
         let document = Document { version: FORMAT_VERSION, payees: payees.collect() };
         let text = toml::to_string(&document).map_err(HomeError::wrap_invalid(&self.path))?;
-        write_durably(&self.path, text.as_bytes())?;
-        Ok(result)
+        let Err(cause) = write_durably(&self.path, text.as_bytes()) else { return Ok(result) };
+        Err(match read_optional_text(&self.path) {
+            Ok(stored) if stored.as_ref() != Some(&text) => cause.into(),
+            _ => PayeeError::NotDurable(cause),
+        })
     }
 }

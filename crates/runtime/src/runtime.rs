@@ -8,6 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use meshpay_node::{Node, NodeConfig};
@@ -212,6 +213,7 @@ impl NodeRuntime {
         let (mut delay, mut last_cause) = (MIN_RETRY_DELAY, None);
         let mut is_announced = false;
         loop {
+            self.handle.boot_count.fetch_add(1, Ordering::Relaxed);
             let (start, mut boot) = (Instant::now(), self.boot_node(&open_store));
             // A node that cannot boot yet also answers calls, so that its clients learn the cause.
             if !is_announced && !matches!(boot, Err(Fault::Fatal(_))) {

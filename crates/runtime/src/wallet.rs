@@ -7,6 +7,7 @@ mod history_index;
 mod invoices;
 mod payees;
 mod payments;
+mod quoted_fees;
 mod quotes;
 mod refunds;
 mod reservations;
@@ -22,6 +23,7 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
 use self::history_index::HistoryIndex;
+use self::quoted_fees::QuotedFees;
 use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
 use crate::runtime::{Command, NodeHandle};
 use crate::{AddressBook, Config};
@@ -47,6 +49,7 @@ pub struct Wallet {
     handle: Arc<NodeHandle>,
     address_book: AddressBook,
     history_index: Arc<Mutex<HistoryIndex>>,
+    quoted_fees: Arc<Mutex<QuotedFees>>,
 }
 
 /// A subscription to a node's events.
@@ -67,7 +70,7 @@ impl Events {
 
 impl Wallet {
     pub(crate) fn new(handle: Arc<NodeHandle>, address_book: AddressBook) -> Self {
-        Self { handle, address_book, history_index: Arc::default() }
+        Self { handle, address_book, history_index: Arc::default(), quoted_fees: Arc::default() }
     }
 
     /// Asks the node to stop. It is as safe as a power loss.

@@ -175,7 +175,7 @@ impl Node {
             }
             Input::CancelInvoice(id) => engine.cancel_invoice(context, id),
             Input::Pay { order, id_use, original } => {
-                let result = (engine.admit_invoice_payment(context, &order, original))
+                let result = (engine.admit_invoice_payment(context, &order, original, id_use))
                     .and_then(|()| engine.start_payment(context, order, TIMEOUT, id_use));
                 assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }

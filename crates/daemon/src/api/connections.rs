@@ -8,11 +8,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use futures_util::future::{Either, FutureExt};
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
@@ -22,6 +27,8 @@ use super::{ErrorResponse, IO_TIMEOUT};
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Connections past the limit that are told so. Further ones are closed at once.
 const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
+/// How long the handler of a disconnected client runs on, to pass its request to the node.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Whether a request of the connection had the token. An extension of each of its requests.
@@ -71,6 +78,13 @@ pub(super) async fn serve_connections(
             let authentication = Authentication::default();
             let service = Extension(authentication.clone()).layer(router.clone());
             let service = TowerToHyperService::new(service);
+            let service = service_fn(move |request: Request<Incoming>| {
+                if request.method().is_safe() {
+                    Either::Left(service.call(request).map(|Ok(response)| Ok(response)))
+                } else {
+                    Either::Right(spawn_handler(service.call(request).map(|Ok(response)| response)))
+                }
+            });
             let task = tasks.spawn(create_builder().serve_connection(wrap_stream(stream), service));
             connections.insert(accepted_count, (task, authentication));
             accepted_count += 1;
@@ -82,6 +96,22 @@ pub(super) async fn serve_connections(
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
         }
     }
+}
+
+/// Runs `handler` outside its connection, which drops its request unread if the client's close
+/// arrives together with it.
+fn spawn_handler<T: Send + 'static>(
+    handler: impl Future<Output = T> + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let mut handler = std::pin::pin!(handler);
+        tokio::select! {
+            response = &mut handler => drop(sender.send(response)),
+            () = sender.closed() => drop(tokio::time::timeout(DISCONNECT_TIMEOUT, handler).await),
+        }
+    });
+    receiver
 }
 
 /// Forgets the connections that have ended. If `max_count` remain, closes the oldest that has not

@@ -1,9 +1,11 @@
 //! The routes of the API, and its OpenAPI document.
 
 use axum::Router;
+use axum::extract::MatchedPath;
+use axum::http::request::Parts;
 use axum::routing::{delete, get, post};
 use meshpay_runtime::Wallet;
-use meshpay_runtime::model::ErrorBody;
+use meshpay_runtime::model::{ErrorBody, ErrorCode};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -41,6 +43,38 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/events", get(stream_events))
         .route("/v1/qr", post(render_qr_code))
         .route("/metrics", get(get_metrics))
+}
+
+/// The routes whose GET handler reads the query.
+const QUERY_PATHS: [&str; 5] =
+    ["/v1/invoices", "/v1/invoices/{id}", "/v1/payments/{id}", "/v1/history", "/v1/takings"];
+/// The routes whose POST handler reads no body.
+const BODILESS_PATHS: [&str; 5] = [
+    "/v1/invoices/{id}/cancel",
+    "/v1/payments/{id}/cancel",
+    "/v1/reservations/{id}/close",
+    "/v1/channels/{id}/accept",
+    "/v1/ledger/visit",
+];
+
+/// Refuses a field in a query or a body that the route's handler would not read.
+pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorBody> {
+    let path = head.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    let (method, query) = (&head.method, head.uri.query().unwrap_or_default());
+    let reads_query = method.is_safe() && QUERY_PATHS.contains(&path);
+    let reads_body = method == "POST" && !BODILESS_PATHS.contains(&path);
+    let has_no_field = || {
+        let object = serde_json::from_slice::<Option<serde_json::Map<_, _>>>(body);
+        body.trim_ascii().is_empty() || object.is_ok_and(|it| it.is_none_or(|it| it.is_empty()))
+    };
+    let message = if !reads_query && !query.is_empty() {
+        format!("{method} {path} takes no query, got {query:.80?}")
+    } else if !reads_body && !has_no_field() {
+        format!("{method} {path} takes no body")
+    } else {
+        return Ok(());
+    };
+    Err(ErrorBody::new(ErrorCode::InvalidRequest, message))
 }
 
 #[derive(OpenApi)]

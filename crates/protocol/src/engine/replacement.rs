@@ -10,7 +10,7 @@ use crate::amount::Amount;
 use crate::keys::NodeKey;
 use crate::message::{CompactReceipt, Message};
 use crate::records::{
-    FailureReason, InvoiceLinks, InvoiceRecord, InvoiceStatus, Order, Payment, PaymentStatus,
+    FailureReason, IdUse, InvoiceLinks, InvoiceRecord, InvoiceStatus, Order, Payment, PaymentStatus,
 };
 use crate::store::{Store, StoreError};
 use crate::terms::InvoiceId;
@@ -48,6 +48,10 @@ impl Engine {
     ) -> Result<InvoiceId, RequestError> {
         let mut sale = self.list_sale_invoices(context.store, id)?;
         if !sale.contains(&id) {
+            // Ids of earlier releases have no tag.
+            if !self.services.has_own_tag(id) && self.get_invoice(context, id)?.is_none() {
+                return Err(Refusal::ForeignInvoice(id).into());
+            }
             sale.insert(sale.len().min(1), id);
         }
         for id in sale.iter().copied() {
@@ -119,6 +123,7 @@ impl Engine {
     ) -> Result<Option<Payment>, StoreError> {
         let Some(original) = original else { return Ok(None) };
         let attempted = self.list_attempted_invoices(context.store, payee, original)?;
+        let mut unfinished = None;
         for other in attempted.into_iter().chain([original]).filter(|other| *other != id) {
             let Some(payment) = self.find_invoice_payment(context.store, payee, other)? else {
                 continue;
@@ -126,10 +131,11 @@ impl Engine {
             if let PaymentStatus::Saved { receipt, .. } = &payment.status {
                 let message = Message::ReturnedReceipt(CompactReceipt::new(receipt));
                 self.services.send_to(payee, locator, message, None);
+                return Ok(Some(payment));
             }
-            return Ok(Some(payment));
+            unfinished.get_or_insert(payment);
         }
-        Ok(None)
+        Ok(unfinished)
     }
 
     /// Refuses the new `order` if this node may have paid another invoice of its sale (P13). Call it
@@ -139,6 +145,7 @@ impl Engine {
         context: Context<'_>,
         order: &Order,
         original: Option<InvoiceId>,
+        id_use: IdUse,
     ) -> Result<(), RequestError> {
         let (Some(id), None) = (order.invoice_id, self.get_payment(context.store, order.id)?)
         else {
@@ -146,6 +153,10 @@ impl Engine {
         };
         let payee = (order.payee, &order.payee_locator[..]);
         let mut earlier = self.resolve_replacement(context, payee, id, original)?;
+        if id_use == IdUse::Repeat {
+            // A repeat pays nothing, and may be of the request that did pay.
+            earlier.take_if(|it| !matches!(it.status, PaymentStatus::Saved { .. }));
+        }
         if let Some(pending) = earlier.take_if(|it| it.status == PaymentStatus::Pending) {
             // A replaced invoice takes no new lock.
             self.give_up(context, pending.order.id, FailureReason::Cancelled);

@@ -8,7 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Failure, Payment};
 
 /// Selects one page of the history.
-#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

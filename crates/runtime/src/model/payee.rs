@@ -46,6 +46,7 @@ impl From<PayeeError> for ErrorBody {
             PayeeError::InvalidName(_) | PayeeError::InvalidAddress(_) => ErrorCode::InvalidRequest,
             PayeeError::DuplicateName(_) => ErrorCode::Conflict,
             PayeeError::LimitReached => ErrorCode::LimitReached,
+            PayeeError::NotDurable(_) => ErrorCode::Interrupted,
             PayeeError::Home(_) => ErrorCode::Unavailable,
         };
         Self::new(code, error)

@@ -1,5 +1,6 @@
 //! What the wallet handle shares with the event loop.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -62,6 +63,8 @@ pub(super) fn deduct_delay(request: &mut Request, delay: Duration) -> Result<(),
 pub(crate) struct NodeHandle {
     pub clock: Clock,
     pub metrics: Metrics,
+    /// Rises before each boot of this process, which may find another store.
+    pub boot_count: AtomicU64,
     calls: mpsc::Sender<Call>,
     commands: mpsc::UnboundedSender<Command>,
     subscribers: Mutex<Vec<mpsc::Sender<Arc<WalletEvent>>>>,
@@ -73,9 +76,17 @@ impl NodeHandle {
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (calls, receiver) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        let (subscribers, link_status) = Default::default();
+        let (boot_count, subscribers, link_status) = Default::default();
         (
-            Arc::new(Self { clock, metrics, calls, commands, subscribers, link_status }),
+            Arc::new(Self {
+                clock,
+                metrics,
+                boot_count,
+                calls,
+                commands,
+                subscribers,
+                link_status,
+            }),
             receiver,
             command_receiver,
         )

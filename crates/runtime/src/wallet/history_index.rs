@@ -1,8 +1,9 @@
 //! What is derived from the whole history: sales and refunds by time, and which payment returns
-//! which. The history only grows, so each entry is read once.
+//! which. The history only grows, so each entry is read once in a boot.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use meshpay_node::api::{Request, Response};
 use meshpay_protocol::{
@@ -43,6 +44,8 @@ pub(super) struct HistoryIndex {
     /// The id and the sequence of each sent or received payment.
     payments: BTreeSet<(PaymentId, u64)>,
     entry_count: u64,
+    /// Identifies the boot whose store was read.
+    boot_count: u64,
 }
 
 impl HistoryIndex {
@@ -138,9 +141,9 @@ impl Wallet {
         let request = Request::ListHistory { before: None, limit: 1 };
         let newest = call_node!(self, request, Response::History);
         let total_count = newest.first().map_or(0, |entry| entry.sequence + 1);
-        if total_count < index.entry_count {
-            // The node has booted again from an older store.
-            *index = HistoryIndex::default();
+        let boot_count = self.handle.boot_count.load(Ordering::Relaxed);
+        if index.boot_count != boot_count {
+            *index = HistoryIndex { boot_count, ..HistoryIndex::default() };
         }
         while index.entry_count < total_count {
             let end = total_count.min(index.entry_count + HistoryQuery::MAX_LIMIT as u64);

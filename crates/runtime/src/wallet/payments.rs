@@ -26,7 +26,10 @@ impl Wallet {
         // A request from before the start is a replay, and an earlier boot may have paid it.
         let uptime = self.handle.clock.get_instant() - meshpay_base::Instant(0);
         request.is_first &= get_system_time().saturating_sub(sent_at) < uptime;
-        let request = api::PayRequest::from(request);
+        let mut request = api::PayRequest::from(request);
+        if request.id_use != api::IdUse::Repeat {
+            request.max_fee = request.max_fee.or(self.find_quoted_fee(&request).await);
+        }
         match self.handle.call_node_since(Request::Pay(request.clone()), sent_at).await? {
             // The payee has returned the receipt of a payment that this node had no record of.
             Response::Payment(payment) if !request.is_for(&payment.order) => {

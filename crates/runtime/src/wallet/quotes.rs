@@ -75,6 +75,10 @@ impl Wallet {
             }
             _ => result.and(Err(FailureReason::Timeout)),
         };
+        // The quote of a batch is of another state of the channels.
+        if let (Ok(quote), None) = (&result, batch_id) {
+            self.record_quoted_fee((payee, quote.amount), quote.fee).await;
+        }
         Ok(match result {
             Ok(quote) => Quote {
                 amount_cents: quote.amount.0,

@@ -6,7 +6,10 @@ use meshpay_protocol::text::Contact;
 use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt};
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{ErrorBody, ErrorCode, Refund, TextRequest, derive_payment_ids};
+use crate::model::{
+    ErrorBody, ErrorCode, HistoryEntry, HistoryKind, HistoryQuery, Refund, TextRequest,
+    derive_payment_ids,
+};
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
@@ -28,6 +31,35 @@ impl Wallet {
         Ok(None)
     }
 
+    async fn find_received_entry(
+        &self,
+        payer: NodeKey,
+        id: PaymentId,
+    ) -> Answer<Option<HistoryEntry>> {
+        let query = HistoryQuery { id: Some(id), ..HistoryQuery::default() };
+        self.find_entry(query, |it| {
+            (it.kind, it.counterparty_key) == (HistoryKind::Received, Some(payer))
+        })
+        .await
+    }
+
+    /// Returns the newest entry of `query` for which `is_match` holds.
+    async fn find_entry(
+        &self,
+        mut query: HistoryQuery,
+        is_match: impl Fn(&HistoryEntry) -> bool,
+    ) -> Answer<Option<HistoryEntry>> {
+        query.limit = Some(HistoryQuery::MAX_LIMIT);
+        loop {
+            let page = self.list_history(query).await?;
+            let entry = page.entries.into_iter().find(&is_match);
+            if entry.is_some() || page.next_before.is_none() {
+                return Ok(entry);
+            }
+            query.before = page.next_before;
+        }
+    }
+
     /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
     ///
     /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to [`create_payment`](Self::create_payment). The
@@ -43,6 +75,12 @@ impl Wallet {
             ));
         }
         let (key, subject) = (receipt.terms.payer, receipt.terms.payment_id.to_string());
+        let sale = self.find_received_entry(key, receipt.terms.payment_id).await?;
+        if let Some(original_id) = sale.as_ref().and_then(|entry| entry.refund_of) {
+            return Err(reject(format!(
+                "payment {subject} is the refund of payment {original_id}, and cannot be refunded"
+            )));
+        }
         let mut failure_count = 0;
         let (id, payment) = loop {
             let ids = derive_payment_ids("refund", key, failure_count, &subject);

@@ -11,6 +11,7 @@ mod funding_priority;
 mod fuzz;
 mod history;
 mod invoice;
+mod invoice_paging;
 mod ledger;
 mod ledger_fence;
 mod models;

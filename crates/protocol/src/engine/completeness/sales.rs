@@ -27,10 +27,15 @@ impl Services {
         InvoiceId(bytes)
     }
 
+    /// Whether [`draw_invoice_id`](Self::draw_invoice_id) can have returned `id`.
+    pub fn has_own_tag(&self, id: InvoiceId) -> bool {
+        self.tag_invoice_id(id) == id
+    }
+
     /// Confirms that the invoice `id`, of which the store has no record, was never paid. An id of this
     /// node shows a lost record even if every source has lost it too.
     pub fn confirm_no_invoice(&self, id: InvoiceId) -> Result<UnpaidWitness, HistoryState> {
-        if self.tag_invoice_id(id) == id {
+        if self.has_own_tag(id) {
             return Err(HistoryState::Lost);
         }
         self.completeness.confirm_unpaid(HistoryScope::Received(None), BootIndex::MIN)

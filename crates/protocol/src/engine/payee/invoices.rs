@@ -163,8 +163,17 @@ impl Invoices {
         before: Option<u64>,
         limit: usize,
     ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
-        let ids = list_ids(context.store, before, limit)?.into_iter();
-        ids.filter_map(|id| self.get(outbox, context, id).transpose()).collect()
+        // The durable index still has the invoices that the outbox has pruned.
+        let mut scan_limit = limit;
+        loop {
+            let ids = list_ids(context.store, before, scan_limit)?;
+            let found = ids.iter().filter_map(|id| self.get(outbox, context, *id).transpose());
+            let invoices: Vec<_> = found.take(limit).collect::<Result<_, _>>()?;
+            if invoices.len() == limit || ids.len() < scan_limit {
+                return Ok(invoices);
+            }
+            scan_limit *= 2;
+        }
     }
 
     /// Whether invoice `id` takes new locks. No earlier boot can have known such an invoice.
