@@ -1,6 +1,7 @@
 //! `meshpay ledger`: runs the ledger process and its operator's commands.
 
 mod accounts;
+mod exit_code;
 mod roster;
 mod transactions;
 
@@ -82,7 +83,8 @@ impl OperatorArgs {
 
 /// Runs the subcommand.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
         match args.command {
             Command::Serve(args) => serve_ledger(args).await,
             Command::Fund(args) => transactions::fund_account(args).await,
@@ -93,7 +95,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Command::Statement(args) => accounts::print_statement(args).await,
             Command::Audit(args) => print_audit(args).await,
         }
-    })
+    });
+    Ok(result.unwrap_or_else(|error| exit_code::report_error(&error)))
 }
 
 async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {

@@ -2,11 +2,12 @@
 //! every change is idempotent, so a run that was interrupted is repeated as it is.
 
 mod grants;
+mod lock;
 mod register;
 mod table;
+mod totals;
 mod wallets;
 
-use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,17 +16,20 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_ledger::Client;
+use meshpay_ledger::directory::restrict_directory;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::Deposit;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::{Amount, Identity};
-use meshpay_runtime::{Config, Home, read_channel_list};
+use meshpay_runtime::Config;
 use rayon::prelude::*;
 
 use self::grants::{Grants, derive_deposit_id};
+use self::lock::{create_locked_homes, lock_homes, lock_ledger_key};
 use self::register::Register;
 use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
+use super::exit_code::Unconfirmed;
 use super::{DEFAULT_ADDRESS, OperatorArgs};
 use crate::console::{print_diagnostic, print_line};
 
@@ -47,13 +51,22 @@ pub struct SetupArgs {
     /// Confirm that the new names are not those of an earlier roster that this one omits
     #[arg(long)]
     additional: bool,
+    /// Confirm that a row which looks like a total or a note is a wallet; repeatable
+    #[arg(long = "wallet", value_name = "NAME")]
+    wallet_names: Vec<String>,
     /// Make every check, and print the totals
     #[arg(long)]
     dry_run: bool,
 }
 
 pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
-    let (roster, mut register) = (read_roster(&args.roster)?, Register::load(&args.homes)?);
+    let roster = read_roster(&args.roster, &args.wallet_names)?;
+    let (_key_lock, homes_lock) = if args.dry_run {
+        (None, None)
+    } else {
+        (Some(lock_ledger_key(&args.operator.data_directory)?), lock_homes(&args.homes)?)
+    };
+    let mut register = Register::load(&args.homes)?;
     let wallets = find_wallets(&roster.members, &args.homes, &register)?;
     let new_count = wallets.iter().filter(|wallet| wallet.new_seed.is_some()).count();
     print_line(describe_roster(&roster, new_count))?;
@@ -68,6 +81,8 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         }
         result => result?,
     };
+    (wallets.par_iter().try_for_each(|wallet| wallet.check_ledger(operator.key())))
+        .context("nothing was changed")?;
     let unlisted_count = grants.count_unlisted_accounts(&wallets);
     ensure!(
         new_count == 0 || unlisted_count == 0 || args.additional,
@@ -89,37 +104,49 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
 
     let udp_listen = Some((Ipv4Addr::UNSPECIFIED, 0).into());
     let config = Config { ledger, udp_listen, ..Config::default() };
-    meshpay_ledger::directory::create_private_directory(&args.homes)
-        .with_context(|| format!("cannot create {}", args.homes.display()))?;
-    wallets.par_iter().try_for_each(|wallet| create_home(wallet, &config, &operator))?;
-    let funded = roster.members.iter().zip(&wallets).filter(|(it, _)| it.funds > Amount::ZERO);
+    let _homes_lock = match homes_lock {
+        None => create_locked_homes(&args.homes)?,
+        lock => lock,
+    };
+    restrict_directory(&args.homes).with_context(|| format!("--homes {}", args.homes.display()))?;
+    let apply_roster = async {
+        wallets.par_iter().try_for_each(|wallet| create_home(wallet, &config, &operator))?;
+        for (member, wallet) in roster.members.iter().zip(&wallets) {
+            register.add_contact(&member.name, wallet.contact.clone());
+        }
+        register.store()?;
+        fund_accounts(&roster, &wallets, &client, &operator).await?;
+        let town = build_town(&roster, &wallets);
+        town.provision_remotely(&client, &operator).await.context("cannot open the channels")?;
+        // The home of a wallet that has run elsewhere is an old copy, and must not look current.
+        let unused = wallets.iter().filter(|it| !grants.has_node_activity(it.contact.key));
+        update_first_lists(unused, &client, &operator).await?;
+        print_line(format!(
+            "{} accounts are funded and {} channels are opened. The addresses are in {}.",
+            roster.members.iter().filter(|it| it.funds > Amount::ZERO).count(),
+            roster.channels.len(),
+            register.path.display()
+        ))?;
+        anyhow::Ok(ExitCode::SUCCESS)
+    };
+    let message = "the roster may be partly applied; repeat the command before you move a home";
+    apply_roster.await.context(Unconfirmed(message.into()))
+}
+
+async fn fund_accounts(
+    roster: &Roster,
+    wallets: &[Wallet],
+    client: &Client,
+    operator: &Identity,
+) -> anyhow::Result<()> {
+    let funded = roster.members.iter().zip(wallets).filter(|(it, _)| it.funds > Amount::ZERO);
     let deposits = stream::iter(funded).map(async |(member, wallet)| {
         let (account, amount) = (wallet.contact.key, member.funds);
         let deposit = Deposit { id: derive_deposit_id(account), account, amount };
-        let balance = client.deposit(&operator, deposit).await;
-        anyhow::Ok((account, balance.with_context(|| format!("cannot fund {:?}", member.name))?))
+        let result = client.deposit(operator, deposit).await;
+        result.map(drop).with_context(|| format!("cannot fund {:?}", member.name))
     });
-    let balances: HashMap<_, _> =
-        deposits.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
-
-    let (town, homes) = build_town(&roster, &wallets);
-    let lists =
-        town.provision_remotely(&client, &operator).await.context("cannot open the channels")?;
-    (&town.nodes, homes, lists).into_par_iter().try_for_each(|((identity, _), home, list)| {
-        let account_balance = balances.get(&identity.key()).copied().unwrap_or_default();
-        extend_first_list(home, ChannelList { account_balance, ..list })
-    })?;
-    for (member, wallet) in roster.members.iter().zip(wallets) {
-        register.add_contact(&member.name, wallet.contact);
-    }
-    register.store()?;
-    print_line(format!(
-        "{} accounts are funded and {} channels are opened. The addresses are in {}.",
-        balances.len(),
-        roster.channels.len(),
-        register.path.display()
-    ))?;
-    Ok(ExitCode::SUCCESS)
+    deposits.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
 }
 
 fn describe_roster(Roster { members, channels }: &Roster, new_count: usize) -> String {
@@ -163,29 +190,30 @@ fn create_home(wallet: &Wallet, config: &Config, operator: &Identity) -> anyhow:
 }
 
 /// The wallets that have a home, and the channels between them.
-fn build_town<'a>(roster: &Roster, wallets: &'a [Wallet]) -> (Town, Vec<&'a Home>) {
-    let (mut town, mut homes, mut indices) = (Town::default(), Vec::new(), Vec::new());
+fn build_town(roster: &Roster, wallets: &[Wallet]) -> Town {
+    let (mut town, mut indices) = (Town::default(), Vec::new());
     for wallet in wallets {
-        indices.push(wallet.local.as_ref().map(|(home, identity)| {
+        indices.push(wallet.local.as_ref().map(|(_, identity)| {
             town.nodes.push((identity.clone(), wallet.contact.kind));
-            homes.push(home);
-            homes.len() - 1
+            town.nodes.len() - 1
         }));
     }
     town.channels.extend(roster.channels.iter().filter_map(|it| {
         Some(ChannelPlan { nodes: [indices[it.nodes[0]]?, indices[it.nodes[1]]?], ..*it })
     }));
-    (town, homes)
+    town
 }
 
-/// Adds `list` to a wallet whose node has never run, so that it needs no ledger. Any other learns of
-/// its channels and funds at its next visit.
-fn extend_first_list(home: &Home, mut list: ChannelList) -> anyhow::Result<()> {
-    if !home.get_data_directory().exists() {
-        let mut earlier = read_channel_list(&home.get_channel_list_path())?.channels;
-        earlier.retain(|channel| !list.channels.contains(channel));
-        list.channels.extend(earlier);
-        home.write_channel_list(&list)?;
-    }
-    Ok(())
+/// Gives each home whose node has never run its account as the ledger has it, so that it needs no
+/// visit. Any other wallet learns of its channels and funds at its next visit.
+async fn update_first_lists(
+    wallets: impl Iterator<Item = &Wallet>,
+    client: &Client,
+    operator: &Identity,
+) -> anyhow::Result<()> {
+    let requests = stream::iter(wallets.flat_map(|it| &it.local)).map(async |(home, identity)| {
+        anyhow::Ok((home, client.get_channel_list(operator, identity.key()).await?))
+    });
+    let lists: Vec<_> = requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+    Ok(lists.into_par_iter().try_for_each(|(home, list)| home.update_unused_channel_list(list))?)
 }

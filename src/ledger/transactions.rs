@@ -9,6 +9,7 @@ use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, NodeKey};
 
 use super::OperatorArgs;
+use super::exit_code::Unconfirmed;
 use crate::amount::parse_amount;
 use crate::console::print_line;
 
@@ -131,9 +132,11 @@ fn print_balance(
         Err(ClientError::Rejected(cause)) => {
             Err(cause).context(format!("the ledger rejected the {subject}"))
         }
-        result => result.context(format!("the {subject} is not confirmed (retry with --id {id})")),
+        Err(error) if error.is_ambiguous() => Err(error)
+            .context(Unconfirmed(format!("the {subject} is not confirmed (retry with --id {id})"))),
+        result => result.context(format!("the {subject} was not sent (retry with --id {id})")),
     }?;
     print_line(format!("Account {} holds {balance}.", account.to_address()))
-        .context(format!("the {subject} was made"))?;
+        .context(Unconfirmed(format!("the {subject} was made")))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -39,6 +39,7 @@ mod recovery;
 mod repeats;
 mod request_effects;
 mod reservations;
+mod rosters;
 mod routes;
 mod runtime;
 mod split;

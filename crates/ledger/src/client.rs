@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::{AccountView, Agreement, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, Visit};
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -25,9 +25,12 @@ const MIN_UPLINK_BYTES_PER_S: usize = 2000;
 /// Why a call failed. Every request is idempotent, so the caller may repeat it.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The connection failed or broke.
+    /// No connection was made, so the request was not sent.
     #[error("cannot reach the ledger at {address}: {cause}")]
     Connection { address: String, cause: io::Error },
+    /// The connection broke before the response.
+    #[error("the connection to the ledger at {address} broke: {cause}")]
+    Disconnected { address: String, cause: io::Error },
     /// No response arrived within the timeout.
     #[error("the ledger did not answer within {0:?}")]
     Timeout(Duration),
@@ -46,6 +49,13 @@ pub enum ClientError {
     /// The ledger rejected the request.
     #[error(transparent)]
     Rejected(#[from] RequestError),
+}
+
+impl ClientError {
+    /// Whether the ledger may have applied the request, or may still apply it.
+    pub fn is_ambiguous(&self) -> bool {
+        !matches!(self, Self::Connection { .. } | Self::OtherVersion(_) | Self::Rejected(_))
+    }
 }
 
 /// Makes one connection per call. Methods that take `operator` need the ledger's own identity.
@@ -143,6 +153,18 @@ impl Client {
         }
     }
 
+    /// Returns the channel list with which a new node of `account` needs no visit.
+    pub async fn get_channel_list(
+        &self,
+        operator: &Identity,
+        account: NodeKey,
+    ) -> Result<ChannelList, ClientError> {
+        match self.send_command(operator, Command::GetChannelList(account)).await? {
+            Reply::ChannelList(list) => Ok(*list),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
     /// Whether `key` has an account, or has visited since the ledger started.
     pub async fn check_key(&self, operator: &Identity, key: NodeKey) -> Result<bool, ClientError> {
         match self.send_command(operator, Command::CheckKey(key)).await? {
@@ -216,9 +238,13 @@ impl Client {
         if request.len() > MAX_REQUEST_BYTES {
             return Err(RequestError::TooLarge.into());
         }
-        let response = self.exchange_bytes(&request).await.map_err(|cause| match cause.kind() {
+        let stream = async { timeout(self.timeout, TcpStream::connect(&self.address)).await? };
+        let stream = (stream.await)
+            .map_err(|cause| ClientError::Connection { address: self.address.clone(), cause })?;
+        let response = self.exchange_bytes(stream, &request).await;
+        let response = response.map_err(|cause| match cause.kind() {
             io::ErrorKind::TimedOut => ClientError::Timeout(self.timeout),
-            _ => ClientError::Connection { address: self.address.clone(), cause },
+            _ => ClientError::Disconnected { address: self.address.clone(), cause },
         })?;
         let response: Response =
             decode_versioned(WIRE_VERSION, &response).map_err(|error| match error {
@@ -229,8 +255,7 @@ impl Client {
     }
 
     /// The timeout applies to each chunk, so a large response also arrives over a slow connection.
-    async fn exchange_bytes(&self, request: &[u8]) -> io::Result<Vec<u8>> {
-        let mut stream = timeout(self.timeout, TcpStream::connect(&self.address)).await??;
+    async fn exchange_bytes(&self, mut stream: TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
         // The write returns while the request is still in buffers, so the first read waits as long.
         let mut step_timeout =
             self.timeout + Duration::from_secs((request.len() / MIN_UPLINK_BYTES_PER_S) as u64);

@@ -9,7 +9,8 @@ use meshpay_protocol::Identity;
 
 use crate::directory::sync_parent_directory;
 
-const FILE_NAME: &str = "ledger.key";
+/// The name of the key file in the data directory.
+pub const FILE_NAME: &str = "ledger.key";
 const STAGED_FILE_NAME: &str = "ledger.key.new";
 /// Names the format and its version. The seed follows in hexadecimal.
 const PREFIX: &str = "meshpay-ledger-key-1:";

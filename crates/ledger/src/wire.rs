@@ -2,7 +2,9 @@
 //! ends where the client shuts down its write half, and then one response.
 
 use meshpay_base::{Timestamp, define_bytes};
-use meshpay_protocol::ledger::{AccountView, Agreement, Certificate, Signable, Signed, Visit};
+use meshpay_protocol::ledger::{
+    AccountView, Agreement, Certificate, ChannelList, Signable, Signed, Visit,
+};
 use meshpay_protocol::{Amount, ChannelId, Credential, NodeKey};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +122,8 @@ pub enum Command {
     ListAccounts(Option<NodeKey>),
     /// Lists one page of an account's entries, from this index on.
     GetStatement(NodeKey, u64),
+    /// Asks for the channel list of a new node with this key.
+    GetChannelList(NodeKey),
 }
 
 impl Signable for Command {
@@ -156,6 +160,8 @@ pub enum Reply {
     Accounts(Vec<AccountSummary>),
     /// One page of a statement.
     Statement(Statement),
+    /// The channels, balance and credential of one key.
+    ChannelList(Box<ChannelList>),
 }
 
 /// The answer to a [`Request`].

@@ -20,6 +20,7 @@ mod payees;
 mod phrase;
 mod runtime;
 mod store;
+mod unused_home;
 mod wallet;
 mod witness;
 

@@ -39,16 +39,18 @@ impl Register {
         self.indices.get(&fold_name(&escape_cell(name))).map(|index| &self.rows[*index].1)
     }
 
-    /// Keeps an earlier entry of `name`.
+    /// Keeps an earlier entry of `name`, and corrects its kind.
     pub fn add_contact(&mut self, name: &str, contact: Contact) {
-        self.insert_row(escape_cell(name), contact);
+        let kind = contact.kind;
+        let index = self.insert_row(escape_cell(name), contact);
+        self.rows[index].1.kind = kind;
     }
 
-    fn insert_row(&mut self, name: String, contact: Contact) {
-        self.indices.entry(fold_name(&name)).or_insert_with(|| {
+    fn insert_row(&mut self, name: String, contact: Contact) -> usize {
+        *self.indices.entry(fold_name(&name)).or_insert_with(|| {
             self.rows.push((name, contact));
             self.rows.len() - 1
-        });
+        })
     }
 
     pub fn store(&self) -> anyhow::Result<()> {

@@ -3,42 +3,29 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey};
 
+use super::totals::{RosterRow, find_computed_rows};
 use crate::money_table::{Columns, read_money_table};
 use crate::names::fold_name;
 
 const MAX_NAME_BYTES: usize = 100;
+const MAX_REPORTED_ROW_COUNT: usize = 10;
 const COLUMNS: Columns<3> = Columns {
     required: &["name"],
     optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
     labels: &[],
     amounts: ["funds", "deposit", "peer_deposit"],
 };
-/// The words with which spreadsheets label a computed row.
-const SUMMARY_WORDS: [&str; 12] = [
-    "average",
-    "ergebnis",
-    "gesamt",
-    "gesamtergebnis",
-    "somme",
-    "subtotal",
-    "sum",
-    "summe",
-    "totaal",
-    "total",
-    "totale",
-    "totals",
-];
 
 /// One wallet of the roster.
 pub struct Member {
     pub name: String,
-    /// Absent if no row states it.
+    /// Absent if no row states it, or gives an address.
     pub kind: Option<NodeKind>,
     /// The key of a wallet that its holder made. The others get a home.
     pub key: Option<NodeKey>,
@@ -53,10 +40,11 @@ pub struct Roster {
 }
 
 /// Reads `path`. Any invalid row is an error. A name may have several rows, one per channel.
-pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
+/// The rows of `wallet_names` are never taken for totals.
+pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roster> {
     let (mut roster, mut indices) = (Roster::default(), HashMap::new());
-    let (mut keys, mut channels) = (HashSet::new(), Vec::new());
-    read_money_table(path, &COLUMNS, |row, [funds, deposits @ ..]| {
+    let (mut keys, mut channels, mut rows) = (HashSet::new(), Vec::new(), Vec::new());
+    read_money_table(path, &COLUMNS, |row, amounts @ [funds, deposits @ ..]| {
         let name = row.get_text("name");
         check_name(name)?;
         let index = *indices.entry(fold_name(name)).or_insert_with(|| {
@@ -70,6 +58,13 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
         });
         let member = &mut roster.members[index];
         member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
+        rows.push(RosterRow {
+            member_index: index,
+            name: fold_name(name),
+            kind: member.kind,
+            peer: fold_name(row.get_text("peer")),
+            amounts,
+        });
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
             ("", _) => return Err("the row has a deposit and no peer".into()),
@@ -102,32 +97,35 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
         );
         roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits });
     }
-    if let Some(Member { name, funds, .. }) = roster.find_summary_row() {
-        bail!(
-            "{}: {name:?} with funds of {funds} looks like a sum or a note; remove that row, \
-             or give it a kind if it is a wallet",
-            path.display()
-        );
-    }
+    let names = roster.find_summary_names(&rows, wallet_names);
+    ensure!(
+        names.is_empty(),
+        "{}: each row of {names:?} looks like a sum or a note; remove it, or pass --wallet NAME if \
+         it is a wallet",
+        path.display()
+    );
     Ok(roster)
 }
 
 impl Roster {
-    /// Finds a member with only a name and funds, whose name or amount is that of a sum, or one with
-    /// only a name in a roster that gives money.
-    fn find_summary_row(&self) -> Option<&Member> {
+    /// Returns the first names of the rows that look computed, or that have only a name in a roster that
+    /// gives money. A member with an address, or that is another row's peer, is a wallet.
+    fn find_summary_names(&self, rows: &[RosterRow], wallet_names: &[String]) -> Vec<&str> {
         let ends: HashSet<usize> = self.channels.iter().flat_map(|it| it.nodes).collect();
-        let funds = self.members.iter().map(|it| u128::from(it.funds.0)).filter(|it| *it > 0);
-        let (funded_count, sum) = (funds.clone().count(), funds.sum::<u128>());
-        let is_summary = |(index, member): &(usize, &Member)| {
-            let name = fold_name(&member.name);
-            let mut words = name.split(|it: char| !it.is_alphabetic());
-            let is_sum = funded_count > 2 && 2 * u128::from(member.funds.0) == sum;
-            let is_note = member.funds == Amount::ZERO && funded_count + ends.len() > 0;
-            (member.kind.is_none() && member.key.is_none() && !ends.contains(index))
-                && (is_sum || is_note || words.any(|word| SUMMARY_WORDS.contains(&word)))
+        let is_bare = |row: &RosterRow| {
+            self.members[row.member_index].kind.is_none() && !ends.contains(&row.member_index)
         };
-        self.members.iter().enumerate().find(is_summary).map(|(_, member)| member)
+        let gives_money = rows.iter().any(|row| row.amounts != [Amount::ZERO; 3]);
+        let notes = rows.iter().filter(|row| {
+            gives_money && is_bare(row) && self.members[row.member_index].funds == Amount::ZERO
+        });
+        let computed = find_computed_rows(rows, is_bare).into_iter().map(|index| &rows[index]);
+        let mut skipped: HashSet<String> = wallet_names.iter().map(|it| fold_name(it)).collect();
+        skipped.extend(rows.iter().map(|row| row.peer.clone()).filter(|peer| !peer.is_empty()));
+        let members = (computed.chain(notes).filter(|row| skipped.insert(row.name.clone())))
+            .map(|row| &self.members[row.member_index])
+            .filter(|member| member.key.is_none());
+        members.take(MAX_REPORTED_ROW_COUNT).map(|member| member.name.as_str()).collect()
     }
 }
 
@@ -135,10 +133,10 @@ impl Roster {
 fn check_name(name: &str) -> Result<(), String> {
     let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
         && !name.starts_with('.')
-        && name != super::register::FILE_NAME
+        && !fold_name(name).starts_with(super::register::FILE_NAME)
         && !name.contains(|it: char| it.is_control() || it == '/' || it == '\\');
     is_valid.then_some(()).ok_or_else(|| {
-        format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot")
+        format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot, other than addresses.csv")
     })
 }
 
@@ -150,7 +148,7 @@ impl Member {
         funds: Amount,
         keys: &mut HashSet<NodeKey>,
     ) -> Result<(), String> {
-        let kind = match kind.to_lowercase().as_str() {
+        let mut kind = match kind.to_lowercase().as_str() {
             "" => self.kind,
             "phone" => Some(NodeKind::Phone),
             "kiosk" => Some(NodeKind::Kiosk),
@@ -166,10 +164,15 @@ impl Member {
             ));
         }
         if !address.is_empty() {
-            let Contact { key, .. } =
+            let Contact { key, kind: address_kind, .. } =
                 address.parse().map_err(|cause| format!("address is {address:.20?}: {cause}"))?;
             if !keys.insert(key) {
                 return Err("an earlier row has the same address".into());
+            }
+            if let Some(given) = kind.replace(address_kind).filter(|it| *it != address_kind) {
+                return Err(format!(
+                    "kind is {given:?}, but the address is that of a {address_kind:?}"
+                ));
             }
             self.key = Some(key);
         }

@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use meshpay_base::NodeKind;
-use meshpay_protocol::Identity;
+use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::text::Contact;
-use meshpay_runtime::{Home, Seed};
+use meshpay_protocol::{Identity, NodeKey};
+use meshpay_runtime::{Home, Seed, read_channel_list};
 use rayon::prelude::*;
 
 use super::register::Register;
@@ -40,7 +41,36 @@ pub fn find_wallets(
         let similar = directories.get(&fold_name(&member.name)).filter(|_| !exact.exists());
         find_wallet(member, Home::new(similar.unwrap_or(&exact)), register)
     };
-    members.par_iter().map(find).collect()
+    let wallets: Vec<Wallet> = members.par_iter().map(find).collect::<Result<_, _>>()?;
+    let mut names = HashMap::new();
+    for (Member { name, .. }, wallet) in members.iter().zip(&wallets) {
+        if let Some(other) = names.insert(wallet.contact.key.to_address(), name) {
+            bail!("{other:?} and {name:?} have the same address; list each wallet under one name");
+        }
+    }
+    Ok(wallets)
+}
+
+impl Wallet {
+    /// Fails if the home is pinned to a ledger other than `ledger_key`, or lists a channel of one.
+    pub fn check_ledger(&self, ledger_key: NodeKey) -> anyhow::Result<()> {
+        let (Some((home, _)), None) = (&self.local, &self.new_seed) else { return Ok(()) };
+        let path = home.get_channel_list_path();
+        if !path.try_exists()? {
+            return Ok(());
+        }
+        let list = read_channel_list(&path)?;
+        let open = list.channels.iter().filter(|it| !matches!(it.status, LedgerStatus::Closed(_)));
+        let mut signers = open.map(|it| it.certificate.signer).chain(list.ledger_key);
+        if let Some(other) = signers.find(|key| *key != ledger_key) {
+            bail!(
+                "{} was set up for ledger {other}, and this is ledger {ledger_key}; pass the \
+                 --data-dir of that ledger, or an empty --homes to start over",
+                home.get_directory().display()
+            );
+        }
+        Ok(())
+    }
 }
 
 fn find_wallet(member: &Member, home: Home, register: &Register) -> anyhow::Result<Wallet> {
@@ -54,6 +84,12 @@ fn find_wallet(member: &Member, home: Home, register: &Register) -> anyhow::Resu
         }
         (None, Some(contact)) => (contact.key, contact.kind, None, None),
         (None, None) => {
+            let path = home.get_directory();
+            ensure!(
+                path.is_dir() || path.symlink_metadata().is_err(),
+                "{} is not a directory, so it cannot be a home",
+                path.display()
+            );
             let seed = Seed::new(rand::random());
             let identity = Identity::from_seed(&seed);
             (identity.key(), kind, Some(identity), Some(seed))

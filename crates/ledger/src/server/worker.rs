@@ -163,6 +163,9 @@ impl Worker {
             Command::GetStatement(account, start_index) => {
                 self.ledger.get_statement(*account, *start_index).map(Reply::Statement)
             }
+            Command::GetChannelList(account) => {
+                Ok(Reply::ChannelList(Box::new(self.ledger.build_channel_list(*account))))
+            }
             Command::Audit => Ok(Reply::Audit(self.ledger.audit())),
             Command::AdvanceClock(_) | Command::SetReachable(_) if !self.has_test_controls => {
                 Err(RequestError::TestControlsDisabled)
